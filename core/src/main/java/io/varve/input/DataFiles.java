@@ -207,8 +207,7 @@ public final class DataFiles {
     }
     Exported exported = kind.isRead() ? Exported.of(name) : null;
     // Else whoever may query could slip rows into another's backfill.
-    if (exported != null
-        && exported.export().startsWith(BY_A_READER)) {
+    if (exported != null && exported.export().startsWith(BY_A_READER)) {
       throw VarveException.badInput(
           "%s was exported with a token that may not write. Its rows may be invented, so move it away"
               .formatted(folder.uriOf(name)));

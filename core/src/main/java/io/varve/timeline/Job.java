@@ -1,11 +1,11 @@
 package io.varve.timeline;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.schema.Column;
 import io.varve.timeline.index.Order;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package io.varve.timeline;
 
-import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
+import io.varve.base.Since;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param footprint null unless it looks at one row at a time, and has yet to finish
  * @param replace the lock from outside that a backfill fills and commits, or 0
  * @param awaitsStreams whether its tables' streams must commit what Kafka holds before it locks
- * @param readerRights for an export by a token that may not write, a digest of what that token could
- *     read. Otherwise 0.
+ * @param readerRights for an export by a token that may not write, a digest of what that token
+ *     could read. Otherwise 0.
  */
 public record JobSpec(
     String table,
@@ -219,14 +219,38 @@ public record JobSpec(
 
   public JobSpec awaitingStreams(boolean awaits) {
     return new JobSpec(
-        table, interval, sql, requestId, kind, mode, request, statement, askedBy, sources,
-        footprint, replace, awaits, readerRights);
+        table,
+        interval,
+        sql,
+        requestId,
+        kind,
+        mode,
+        request,
+        statement,
+        askedBy,
+        sources,
+        footprint,
+        replace,
+        awaits,
+        readerRights);
   }
 
   public JobSpec byAReaderWith(long rights) {
     return new JobSpec(
-        table, interval, sql, requestId, kind, mode, request, statement, askedBy, sources,
-        footprint, replace, awaitsStreams, rights);
+        table,
+        interval,
+        sql,
+        requestId,
+        kind,
+        mode,
+        request,
+        statement,
+        askedBy,
+        sources,
+        footprint,
+        replace,
+        awaitsStreams,
+        rights);
   }
 
   public boolean byAReader() {

@@ -27,7 +27,10 @@ record HeapShares(int promptThreads, int heavyThreads, Capacity capacity, long p
   static HeapShares of(long heap, int cores, long jobThreads) {
     int prompt = promptThreads(heap, cores);
     int heavy = Math.clamp(jobThreads, 1, cores) + 1;
-    int tasks = MergeScheduler.TASKS_PER_THREAD * (prompt + heavy) + JobScheduler.MAX_JOBS + JobScheduler.MAX_OF_READERS;
+    int tasks =
+        MergeScheduler.TASKS_PER_THREAD * (prompt + heavy)
+            + JobScheduler.MAX_JOBS
+            + JobScheduler.MAX_OF_READERS;
     Capacity capacity =
         Capacity.STANDARD.within(
             Budget.REWRITE_THREADS.ofHeap(heap) / (prompt + heavy),

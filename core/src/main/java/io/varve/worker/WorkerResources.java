@@ -1,7 +1,5 @@
 package io.varve.worker;
 
-import java.time.Duration;
-import io.varve.worker.job.ReaderLane;
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.api.StoreApi;
@@ -12,12 +10,14 @@ import io.varve.worker.env.ScratchFolder;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerMetrics;
 import io.varve.worker.env.WorkerPool;
+import io.varve.worker.job.ReaderLane;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -73,8 +73,12 @@ final class WorkerResources {
   }
 
   ReaderLane readerLane() {
-    long seconds = node.config().setting("worker.readerExportSeconds", ReaderLane.USUAL_TIME_LIMIT.toSeconds());
-    return new ReaderLane(newPool(Pools::patient, "reader-export", 1).within(room), Duration.ofSeconds(Math.clamp(seconds, 1, Integer.MAX_VALUE)));
+    long seconds =
+        node.config()
+            .setting("worker.readerExportSeconds", ReaderLane.USUAL_TIME_LIMIT.toSeconds());
+    return new ReaderLane(
+        newPool(Pools::patient, "reader-export", 1).within(room),
+        Duration.ofSeconds(Math.clamp(seconds, 1, Integer.MAX_VALUE)));
   }
 
   void close() {

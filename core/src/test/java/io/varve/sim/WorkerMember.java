@@ -1,6 +1,5 @@
 package io.varve.sim;
 
-import io.varve.worker.job.ReaderLane;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.timeline.Node;
@@ -12,6 +11,7 @@ import io.varve.worker.env.WorkerMetrics;
 import io.varve.worker.env.WorkerPool;
 import io.varve.worker.job.JobScheduler;
 import io.varve.worker.job.PartStager;
+import io.varve.worker.job.ReaderLane;
 import io.varve.worker.merge.MergeScheduler;
 import io.varve.worker.rollup.RollupScheduler;
 import io.varve.worker.unique.SealScheduler;
@@ -51,7 +51,7 @@ final class WorkerMember extends Member {
             seals.prober(),
             cluster.lake,
             JobScheduler.Streams.NONE,
- new ReaderLane(new WorkerPool(host.blockingPool(), 1), ReaderLane.USUAL_TIME_LIMIT));
+            new ReaderLane(new WorkerPool(host.blockingPool(), 1), ReaderLane.USUAL_TIME_LIMIT));
     host.serve(WorkerApi.PIECE, jobs::help);
     Duration quiet =
         cluster.hastyRollups

@@ -1,7 +1,5 @@
 package io.varve.worker;
 
-import io.varve.timeline.catalog.CatalogImage;
-import io.varve.worker.job.ReaderLane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -36,6 +34,7 @@ import io.varve.timeline.Positions;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Capacity;
@@ -44,6 +43,7 @@ import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerMetrics;
 import io.varve.worker.env.WorkerPool;
 import io.varve.worker.job.JobScheduler;
+import io.varve.worker.job.ReaderLane;
 import io.varve.worker.merge.MergeScheduler;
 import io.varve.worker.rewrite.Packer;
 import io.varve.worker.rollup.RollupScheduler;
@@ -332,7 +332,9 @@ public final class Rig {
               new Prober(loop, new NoStores()),
               lake,
               JobScheduler.Streams.NONE,
- new ReaderLane(new WorkerPool(task -> loop.schedule(readerStep, task), 1), ReaderLane.USUAL_TIME_LIMIT));
+              new ReaderLane(
+                  new WorkerPool(task -> loop.schedule(readerStep, task), 1),
+                  ReaderLane.USUAL_TIME_LIMIT));
       rollups = new RollupScheduler(context, heavy, Duration.ofSeconds(1));
     }
 

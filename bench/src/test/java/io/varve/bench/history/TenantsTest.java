@@ -91,7 +91,10 @@ class TenantsTest {
     cluster.varve(
         Stream.concat(
                 Stream.of(up.split(" ")),
-                Stream.of("--secrets=" + secrets, "--set=lake.locations=" + lake.toUri(), "--set=lake.readerLocations=" + lake.resolve("out").toUri()))
+                Stream.of(
+                    "--secrets=" + secrets,
+                    "--set=lake.locations=" + lake.toUri(),
+                    "--set=lake.readerLocations=" + lake.resolve("out").toUri()))
             .toArray(String[]::new));
     admin = cluster.client().withToken(ADMIN);
     clicks = new Clicks(admin, "clicks");
@@ -321,7 +324,8 @@ class TenantsTest {
     Path own = lake.resolve("out/day=1");
     admin.awaitJob(export(sql, own).orThrow().json().get("job").asString(), Duration.ofMinutes(2));
     String backfill = "{\"uri\": \"%s\"}".formatted(own.toUri());
-    assertThat(admin.send("POST", "/v1/tables/hidden/backfills", backfill).body()).contains("may not write");
+    assertThat(admin.send("POST", "/v1/tables/hidden/backfills", backfill).body())
+        .contains("may not write");
   }
 
   @Test
@@ -333,17 +337,23 @@ class TenantsTest {
             .collect(joining("", "SELECT SUM(a + b + c + d + e) AS s FROM names", ""));
     writeTokens(Map.of("brief", "TRUE"));
     await(() -> as("brief").sql("SELECT 1", Map.of()).status() == 200);
-    String cancelled = export("brief", endless, lake.resolve("out/1")).orThrow().json().get("job").asString();
-    String revoked = export("brief", endless, lake.resolve("out/2")).orThrow().json().get("job").asString();
+    String cancelled =
+        export("brief", endless, lake.resolve("out/1")).orThrow().json().get("job").asString();
+    String revoked =
+        export("brief", endless, lake.resolve("out/2")).orThrow().json().get("job").asString();
     await(() -> admin.get("/v1/jobs/" + cancelled).path("state").asString().equals("running"));
 
     assertThat(as("bolt").send("DELETE", "/v1/jobs/" + cancelled, "").status()).isEqualTo(403);
-    assertThat(as("brief").send("DELETE", "/v1/jobs/" + cancelled, "").orThrow().body()).contains("cancelled");
+    assertThat(as("brief").send("DELETE", "/v1/jobs/" + cancelled, "").orThrow().body())
+        .contains("cancelled");
     writeTokens(Map.of());
-    assertThat(admin.awaitJob(revoked, Duration.ofMinutes(1)).toString()).contains("token was removed");
+    assertThat(admin.awaitJob(revoked, Duration.ofMinutes(1)).toString())
+        .contains("token was removed");
 
-    String next = export("SELECT k FROM names", lake.resolve("out/3")).orThrow().json().get("job").asString();
-    assertThat(admin.awaitJob(next, Duration.ofMinutes(1)).path("state").asString()).isEqualTo("succeeded");
+    String next =
+        export("SELECT k FROM names", lake.resolve("out/3")).orThrow().json().get("job").asString();
+    assertThat(admin.awaitJob(next, Duration.ofMinutes(1)).path("state").asString())
+        .isEqualTo("succeeded");
   }
 
   private static VarveClient.Reply export(String sql, Path folder) {

@@ -1,8 +1,8 @@
 package io.varve.cluster.node;
 
-import io.varve.http.Tokens;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.http.HttpRoutes;
+import io.varve.http.Tokens;
 import io.varve.rpc.Rpc;
 import io.varve.rpc.RpcServer;
 import java.util.function.Supplier;

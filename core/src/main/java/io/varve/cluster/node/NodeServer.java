@@ -175,7 +175,8 @@ public final class NodeServer implements AutoCloseable {
                     objects,
                     rpc,
                     rpcServer,
-                    routes, secrets.tokens(),
+                    routes,
+                    secrets.tokens(),
                     metrics,
                     problem)));
     routes.markComplete();

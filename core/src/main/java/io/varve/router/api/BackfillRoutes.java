@@ -147,7 +147,10 @@ record BackfillRoutes(
   private JobSpec specOf(Asked asked, Timeline timeline, TableView table, String askedBy) {
     LakeFolder folder = lake.open(asked.checkedUri());
     Interval interval = intervalOf(asked, timeline, table);
-    List<LakeFolder.Version> files = DataFiles.in(lake, asked.checkedUri());
+    List<LakeFolder.Version> files =
+        asked.appends()
+            ? DataFiles.toAppend(lake, asked.checkedUri())
+            : DataFiles.in(lake, asked.checkedUri());
     String statement =
         String.format(
             Locale.ROOT,

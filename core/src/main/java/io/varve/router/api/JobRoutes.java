@@ -78,7 +78,8 @@ record JobRoutes(CatalogLink catalog) {
     }
     return catalog
         .latest()
-        .thenApply(timeline -> HttpResponse.json(JobView.of(ownExport(request, timeline), nodesOf(timeline), null)));
+        .thenApply(timeline ->
+            HttpResponse.json(JobView.of(ownExport(request, timeline), nodesOf(timeline), null)));
   }
 
   private static Job ownExport(HttpRequest request, Timeline timeline) {
@@ -89,7 +90,8 @@ record JobRoutes(CatalogLink catalog) {
                 && Long.toString(job.id()).equals(request.path("id")))
         .findFirst()
         .orElseThrow(() ->
-            new VarveException(ErrorCode.FORBIDDEN, "This token can do that with no job but its own exports"));
+            new VarveException(
+                ErrorCode.FORBIDDEN, "This token can do that with no job but its own exports"));
   }
 
   /** So that what a job waits for names no stream. */
@@ -136,7 +138,8 @@ record JobRoutes(CatalogLink catalog) {
         request.access().includes(Access.WRITE)
             ? completedFuture(CatalogLink.idIn(request, "job"))
             : catalog.latest().thenApply(timeline -> ownExport(request, timeline).id());
-    return job.thenCompose(id -> catalog.write(new Command.CancelJob(id))).thenCompose(_ -> show(request));
+    return job.thenCompose(id -> catalog.write(new Command.CancelJob(id)))
+        .thenCompose(_ -> show(request));
   }
 
   private static Job find(Timeline timeline, long id) {

@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.timeline.Job;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
@@ -27,6 +26,7 @@ import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
 import io.varve.schema.Decimal;
+import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -92,7 +92,7 @@ record ExportEndpoint(
                                     requestId,
                                     contents,
                                     http)
-.meantFor(tables),
+                                .meantFor(tables),
                         Thread::startVirtualThread)
                     .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
                     .thenApply(Outcome.Done::commit))

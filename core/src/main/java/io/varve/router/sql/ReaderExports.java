@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import java.time.Duration;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
@@ -14,6 +13,7 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.transport.Protocols;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -77,8 +77,12 @@ final class ReaderExports {
     }
     checkedAt = System.nanoTime();
     for (Job job : timeline.jobs()) {
-      if (!job.finished() && job.spec().byAReader() && isRevoked(job.spec()) && ending.add(job.id())) {
-        var refusal = new Command.RefuseJob(job.id(), "its token was removed, or its rights changed");
+      if (!job.finished()
+          && job.spec().byAReader()
+          && isRevoked(job.spec())
+          && ending.add(job.id())) {
+        var refusal =
+            new Command.RefuseJob(job.id(), "its token was removed, or its rights changed");
         var _ = metadata.submit(refusal).whenComplete((_, _) -> ending.remove(job.id()));
       }
     }

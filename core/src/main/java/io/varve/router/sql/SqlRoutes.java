@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.objects.Lake;
 import io.varve.base.Budget;
 import io.varve.base.Clock;
 import io.varve.base.Pools;
@@ -13,6 +12,7 @@ import io.varve.cluster.streams.UnreadRecords;
 import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
+import io.varve.objects.Lake;
 import io.varve.query.exec.MemoryPool;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.Refusal;
@@ -67,9 +67,12 @@ public final class SqlRoutes {
     routes.add("POST", "/druid/v2/sql/task", Access.WRITE, tasks::submit);
     Lake lake = node.config().lake();
     String readerLocations = node.config().settings().getOrDefault(ReaderExports.SETTING, "");
-    var readers = new ReaderExports(lake, readerLocations, node.tokens(), node.identity().protocols(), metadata);
+    var readers =
+        new ReaderExports(
+            lake, readerLocations, node.tokens(), node.identity().protocols(), metadata);
     feed.subscribe(readers::onTimeline);
-    var exports = new ExportEndpoint(metadata, feed, session, node.objects(), lake, readers, cores, memory);
+    var exports =
+        new ExportEndpoint(metadata, feed, session, node.objects(), lake, readers, cores, memory);
     routes.add("POST", "/v1/exports", Access.TENANT, exports::submit);
     JdbcEndpoint jdbc = new JdbcEndpoint(service, metrics, memory);
     for (JdbcDialect dialect : JdbcDialect.values()) {

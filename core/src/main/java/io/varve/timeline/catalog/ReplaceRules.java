@@ -1,7 +1,5 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.TableView;
-import java.time.Duration;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
@@ -10,12 +8,14 @@ import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.LockBook.Arrival;
 import io.varve.timeline.catalog.LockBook.Balance;
 import io.varve.timeline.catalog.LockBook.Part;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,8 +126,8 @@ final class ReplaceRules {
   }
 
   /**
-   * Refuses rows that the next tick would drop. A bucket that still has rows may be corrected to its
-   * last moment, and a job is judged by the time of its request.
+   * Refuses rows that the next tick would drop. A bucket that still has rows may be corrected to
+   * its last moment, and a job is judged by the time of its request.
    */
   private void requireRetained(ReplaceLock lock, long start) {
     TableView table = state.table(lock.table());
@@ -136,7 +136,8 @@ final class ReplaceRules {
       return;
     }
     Job job = state.jobs.find(lock.job());
-    long now = Math.min(state.retentionMillis(), job == null ? Long.MAX_VALUE : job.submittedMillis());
+    long now =
+        Math.min(state.retentionMillis(), job == null ? Long.MAX_VALUE : job.submittedMillis());
     long horizon = table.schema().segmentGranularity().floor(now - retention.toMillis());
     Bucket bucket = table.bucket(start);
     if (start < horizon && (bucket == null || bucket.committed().isEmpty())) {

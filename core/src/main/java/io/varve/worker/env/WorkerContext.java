@@ -43,7 +43,9 @@ public record WorkerContext(
   }
 
   public WorkerContext withJobsOn(WorkerPool pool, Capacity within) {
-    return new WorkerContext(loop, random, metadata, session, objects, stores, prompt, tiers, pool, fetches, scratch, within, metrics);
+    return new WorkerContext(
+        loop, random, metadata, session, objects, stores, prompt, tiers, pool, fetches, scratch,
+        within, metrics);
   }
 
   /** Submits a command again and again until its outcome is known. */

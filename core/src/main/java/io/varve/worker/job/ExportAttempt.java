@@ -1,12 +1,12 @@
 package io.varve.worker.job;
 
-import io.varve.timeline.catalog.CatalogImage;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.objects.LakeFolder;
 import io.varve.schema.Slots;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.Node;
+import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Capacity;
@@ -93,8 +93,7 @@ final class ExportAttempt implements Sharing.Steps<List<Entry>> {
     return written
         .thenRunAsync(() -> draftMarkers(hasEnded), pool)
         .thenCompose(_ -> context.settle(new Command.RenewReplace(work.lock()), Outcome.Done.class))
-        .thenCompose(
-            _ -> context.jobs().forEach(List.copyOf(files), file -> publish(file.draft())))
+        .thenCompose(_ -> context.jobs().forEach(List.copyOf(files), file -> publish(file.draft())))
         .thenRunAsync(folder::discardDrafts, pool)
         .whenCompleteAsync(
             (_, failure) -> {

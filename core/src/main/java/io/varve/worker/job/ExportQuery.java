@@ -173,6 +173,7 @@ final class ExportQuery {
   }
 
   ParquetFiles filesTo(Consumer<WorkerApi.ExportedFile> written) {
-    return new ParquetFiles(folder, query.columns(), mark, context.capacity().heldBytes(), written);
+    return new ParquetFiles(
+        folder, query.columns(), mark, context.capacity().heldBytes(), runner.cancelled(), written);
   }
 }

@@ -59,7 +59,9 @@ final class FailedExports {
     context
         .loop()
         .await(
-            turns.take(context.loop(), () -> CompletableFuture.runAsync(folder::takeBack, context.fetches().executor())),
+            turns.take(
+                context.loop(),
+                () -> CompletableFuture.runAsync(folder::takeBack, context.fetches().executor())),
             _ -> {},
             failure -> {
               if (tries < TRIES && WorkerContext.isPassing(failure.code())) {

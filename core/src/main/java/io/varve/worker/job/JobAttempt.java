@@ -1,8 +1,5 @@
 package io.varve.worker.job;
 
-import org.jspecify.annotations.Nullable;
-import io.varve.worker.lake.ExportFolder;
-import java.util.Optional;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -18,6 +15,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Run;
 import io.varve.worker.env.WorkerContext;
+import io.varve.worker.lake.ExportFolder;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.InputSplitter;
 import io.varve.worker.rewrite.Rewriter;
@@ -26,7 +24,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -144,7 +144,8 @@ final class JobAttempt {
               "It was submitted before this cluster was restored or copied, and may have run since, so its folder was left alone. If that has no manifest, empty it and export again"));
     }
     return work.export()
-        .thenCompose(query -> claimed.thenComposeAsync(timeline -> export(query, timeline, helpers), context.loop()));
+        .thenCompose(query ->
+            claimed.thenComposeAsync(timeline -> export(query, timeline, helpers), context.loop()));
   }
 
   private CompletableFuture<?> export(ExportQuery query, Timeline timeline, List<Node> helpers) {

@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import java.util.stream.Stream;
 import io.varve.base.Texts;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.cluster.streams.UnreadRecords;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Claims queued jobs and runs them. Everything here runs on the loop.
@@ -76,7 +76,12 @@ public final class JobScheduler {
   private Timeline timeline = Timeline.EMPTY;
 
   public JobScheduler(
-      WorkerContext context, Peers peers, Prober prober, Lake lake, Streams streams, ReaderLane readers) {
+      WorkerContext context,
+      Peers peers,
+      Prober prober,
+      Lake lake,
+      Streams streams,
+      ReaderLane readers) {
     this.prober = prober;
     this.streams = streams;
     this.lake = lake;
@@ -208,7 +213,9 @@ public final class JobScheduler {
       String why =
           "An export by a token that may not write can run for %d s. Export less at a time"
               .formatted(readers.timeLimit().toSeconds());
-      context.loop().await(context.settle(new Command.AbortReplace(lock, why, false)), _ -> {}, _ -> {});
+      context
+          .loop()
+          .await(context.settle(new Command.AbortReplace(lock, why, false)), _ -> {}, _ -> {});
     }
   }
 

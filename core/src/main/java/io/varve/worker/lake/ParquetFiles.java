@@ -1,5 +1,7 @@
 package io.varve.worker.lake;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.output.ParquetEncoder;
 import io.varve.schema.Column;
@@ -11,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Writes rows as drafts of Parquet files, in their order. For one thread, which it blocks. */
@@ -26,6 +29,7 @@ public final class ParquetFiles implements RowWriter {
   private final String mark;
   private final long fileBytes;
   private final Consumer<WorkerApi.ExportedFile> written;
+  private final BooleanSupplier cancelled;
   private final List<BlockView> waiting = new ArrayList<>();
   private final List<byte[]> encoded = new ArrayList<>();
   private ParquetEncoder encoder;
@@ -39,12 +43,14 @@ public final class ParquetFiles implements RowWriter {
       List<Column> columns,
       String mark,
       long fileBytes,
+      BooleanSupplier cancelled,
       Consumer<WorkerApi.ExportedFile> written) {
     this.folder = folder;
     this.columns = columns;
     this.mark = mark;
     this.fileBytes = fileBytes;
     this.written = written;
+    this.cancelled = cancelled;
     encoder = newEncoder();
   }
 
@@ -58,6 +64,9 @@ public final class ParquetFiles implements RowWriter {
   }
 
   public void add(BlockView rows) {
+    if (cancelled.getAsBoolean()) {
+      throw new VarveException(ErrorCode.CANCELLED, "The export has ended");
+    }
     long groupBytes = fileBytes / LEAST_GROUPS_A_FILE;
     long bytes = rows.rows() > GROUP_ROWS ? Long.MAX_VALUE : plainBytes(rows);
     if (bytes > groupBytes && rows.rows() > 1) {

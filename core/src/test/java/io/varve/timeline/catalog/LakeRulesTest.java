@@ -141,7 +141,17 @@ final class LakeRulesTest {
 
   private Command exportBy(String reader) {
     var spec =
-        new JobSpec(TABLE, Interval.NONE, "request", null, Kind.EXPORT, Mode.COMMIT, null, null, reader, List.of(TABLE));
+        new JobSpec(
+            TABLE,
+            Interval.NONE,
+            "request",
+            null,
+            Kind.EXPORT,
+            Mode.COMMIT,
+            null,
+            null,
+            reader,
+            List.of(TABLE));
     return new Command.SubmitJob(world.request(), spec.byAReaderWith(1));
   }
 
@@ -153,7 +163,8 @@ final class LakeRulesTest {
     long attempt = claim(world.done(new Command.SubmitJob(world.request(), replace)));
     long outside = world.lock(World.hours(-3, -2));
 
-    assertThat(world.refuses(part(attempt, earlier), Reason.INVALID)).contains("behind the retention");
+    assertThat(world.refuses(part(attempt, earlier), Reason.INVALID))
+        .contains("behind the retention");
     world.refuses(part(outside, earlier - World.HOUR), Reason.INVALID);
     world.stage(world.lock(World.hours(-1, 0)), 0, H - World.HOUR, ids(7, 8));
   }

@@ -1,21 +1,18 @@
 package io.varve.worker.job;
 
-import io.varve.objects.LakeFolder;
-import io.varve.timeline.catalog.CatalogImage;
-import java.time.Duration;
-import io.varve.base.VarveException;
-import io.varve.base.ErrorCode;
-import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
 import io.varve.base.Tenant;
+import io.varve.base.VarveException;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.input.BackfillGuards;
 import io.varve.input.DataFiles;
+import io.varve.objects.LakeFolder;
 import io.varve.objects.MemoryLake;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
@@ -26,9 +23,11 @@ import io.varve.segment.SampleRows;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import io.varve.worker.Rig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LakeJobsTest {
@@ -186,7 +186,10 @@ final class LakeJobsTest {
 
     succeeds(rig.submit(Interval.ALL, "REPLACE INTO t OVERWRITE ALL SELECT DISTINCT * FROM t"));
 
-    assertThat(exports).map(rig.timeline()::job).filteredOn(job -> job.state() == Job.State.RUNNING).hasSize(2);
+    assertThat(exports)
+        .map(rig.timeline()::job)
+        .filteredOn(job -> job.state() == Job.State.RUNNING)
+        .hasSize(2);
     rig.loop.run(ReaderLane.USUAL_TIME_LIMIT.toMillis());
     assertThat(rig.timeline().job(exports.getFirst()).error()).contains("can run for 600 s");
   }
@@ -195,7 +198,17 @@ final class LakeJobsTest {
     var query = new SqlQuery("SELECT DISTINCT * FROM t", List.of(), SqlQuery.DEFAULT_ZONE, 0);
     String request = Mappers.JSON.writeValueAsString(new ExportRequest("r", reader, query, null));
     var spec =
-        new JobSpec(Rig.TABLE, Interval.NONE, request, null, JobSpec.Kind.EXPORT, JobSpec.Mode.COMMIT, null, null, reader, List.of(Rig.TABLE));
+        new JobSpec(
+            Rig.TABLE,
+            Interval.NONE,
+            request,
+            null,
+            JobSpec.Kind.EXPORT,
+            JobSpec.Mode.COMMIT,
+            null,
+            null,
+            reader,
+            List.of(Rig.TABLE));
     return rig.done(new Command.SubmitJob(++requests, spec.byAReaderWith(1)));
   }
 
