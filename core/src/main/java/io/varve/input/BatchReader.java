@@ -21,6 +21,9 @@ public final class BatchReader {
   public static final String ROW_TOO_LONG =
       "it is longer than the limit of " + (MAX_ROW_BYTES >> 20) + " MiB for one row";
 
+  /** The most text in one row, with what is derived or spelled out for it. */
+  public static final int MAX_ROW_CHARS = 8 << 20;
+
   /**
    * A batch's rows.
    *

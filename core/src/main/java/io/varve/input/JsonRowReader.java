@@ -61,6 +61,7 @@ final class JsonRowReader {
 
   /** Whatever this does not take is judged by {@link #addAlone}. */
   private boolean addPlain(byte[] bytes, int offset, int length) {
+    keys.startRecord();
     try {
       if (plain.read(bytes, offset, length)) {
         row.end();

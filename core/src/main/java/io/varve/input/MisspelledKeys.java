@@ -25,9 +25,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Rows are often sparse, so in a batch a key is cleared if any row has both. A stream's record
  * must be judged by itself, where {@code user_ip} may well be no slip for {@code user_id}. There
- * only {@link Likeness#SAME_WORDS} rejects it.
+ * only {@link Likeness#SAME_WORDS} rejects it. If every record has another near key, its stream can
+ * stop and say so.
  */
 final class MisspelledKeys {
+  /** Fewer may all lack an optional field by chance. */
+  static final int RECORDS_FOR_A_SUSPICION = 10;
+
   /** The keys of one object of a record. */
   final class Keys {
     private final FieldPaths object;
@@ -69,6 +73,12 @@ final class MisspelledKeys {
   private final SequencedMap<Miss, Long> firstLinesAlone = new LinkedHashMap<>();
   private long record = 1;
 
+  /** What this record has alone, and every earlier one of a stream had too. */
+  private final Set<Miss> aloneAgain = new LinkedHashSet<>();
+
+  private final Set<Miss> alwaysAlone = new LinkedHashSet<>();
+  private long taken;
+
   private MisspelledKeys(InputLayout layout, @Nullable LongSupplier line) {
     this.layout = layout;
     this.line = line;
@@ -86,6 +96,7 @@ final class MisspelledKeys {
   void startRecord() {
     record++;
     entered.clear();
+    aloneAgain.clear();
   }
 
   /** For an object or a map, whose keys the caller then adds. */
@@ -156,6 +167,8 @@ final class MisspelledKeys {
           clear(miss);
         } else if (rejects(miss)) {
           throw new BadValue(complaint(miss));
+        } else if (line == null && isWatched(miss)) {
+          aloneAgain.add(miss);
         } else if (line != null
             && isWatched(miss)
             && firstLinesAlone.size() < NearNames.MAX_REMEMBERED) {
@@ -172,7 +185,9 @@ final class MisspelledKeys {
   private boolean isWatched(Miss miss) {
     boolean waived =
         miss.likeness() == Likeness.COLUMNS_NAME && layout.provenance().said() == RowKind.EVENTS;
-    return line != null && !waived && !cleared.contains(miss);
+    return line == null
+        ? taken == 0 || alwaysAlone.contains(miss)
+        : !waived && !cleared.contains(miss);
   }
 
   private void clear(Miss miss) {
@@ -207,6 +222,25 @@ final class MisspelledKeys {
         ? Provenance.askingWhich(has + ", which is the path of that column")
         : "%s: correct the key or, if it is another field, give %s as null or add a column for %s"
             .formatted(has, BadValue.quote(miss.meant().shown()), BadValue.quote(miss.written()));
+  }
+
+  /** Notes that a stream's record was not rejected. */
+  void takeRecord() {
+    if (taken++ == 0) {
+      alwaysAlone.addAll(aloneAgain);
+    } else if (!alwaysAlone.isEmpty()) {
+      alwaysAlone.retainAll(aloneAgain);
+    }
+  }
+
+  /** A sentence about each near key that all of a stream's records have had in a column's place. */
+  List<String> suspicions() {
+    return alwaysAlone.stream()
+        .filter(_ -> taken >= RECORDS_FOR_A_SUSPICION)
+        .map(miss ->
+            "every record has %s and none has %s, so its column would be null. Correct the column's 'path' or, if that is another field, add an unstored column for it"
+                .formatted(BadValue.quote(miss.written()), BadValue.quote(miss.meant().shown())))
+        .toList();
   }
 
   /** At the end of a batch. */

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** Puts a list's, a map's or a struct's values together from its leaves, in one row group. */
 final class ParquetNest {
   private static final int PAGE_ROWS = 4_096;
-  private static final int PAGE_CHARS = 1 << 20;
 
   private interface Entry {
     void read() throws IOException;
@@ -106,10 +105,10 @@ final class ParquetNest {
     };
   }
 
-  /** The next rows' values. */
-  ParquetValues next() throws IOException {
+  /** The next rows' values, which end soon after so much text. */
+  ParquetValues next(long pageChars) throws IOException {
     List<@Nullable String> texts = new ArrayList<>();
-    for (long chars = 0; row < endRow && texts.size() < PAGE_ROWS && chars < PAGE_CHARS; row++) {
+    for (long chars = 0; row < endRow && texts.size() < PAGE_ROWS && chars < pageChars; row++) {
       try {
         NestedWriter value = speller.open(column);
         readField(root, value);

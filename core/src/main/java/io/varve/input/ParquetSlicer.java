@@ -32,6 +32,12 @@ final class ParquetSlicer {
 
   private static final int LEAST_BLOCK_BYTES = 64 << 10;
 
+  /**
+   * Nested values are spelled out for each row, also those that a dictionary repeats. So this much
+   * of them ends a slice at any row.
+   */
+  private static final int MAX_SPELLED_BYTES = 16 << 20;
+
   /** Rows that lie within one page of each column, from an index of each. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Run(long firstRow, int rows, ParquetValues[] pages, int[] starts) {}
@@ -59,11 +65,13 @@ final class ParquetSlicer {
   private final List<Field> fields;
   private final List<ColumnSchema> leaves;
   private final int sliceRows;
+  private final long maxSpelledBytes;
   private final RowFile.Decoders slices;
   private final RowFile.Memory memory;
   private List<Run> runs = new ArrayList<>();
   private int rows;
   private long textBytes;
+  private long spelledBytes;
   private long heldBytes;
 
   private ParquetSlicer(
@@ -80,6 +88,7 @@ final class ParquetSlicer {
     this.sliceRows = sliceRows;
     this.slices = slices;
     this.memory = memory;
+    maxSpelledBytes = Math.min(MAX_SPELLED_BYTES, memory.limit() / 4);
   }
 
   /** Reads the row groups that start in the part. */
@@ -241,12 +250,15 @@ final class ParquetSlicer {
       }
       runs.add(new Run(group.firstRow() + done, count, pages.clone(), starts.clone()));
       for (int i = 0; i < pages.length; i++) {
-        textBytes += pages[i].textBytes(starts[i], count);
+        long text = pages[i].textBytes(starts[i], count);
+        textBytes += text;
+        spelledBytes += ParquetNest.isNested(fields.get(i).node()) ? text : 0;
         starts[i] += count;
       }
       rows += count;
       done += count;
-      if (rows % step == 0 && (rows >= sliceRows || textBytes >= RowFile.SLICE_BYTES)) {
+      if (spelledBytes >= maxSpelledBytes
+          || (rows % step == 0 && (rows >= sliceRows || textBytes >= RowFile.SLICE_BYTES))) {
         endSlice(total);
       }
     }
@@ -264,19 +276,33 @@ final class ParquetSlicer {
       }
       readers.add(
           ParquetNest.isNested(field.node())
-              ? new ParquetNest(
+              ? spelled(
+                  new ParquetNest(
                       field.column(),
                       field.node(),
                       field.leaves(),
                       pages,
                       new RowAssembler(table, TimeWindow.ANY),
                       group.firstRow(),
-                      group.rows())
-                  ::next
+                      group.rows()))
               : () ->
                   ParquetValues.of(field.column(), field.leaves().getFirst(), pages.getFirst()));
     }
     return readers;
+  }
+
+  /** The pages of all nested columns together are a small part of a slice, but for huge rows. */
+  private Values spelled(ParquetNest nest) {
+    long nested = fields.stream().filter(field -> ParquetNest.isNested(field.node())).count();
+    long pageChars = Math.ceilDiv(maxSpelledBytes, 8 * nested);
+    long[] held = {0};
+    return () -> {
+      ParquetValues page = nest.next(pageChars);
+      long bytes = page.textBytes(0, page.size());
+      hold(bytes - held[0]);
+      held[0] = bytes;
+      return page;
+    };
   }
 
   private void hold(long moreBytes) {
@@ -297,29 +323,39 @@ final class ParquetSlicer {
     runs = new ArrayList<>();
     rows = 0;
     textBytes = 0;
+    spelledBytes = 0;
   }
 
   private static void decode(List<Run> slice, RowAssembler row) {
     IdentityHashMap<byte[][], ParquetValues.Fitted> fitted = new IdentityHashMap<>();
     for (Run run : slice) {
-      int first = row.builder().rows();
-      try {
-        decode(run, 0, run.rows(), row, fitted);
-      } catch (BadValue _) {
-        // Row by row, to find the first that is bad.
-        row.builder().moveTo(first);
-        for (int index = 0; index < run.rows(); index++) {
-          try {
-            decode(run, index, 1, row, fitted);
-          } catch (BadValue bad) {
-            throw BatchReader.badRow(run.firstRow() + index + 1, bad.getMessage());
-          }
+      for (int done = 0; done < run.rows(); ) {
+        int first = row.builder().rows();
+        try {
+          done += decode(run, done, run.rows() - done, row, fitted);
+        } catch (BadValue _) {
+          row.discardFrom(first, first + run.rows() - done);
+          decodeOneByOne(run, done, row, fitted);
+          done = run.rows();
         }
       }
     }
   }
 
-  private static void decode(
+  /** Finds the first row that is bad. */
+  private static void decodeOneByOne(
+      Run run, int from, RowAssembler row, IdentityHashMap<byte[][], ParquetValues.Fitted> fitted) {
+    for (int index = from; index < run.rows(); ) {
+      try {
+        index += decode(run, index, 1, row, fitted);
+      } catch (BadValue bad) {
+        throw BatchReader.badRow(run.firstRow() + index + 1, bad.getMessage());
+      }
+    }
+  }
+
+  /** Says how many rows it took, which are fewer if a piece has ended. */
+  private static int decode(
       Run run,
       int from,
       int count,
@@ -328,6 +364,10 @@ final class ParquetSlicer {
     for (int i = 0; i < run.pages().length; i++) {
       run.pages()[i].put(run.starts()[i] + from, count, row, fitted);
     }
-    row.endRows(count);
+    int ended = row.endRows(count);
+    if (ended < count) {
+      fitted.clear();
+    }
+    return ended;
   }
 }

@@ -73,11 +73,17 @@ final class ProtobufRecord {
   /** A default is no time, and is not what a required column asks for. */
   private @Nullable Object valueOf(FieldDescriptor field, ProtobufFields fields, FieldPaths place) {
     int column = place.column();
+    if (fields.has(field) || column == FieldPaths.NO_COLUMN) {
+      return fields.find(field);
+    }
     boolean needsOwn =
-        column != FieldPaths.NO_COLUMN
-            && (row.type(column) == ColumnType.TIMESTAMP
-                || (row.isRequired(column) && field.hasDefaultValue()));
-    return needsOwn && !fields.has(field) ? null : fields.find(field);
+        row.type(column) == ColumnType.TIMESTAMP
+            || (field.hasDefaultValue() && row.isRequired(column));
+    Object standIn = needsOwn ? null : fields.find(field);
+    if (standIn != null) {
+      row.noteUnset(column);
+    }
+    return standIn;
   }
 
   private static List<SourceField> fieldsOf(Descriptor type) {

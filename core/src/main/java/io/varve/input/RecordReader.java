@@ -3,6 +3,7 @@ package io.varve.input;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import io.varve.values.BadValue;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Collects rows from a stream's records, one at a time. It belongs to one thread. */
@@ -17,11 +18,13 @@ public final class RecordReader {
   private JsonRowReader json;
   private int longest;
   private long filtered;
+  private long bytesOfPieces;
+  private @Nullable String objection;
 
   public RecordReader(TableSchema schema) {
     layout = InputLayout.ofEvents(schema);
     keys = MisspelledKeys.ofRecords(layout);
-    row = new RowAssembler(layout, window, _ -> true);
+    row = new RowAssembler(layout, window, this::keep);
     json = new JsonRowReader(row, keys);
   }
 
@@ -33,6 +36,16 @@ public final class RecordReader {
    */
   public @Nullable String add(byte[] record, @Nullable WriterSchema schema) {
     longest = Math.max(longest, record.length);
+    String problem = read(record, schema);
+    if (problem == null) {
+      keys.takeRecord();
+    } else if (row.objection() != null) {
+      objection = row.objection();
+    }
+    return problem;
+  }
+
+  private @Nullable String read(byte[] record, @Nullable WriterSchema schema) {
     if (schema == null) {
       String problem = json.add(record, 0, record.length);
       return problem != null && WriterSchema.idOf(record) >= 0
@@ -51,6 +64,26 @@ public final class RecordReader {
     }
   }
 
+  private boolean keep(RowBatch piece) {
+    bytesOfPieces += piece.heapBytes();
+    return true;
+  }
+
+  /** About how much memory the records since the last {@link #finish} have been made into. */
+  public long madeBytes() {
+    return bytesOfPieces + row.charsOfPiece();
+  }
+
+  /** Why the table's definition cannot be applied to such records, once one has shown that. */
+  public @Nullable String objection() {
+    return objection;
+  }
+
+  /** The keys that seem misspelled in all records so far. No row depends on that. */
+  public List<String> suspicions() {
+    return keys.suspicions();
+  }
+
   public void setWindow(TimeWindow window) {
     this.window = window;
     row.setWindow(window);
@@ -65,9 +98,10 @@ public final class RecordReader {
   public RowBatch finish() {
     RowBatch rows = row.finish();
     filtered = row.takeFiltered();
+    bytesOfPieces = 0;
     if (longest > LONG_RECORD_BYTES) {
       longest = 0;
-      row = new RowAssembler(layout, window, _ -> true);
+      row = new RowAssembler(layout, window, this::keep);
       json = new JsonRowReader(row, keys);
     }
     return rows;

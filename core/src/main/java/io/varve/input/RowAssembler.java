@@ -59,7 +59,10 @@ final class RowAssembler {
   private EventTimes eventTimes;
   private EventTimes otherTimes;
   private final RowBatchBuilder builder;
-  private final @Nullable Predicate<RowBatch> keep;
+  private final Predicate<RowBatch> keep;
+  private final long pieceCells;
+  private final long pieceChars;
+  private final int[] textColumns;
   private final List<RowBatch> pieces = new ArrayList<>();
 
   /** The last attempt at a row that named each column, which saves clearing flags for each row. */
@@ -76,7 +79,16 @@ final class RowAssembler {
   private @Nullable NestedWriter open;
   private long attempt = 1;
 
+  /** The text that was made for this piece, also for rows that were dropped or bad. */
   private long chars;
+
+  /** What ending its rows has added to that. Whoever fills them by columns bounds the rest. */
+  private long derivedChars;
+
+  private long rowChars;
+  private boolean byColumns;
+  private int unsetRequired = FieldPaths.NO_COLUMN;
+  private @Nullable String objection;
   private char[] ascii = {};
 
   private List<Partitions.Value> partitions = List.of();
@@ -85,18 +97,24 @@ final class RowAssembler {
     this(InputLayout.ofEvents(schema), window, _ -> true);
   }
 
-  /** For at most about so many rows, which are then gathered in one piece. */
-  RowAssembler(InputLayout layout, TimeWindow window, int rows) {
-    this(layout, window, null, rows);
+  /** For a file's slice of at most about so many rows, whose pieces end only at so much text. */
+  RowAssembler(
+      InputLayout layout, TimeWindow window, int rows, long pieceChars, Predicate<RowBatch> keep) {
+    this(layout, window, rows, Long.MAX_VALUE, pieceChars, keep);
   }
 
   /** {@code keep} sees each piece as it ends, and says whether {@link #finish} should return it. */
   RowAssembler(InputLayout layout, TimeWindow window, Predicate<RowBatch> keep) {
-    this(layout, window, keep, 0);
+    this(layout, window, 0, PIECE_CELLS, PIECE_CHARS, keep);
   }
 
   private RowAssembler(
-      InputLayout layout, TimeWindow window, @Nullable Predicate<RowBatch> keep, int rows) {
+      InputLayout layout,
+      TimeWindow window,
+      int rows,
+      long pieceCells,
+      long pieceChars,
+      Predicate<RowBatch> keep) {
     this.layout = layout;
     TableSchema schema = layout.input();
     storedWidth = layout.table().columns().size();
@@ -115,10 +133,16 @@ final class RowAssembler {
     claimedBy = new long[types.length];
     namedAlways = new boolean[types.length];
     this.keep = keep;
+    this.pieceCells = pieceCells;
+    this.pieceChars = pieceChars;
+    textColumns =
+        IntStream.range(0, types.length)
+            .filter(column -> types[column] == ColumnType.STRING)
+            .toArray();
     transformer =
         layout.table().transform() == null
             ? null
-            : new RowTransformer(layout, builder, this::isNamed);
+            : new RowTransformer(layout, builder, this::isNamed, this::chargeRow);
   }
 
   void setWindow(TimeWindow window) {
@@ -202,9 +226,40 @@ final class RowAssembler {
   /** For text that is as a {@link NestedWriter} spells it. */
   void setNested(int column, @Nullable String text) {
     if (text != null) {
+      charge(text.length());
       builder.putString(column, text);
-      chars += text.length();
     }
+  }
+
+  /** Rows that are filled column by column are added up as they end. */
+  private void charge(int length) {
+    if (byColumns) {
+      chars += length;
+    } else {
+      chargeRow(length);
+    }
+  }
+
+  private void chargeRow(int length) {
+    chars += length;
+    rowChars += length;
+    if (rowChars > BatchReader.MAX_ROW_CHARS) {
+      throw new BadValue(
+          "the row has over "
+              + BatchReader.MAX_ROW_CHARS
+              + " characters of text, with its derived and JSON values");
+    }
+  }
+
+  private void addUpRow() {
+    for (int column : textColumns) {
+      rowChars += builder.isPut(column) ? builder.stringPut(column).length() : 0;
+    }
+    chargeRow(0);
+  }
+
+  long charsOfPiece() {
+    return chars;
   }
 
   private boolean inJson() {
@@ -219,6 +274,7 @@ final class RowAssembler {
   private void putString(int column, String text) {
     Nested type = nested[column];
     if (type == null) {
+      charge(text.length());
       builder.putString(column, text);
     } else if (open != null) {
       open.addString(text);
@@ -315,8 +371,8 @@ final class RowAssembler {
       putString(column, new String(text, offset, length));
     } else if (types[column] == ColumnType.STRING) {
       BadValue.requireUnicode(text, offset, length);
+      charge(length);
       builder.putString(column, text, offset, length);
-      chars += length;
     } else if (Numbers.isSmallInteger(text, offset, length)) {
       setInteger(column, Numbers.smallInteger(text, offset, length));
     } else {
@@ -367,7 +423,6 @@ final class RowAssembler {
       String text = new String(bytes, UTF_8);
       if (text.indexOf('\uFFFD') < 0) {
         putString(column, text);
-        chars += text.length();
         return;
       }
     }
@@ -536,6 +591,7 @@ final class RowAssembler {
 
   /** For a reader that fills rows column by column, and then ends them with {@link #endRows}. */
   RowBatchBuilder builder() {
+    byColumns = true;
     return builder;
   }
 
@@ -544,13 +600,41 @@ final class RowAssembler {
     return types[column] == ColumnType.LONG && decimals[column] == null;
   }
 
-  /** Ends the current row and those after it, in an assembler of one piece. */
-  void endRows(int count) {
+  /**
+   * Ends the current row and those after it, and says how many. They are fewer if the piece ends
+   * among them, and the others must then be filled again.
+   */
+  int endRows(int count) {
+    int filled = builder.rows() + count;
     for (int i = 0; i < count; i++) {
+      if (derivedChars >= pieceChars) {
+        endPiece(filled);
+        return i;
+      }
+      // No row has more text than its piece, so most need not be added up.
+      if (transformer != null || chars > BatchReader.MAX_ROW_CHARS) {
+        addUpRow();
+      }
+      long read = chars;
       complete();
+      derivedChars += chars - read;
       builder.endRow();
       startRow();
     }
+    return count;
+  }
+
+  /** For a field that is 0 or was never set, which its format cannot tell apart. */
+  void noteUnset(int column) {
+    InputField declared = layout.input().columns().get(column).input();
+    if (declared != null && declared.required()) {
+      unsetRequired = column;
+    }
+  }
+
+  /** Why the table's definition cannot be applied to this input, once a row has shown that. */
+  @Nullable String objection() {
+    return objection;
   }
 
   private void complete() {
@@ -565,6 +649,12 @@ final class RowAssembler {
     if (!builder.isPut(TIME)) {
       throw new BadValue("the time is missing").inColumn(fieldNames.get(TIME));
     }
+    if (unsetRequired != FieldPaths.NO_COLUMN) {
+      objection =
+          "column %s cannot be required, since its Protobuf field is not optional, and so looks the same whether it is unset, 0 or empty. Remove 'required' from the column"
+              .formatted(BadValue.quote(fieldNames.get(unsetRequired)));
+      throw new BadValue(objection);
+    }
     for (int column : required) {
       if (!builder.isPut(column) && (column < storedWidth || !layout.holdsStoredRows())) {
         throw BadValue.missing().inColumn(fieldNames.get(column));
@@ -576,8 +666,8 @@ final class RowAssembler {
     complete();
     builder.endRow();
     startRow();
-    if (keep != null && (builder.rows() * types.length >= PIECE_CELLS || chars >= PIECE_CHARS)) {
-      endPiece();
+    if ((long) builder.rows() * types.length >= pieceCells || chars >= pieceChars) {
+      endPiece(builder.rows());
     }
   }
 
@@ -587,15 +677,29 @@ final class RowAssembler {
     startRow();
   }
 
-  private void startRow() {
-    attempt++;
+  /** Forgets rows that were filled column by column, and goes back to the first of them. */
+  void discardFrom(int first, int end) {
+    dropped.clear(first, end);
+    for (int row = end - 1; row >= first; row--) {
+      builder.moveTo(row);
+      discard();
+    }
   }
 
-  private void endPiece() {
+  private void startRow() {
+    attempt++;
+    rowChars = 0;
+    unsetRequired = FieldPaths.NO_COLUMN;
+  }
+
+  /** {@code filled} rows have cells, of which the last may not have been ended. */
+  private void endPiece(int filled) {
     RowBatch piece = transformer == null ? builder.build() : stored(builder.build());
+    builder.moveTo(filled);
     builder.clear();
     chars = 0;
-    if (keep == null || keep.test(piece)) {
+    derivedChars = 0;
+    if (keep.test(piece)) {
       pieces.add(piece);
     }
   }
@@ -622,7 +726,7 @@ final class RowAssembler {
   }
 
   RowBatch finish() {
-    endPiece();
+    endPiece(builder.rows());
     RowBatch all = pieces.size() == 1 ? pieces.getFirst() : RowBatch.concat(pieces);
     pieces.clear();
     return all;

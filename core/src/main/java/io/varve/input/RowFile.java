@@ -13,9 +13,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -54,10 +57,23 @@ public final class RowFile {
    */
   public record Rows(RowBatch batch, Set<Integer> named, boolean filtered) {}
 
+  /** Some of a file's rows, which are read on demand. That throws at a bad row. */
+  public interface Slice extends Supplier<Rows> {
+    /** Derived columns may make far more text than was read. A piece ends soon after so much. */
+    void read(long pieceChars, Consumer<Rows> pieces);
+
+    /** In one piece. */
+    @Override
+    default Rows get() {
+      List<Rows> whole = new ArrayList<>();
+      read(Long.MAX_VALUE, whole::add);
+      return whole.getFirst();
+    }
+  }
+
   /** Hears of each slice, and of the share of the file that ends with it. */
   public interface Slices {
-    /** {@code slice} throws at a bad row. */
-    void accept(Supplier<Rows> slice, double share);
+    void accept(Slice slice, double share);
   }
 
   /** Puts a slice's rows into an assembler. */
@@ -184,13 +200,23 @@ public final class RowFile {
     List<Partitions.Value> partitions = part.partitions().of(layout);
     return (decoder, rows, share) ->
         slices.accept(
-            () -> {
+            (pieceChars, pieces) -> {
               try {
-                RowAssembler row = new RowAssembler(layout, window, rows);
+                // Only the last piece tells what the whole slice names and drops.
+                List<RowBatch> latest = new ArrayList<>();
+                Predicate<RowBatch> keep =
+                    piece -> {
+                      latest.forEach(earlier -> pieces.accept(new Rows(earlier, Set.of(), false)));
+                      latest.clear();
+                      latest.add(piece);
+                      return false;
+                    };
+                RowAssembler row = new RowAssembler(layout, window, rows, pieceChars, keep);
                 row.setPartitions(partitions);
-
                 decoder.decode(row);
-                return new Rows(row.finish(), row.namedColumns(), row.takeFiltered() > 0);
+                var _ = row.finish();
+                pieces.accept(
+                    new Rows(latest.getFirst(), row.namedColumns(), row.takeFiltered() > 0));
               } catch (IOException | VarveException e) {
                 throw named(file, e);
               }

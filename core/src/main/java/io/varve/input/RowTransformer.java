@@ -19,7 +19,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,24 +34,35 @@ final class RowTransformer {
 
   private static final int SPARE_CHARS = 1_024;
 
+  /** What one step, and all steps together, may keep of earlier rows' strings. */
+  private static final int KEPT_BYTES = 256 << 10;
+
+  private static final int KEPT_BYTES_IN_ALL = 4 << 20;
+
   /**
    * An expression, or the filter.
    *
    * @param namesake the column that reads a field with this one's name, or else its own
    */
-  private record Step(int column, int namesake, boolean readsUnstored, RowEvaluator evaluator) {}
+  private record Step(
+      int column, int namesake, boolean readsUnstored, Supplier<RowEvaluator> compiler) {}
 
   private final InputLayout layout;
   private final List<Step> steps = new ArrayList<>();
   private final RowBatchBuilder row;
+  private final List<RowEvaluator> evaluators = new ArrayList<>();
   private final IntPredicate isNamed;
+  private final IntConsumer onText;
   private final int mark;
   private final int[] inputs;
 
   /** The unstored columns whose fields no row of the table has. */
   private final int[] onlyInEvents;
 
-  RowTransformer(InputLayout layout, RowBatchBuilder row, IntPredicate isNamed) {
+  /** {@code onText} hears the length of each derived string, and may refuse it. */
+  RowTransformer(
+      InputLayout layout, RowBatchBuilder row, IntPredicate isNamed, IntConsumer onText) {
+    this.onText = onText;
     this.layout = layout;
     this.row = row;
     this.isNamed = isNamed;
@@ -60,7 +73,8 @@ final class RowTransformer {
     BitSet unstored = new BitSet();
     unstored.set(mark + 1, width);
     Map<String, Integer> fields = fieldsByWords();
-    for (TransformStep step : SqlPlanner.planTransform(layout.table())) {
+    List<TransformStep> planned = SqlPlanner.planTransform(layout.table());
+    for (TransformStep step : planned) {
       int column = step.column();
       boolean stored = column != TransformStep.WHERE && layout.isStored(column);
       int namesake =
@@ -75,11 +89,14 @@ final class RowTransformer {
               column,
               namesake,
               stored && read.of(column).nextSetBit(mark) >= 0,
-              new RowEvaluator(
-                  step.expr(),
-                  new Bindings(step.params(), Functions.LIBRARY),
-                  Exprs.columnsOf(step.expr()).stream().toArray(),
-                  width)));
+              () ->
+                  new RowEvaluator(
+                      step.expr(),
+                      new Bindings(step.params(), Functions.LIBRARY),
+                      Exprs.columnsOf(step.expr()).stream().toArray(),
+                      width,
+                      Math.min(KEPT_BYTES, KEPT_BYTES_IN_ALL / planned.size()))));
+      evaluators.add(steps.getLast().compiler.get());
     }
     onlyInEvents = unstored.stream().toArray();
   }
@@ -129,15 +146,17 @@ final class RowTransformer {
       requireNoUnstoredValue();
       return true;
     }
-    for (Step step : steps) {
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      RowEvaluator evaluator = evaluators.get(index);
       try {
-        boolean hasValue = step.evaluator.evaluate(row);
+        boolean hasValue = evaluator.evaluate(row);
         if (step.column != TransformStep.WHERE) {
-          if (doubted && layout.isStored(step.column) && changes(step, hasValue)) {
+          if (doubted && layout.isStored(step.column) && changes(step, hasValue, evaluator)) {
             throw mayComeBack("'expr' would change its " + quoted(step.column));
           }
-          put(step.column, hasValue, step.evaluator);
-        } else if (!hasValue || step.evaluator.value() == 0) {
+          put(step.column, hasValue, evaluator);
+        } else if (!hasValue || evaluator.value() == 0) {
           if (doubted) {
             throw mayComeBack("'where' would drop it");
           }
@@ -148,6 +167,10 @@ final class RowTransformer {
             ? new BadValue("the table's 'where' fails: " + failure.getMessage())
             : new BadValue("its 'expr' fails: " + failure.getMessage())
                 .inColumn(layout.names().get(step.column));
+      } finally {
+        if (evaluator.isBloated()) {
+          evaluators.set(index, step.compiler.get());
+        }
       }
     }
     return true;
@@ -195,7 +218,7 @@ final class RowTransformer {
   }
 
   /** Whether the row has a field with a derived column's name, and another value in it. */
-  private boolean changes(Step step, boolean hasValue) {
+  private boolean changes(Step step, boolean hasValue, RowEvaluator evaluator) {
     int brought = isNamed.test(step.column) ? step.column : step.namesake;
     if (!isNamed.test(brought) || (!hasValue && !row.isPut(brought))) {
       return false;
@@ -207,8 +230,8 @@ final class RowTransformer {
       return true;
     }
     return columns.get(brought).type() == ColumnType.STRING
-        ? !row.stringPut(brought).equals(step.evaluator.text())
-        : row.valuePut(brought) != step.evaluator.value();
+        ? !row.stringPut(brought).equals(evaluator.text())
+        : row.valuePut(brought) != evaluator.value();
   }
 
   private void put(int column, boolean hasValue, RowEvaluator evaluator) {
@@ -218,6 +241,7 @@ final class RowTransformer {
       row.putLong(column, evaluator.value());
     } else if (evaluator.text().length()
         <= Math.min(BatchReader.MAX_ROW_BYTES - 1, SPARE_CHARS + GROWTH * evaluator.charsRead())) {
+      onText.accept(evaluator.text().length());
       row.putString(column, evaluator.text());
     } else {
       throw VarveException.badInput("Its text is far longer than what it reads");

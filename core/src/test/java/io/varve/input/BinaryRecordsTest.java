@@ -161,10 +161,15 @@ class BinaryRecordsTest {
                     "meta {at {seconds: 2 nanos: 5000000}} user {id: 4000000000 geo {name: ROME}} items {} items {price {}}"),
                 schema))
         .isNull();
-    assertThat(reader.add(protobuf("meta {at {}} user {} items {} items {}"), schema)).isNull();
+    assertThat(reader.add(protobuf("meta {at {}} user {id: 1 geo {}} items {} items {}"), schema))
+        .isNull();
+    assertThat(reader.objection()).isNull();
+    assertThat(reader.add(protobuf("meta {at {}} user {}"), schema))
+        .contains("cannot be required")
+        .isEqualTo(reader.objection());
     assertThat(reader.add(protobuf("meta {at {}}"), schema)).contains("required");
     assertThat(Inputs.cells(reader.finish()))
-        .containsExactly(asList(2_005L, 4_000_000_000L, 0.0, "ROME"), asList(0L, 0L, null, null));
+        .containsExactly(asList(2_005L, 4_000_000_000L, 0.0, "ROME"), asList(0L, 1L, null, "OSLO"));
   }
 
   @Test

@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 final class FormatsAgreeTest {
   private static final int TABLES = 40;
-  private static final int EVENTS = 4;
+  private static final int EVENTS = MisspelledKeys.RECORDS_FOR_A_SUSPICION;
   private static final long TIME = 1_799_000_000_000L;
   private static final List<String> WORDS =
       List.of(
@@ -297,15 +297,14 @@ final class FormatsAgreeTest {
     }
     List<Map<String, Object>> events = events(path, false);
     Map<String, Object> first = events.getFirst();
-    if (change != Change.MISSPELLED && change != Change.COLUMNS_NAME) {
-      routes.put("a stream of JSON", () -> stream(events, EventWriters::json, null));
-      routes.put(
-          "a stream of Avro",
-          () -> stream(events, EventWriters::avro, EventWriters.avroSchema(first)));
-      routes.put(
-          "a stream of Protobuf",
-          () -> stream(events, EventWriters::protobuf, EventWriters.protobufSchema(first)));
-    }
+
+    routes.put("a stream of JSON", () -> stream(events, EventWriters::json, null));
+    routes.put(
+        "a stream of Avro",
+        () -> stream(events, EventWriters::avro, EventWriters.avroSchema(first)));
+    routes.put(
+        "a stream of Protobuf",
+        () -> stream(events, EventWriters::protobuf, EventWriters.protobufSchema(first)));
     return routes;
   }
 
@@ -327,6 +326,9 @@ final class FormatsAgreeTest {
       if (problem != null) {
         throw VarveException.badInput(problem);
       }
+    }
+    if (!reader.suspicions().isEmpty()) {
+      throw VarveException.badInput(reader.suspicions().getFirst());
     }
     return reader.finish();
   }

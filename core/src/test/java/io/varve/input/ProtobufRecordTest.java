@@ -14,7 +14,6 @@ import com.google.protobuf.StructProto;
 import com.google.protobuf.TextFormat;
 import com.google.type.MoneyProto;
 import com.sun.management.ThreadMXBean;
-import io.varve.known.KnownBug;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
@@ -296,7 +295,6 @@ class ProtobufRecordTest {
   }
 
   @Test
-  @KnownBug(id = "N671", failsWith = "the complaint about the absent number")
   void aRequiredColumnRejectsAProto3NumberThatWasNeverSet() throws Exception {
     assertThat(complaintWithoutSpend("")).as("the complaint about the absent number").isNotNull();
   }

@@ -3,7 +3,6 @@ package io.varve.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.known.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,8 +36,31 @@ final class RecordKeysTest {
   }
 
   @Test
-  @KnownBug(id = "N963", failsWith = "the complaint about the slip")
-  void aKeyWithAWrongLetterIsRejected() {
-    assertThat(complaint("\"prize\": 1")).as("the complaint about the slip").isNotNull();
+  void aKeyWithAWrongLetterIsSuspectedWhileEveryRecordHasIt() {
+    for (int i = 0; i < MisspelledKeys.RECORDS_FOR_A_SUSPICION; i++) {
+      assertThat(reader.suspicions()).isEmpty();
+      assertThat(complaint("\"prize\": 1")).isNull();
+      assertThat(complaint("\"price\": \"x\"")).isNotNull();
+    }
+    assertThat(reader.suspicions())
+        .singleElement()
+        .asString()
+        .contains("has 'prize' and none has 'price'");
+
+    assertThat(complaint("\"price\": 1")).isNull();
+    assertThat(complaint("\"prize\": 1")).isNull();
+    assertThat(reader.suspicions()).isEmpty();
+  }
+
+  @Test
+  void aMapsKeyIsJudgedAsARecordsIs() {
+    var schema =
+        new AvroSchema(
+            """
+            {"type": "map", "values": "long"}
+            """,
+            List.of());
+    byte[] record = {0, 0, 0, 0, 1, 4, 4, 't', 's', 10, 12, 'u', 's', 'e', 'r', 'I', 'd', 2, 0};
+    assertThat(reader.add(record, schema)).contains("has 'userId' but no 'user_id'");
   }
 }

@@ -37,6 +37,9 @@ public final class FileReader {
   private static final int SMALLEST_PIECES_PER_LARGEST = 16;
   private static final int MOST_FILES_A_PIECE = 256;
 
+  /** Two batches of rows exist at a time, at up to two bytes a character, beside their source. */
+  private static final int BATCHES_IN_THE_LIMIT = 8;
+
   /** A large text's segments are staged as they come, since an upload expires. */
   private static final int SEGMENTS_A_STAGING = 16;
 
@@ -139,7 +142,13 @@ public final class FileReader {
         survey.add(FileSurvey.Findings.none(file.name()));
         var part = new RowFile.Part(file, range.from(), range.to(), partitions);
         RowFile.slice(
-            part, schema, provenance, window, this, (slice, _) -> add(file.name(), slice.get()));
+            part,
+            schema,
+            provenance,
+            window,
+            this,
+            (slice, _) ->
+                slice.read(limit() / BATCHES_IN_THE_LIMIT, rows -> add(file.name(), rows)));
       }
       stage();
       return Futures.allOf(stagings).thenApply(_ -> survey.findings());

@@ -11,14 +11,25 @@ import io.varve.writer.source.RecordSource.SourceRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a task's records into rows, in their order. A large chunk is parsed on several threads. */
 final class ChunkDecoder {
   /** A thread takes several milliseconds for so many, which pays for joining the slices. */
   static final int MIN_SLICE_RECORDS = 4_096;
+
+  /** The memory that records are fetched in has room for rows of so many times their size. */
+  private static final int GROWTH = 4;
+
+  private static final int SPARE_BYTES = 1 << 20;
+
+  /** A value, and a string's overhead. The callers bound the cells. */
+  private static final int CELL_BYTES = 72;
 
   private record Slice(RowBatch rows, List<RejectedRecord> rejects, long filtered) {}
 
@@ -33,13 +44,27 @@ final class ChunkDecoder {
     this.threads = threads;
   }
 
-  /** It parses one slice itself, and waits for the others. */
+  /**
+   * It parses one slice itself, and waits for the others.
+   *
+   * @return null if the rows grow far larger than the records, which must then come in fewer at a
+   *     time. One alone is always decoded.
+   */
+  @Nullable DecodedRecords decodeIfSmall(List<SourceRecord> records, long nowMillis) {
+    return decode(records, nowMillis, SPARE_BYTES);
+  }
+
   DecodedRecords decode(List<SourceRecord> records, long nowMillis) {
+    return Objects.requireNonNull(decode(records, nowMillis, Long.MAX_VALUE / 2));
+  }
+
+  private @Nullable DecodedRecords decode(
+      List<SourceRecord> records, long nowMillis, long spareBytes) {
     int count = Math.clamp(records.size() / MIN_SLICE_RECORDS, 1, threads);
     while (readers.size() < count) {
       readers.add(new RecordReader(schema));
     }
-    List<CompletableFuture<Slice>> parsing = new ArrayList<>();
+    List<CompletableFuture<Optional<Slice>>> parsing = new ArrayList<>();
     for (int nth = 0; nth < count; nth++) {
       RecordReader reader = readers.get(nth);
       reader.setWindow(TimeWindow.retained(schema, nowMillis));
@@ -47,9 +72,13 @@ final class ChunkDecoder {
           records.subList(records.size() * nth / count, records.size() * (nth + 1) / count);
       parsing.add(
           CompletableFuture.supplyAsync(
-              () -> parse(own, reader), nth == count - 1 ? Runnable::run : helpers));
+              () -> parse(own, reader, spareBytes), nth == count - 1 ? Runnable::run : helpers));
     }
-    List<Slice> slices = parsing.stream().map(CompletableFuture::join).toList();
+    List<Slice> slices =
+        parsing.stream().map(CompletableFuture::join).flatMap(Optional::stream).toList();
+    if (slices.size() < count) {
+      return null;
+    }
     RowBatch rows =
         count == 1
             ? slices.getFirst().rows()
@@ -60,9 +89,30 @@ final class ChunkDecoder {
         slices.stream().mapToLong(Slice::filtered).sum());
   }
 
-  private static Slice parse(List<SourceRecord> records, RecordReader reader) {
+  /** Why the records so far should not be stored under this definition, or null. */
+  @Nullable String objection() {
+    return Stream.concat(
+            readers.stream().map(RecordReader::objection).filter(Objects::nonNull),
+            readers.stream()
+                .limit(1)
+                .flatMap(first -> first.suspicions().stream())
+                .filter(each ->
+                    readers.stream().allMatch(reader -> reader.suspicions().contains(each))))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Optional<Slice> parse(List<SourceRecord> records, RecordReader reader, long spareBytes) {
+    long room = spareBytes + (long) CELL_BYTES * schema.columns().size() * records.size();
+    for (SourceRecord record : records) {
+      room += (long) GROWTH * record.value().length;
+    }
     List<RejectedRecord> rejects = new ArrayList<>();
     for (SourceRecord record : records) {
+      if (reader.madeBytes() > room) {
+        var _ = reader.finish();
+        return Optional.empty();
+      }
       String problem = addRow(record, reader);
       if (problem != null) {
         byte[] kept =
@@ -74,7 +124,7 @@ final class ChunkDecoder {
             new RejectedRecord(record.partition(), record.offset(), problem, kept, record.size()));
       }
     }
-    return new Slice(reader.finish(), rejects, reader.filtered());
+    return Optional.of(new Slice(reader.finish(), rejects, reader.filtered()));
   }
 
   /** Returns null, or why the record is not a row. */

@@ -67,6 +67,7 @@ public final class StreamTask {
   private static final Duration HAND_OVER_PAUSE = Duration.ofSeconds(5);
 
   private static final String ALLOCATING = "allocating";
+  private static final String MATCHING = "matching records with columns";
   private static final Duration WAIT_FOR_STORES = Duration.ofMillis(20);
 
   private final Loop loop;
@@ -102,6 +103,9 @@ public final class StreamTask {
 
   /** Whether it has read again all that it can of what earlier tasks showed. */
   private boolean caughtUp;
+
+  /** Whether it shows nothing, and reads only to see if the decoder takes its objection back. */
+  private boolean lookingAhead;
 
   private boolean allocating;
   private boolean commitDue;
@@ -261,14 +265,21 @@ public final class StreamTask {
   }
 
   private void decode(Records records) {
+    if (lookingAhead && (records.records().isEmpty() || decoder.objection() == null)) {
+      lookAhead();
+      return;
+    }
     if (records.records().isEmpty()) {
       advance(records);
       return;
     }
     long cells = (long) records.records().size() * schema.columns().size();
     DecodedRecords chunk =
-        cells > MAX_CHUNK_CELLS ? null : decoder.decode(records.records(), readingMillis());
-    if (chunk != null && chunk.rows().buckets().length <= bucketRoom()) {
+        cells > MAX_CHUNK_CELLS ? null : decoder.decodeIfSmall(records.records(), readingMillis());
+    // An heir first reads what it owes.
+    if (chunk != null && (lookingAhead || (caughtUp && decoder.objection() != null))) {
+      lookAhead();
+    } else if (chunk != null && chunk.rows().buckets().length <= bucketRoom()) {
       allocateAndPublish(chunk, records);
     } else {
       splitInHalves(records);
@@ -286,6 +297,17 @@ public final class StreamTask {
     return caughtUp || retention == null
         ? now
         : schema.segmentGranularity().floor(now - retention.toMillis()) + retention.toMillis();
+  }
+
+  /** Stalls the stream while the objection lasts, and then reads again all that it passed over. */
+  private void lookAhead() {
+    String objection = decoder.objection();
+    lookingAhead = objection != null;
+    channel.report(MATCHING, objection == null ? null : "The stream waits, because " + objection);
+    if (!lookingAhead) {
+      forgetUnpublished();
+    }
+    channel.execute(this::readOn);
   }
 
   private void splitInHalves(Records records) {

@@ -19,6 +19,9 @@ final class CallKernel
   /** One call may take milliseconds, so a batch of them is too long to go unchecked. */
   private static final int CALLS_BETWEEN_CHECKS = 32;
 
+  /** So few such strings fill the memory that each is checked, however seldom a call runs. */
+  private static final int LONG_STRING_CHARS = 16 << 10;
+
   private static final int NO_ARGUMENT = -1;
   private static final byte UNKNOWN = 0;
   private static final byte KNOWN = 1;
@@ -259,5 +262,8 @@ final class CallKernel
   @Override
   public void setString(String value) {
     setLong(strings.idOf(Texts.storable(value)));
+    if (value.length() >= LONG_STRING_CHARS) {
+      checkIn.run();
+    }
   }
 }

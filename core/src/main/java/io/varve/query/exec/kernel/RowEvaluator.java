@@ -10,13 +10,14 @@ import io.varve.segment.column.RowBatchBuilder;
  * Computes an expression for a row that is still being built, so that an error is that row's alone.
  */
 public final class RowEvaluator {
-  private static final int MAX_KEPT_STRING_BYTES = 256 << 10;
+
   private static final int MAX_STRING_BYTES = 32 << 20;
 
   /** Work is counted and not timed, since every writer must judge a record alike. */
   private static final int MAX_CHECKS_A_ROW = 4_000;
 
   private final StringPool strings = new StringPool();
+  private final int keptBytes;
   private final int[] columns;
   private final Cells[] inputs;
   private final Kernel kernel;
@@ -24,8 +25,12 @@ public final class RowEvaluator {
   private int checks;
   private int charsRead;
 
-  /** {@code columns} are those that it reads, of so many. */
-  public RowEvaluator(Expr expr, Bindings bindings, int[] columns, int width) {
+  /**
+   * {@code columns} are those that it reads, of so many. It forgets its strings once they take
+   * {@code keptBytes}.
+   */
+  public RowEvaluator(Expr expr, Bindings bindings, int[] columns, int width, int keptBytes) {
+    this.keptBytes = keptBytes;
     this.columns = columns;
     Scratch scratch = Scratch.forOneRow();
     inputs = new Cells[width];
@@ -42,7 +47,7 @@ public final class RowEvaluator {
 
   /** Says whether the result is a value, and not null. */
   public boolean evaluate(RowBatchBuilder row) {
-    if (strings.bytes() > MAX_KEPT_STRING_BYTES) {
+    if (strings.bytes() > keptBytes) {
       strings.forget();
     }
     checks = 0;
@@ -75,6 +80,11 @@ public final class RowEvaluator {
   /** The length of the strings that the last row gave it. */
   public int charsRead() {
     return charsRead;
+  }
+
+  /** Whether the last row has left it far more than it should keep, in its functions too. */
+  public boolean isBloated() {
+    return strings.bytes() > 2L * keptBytes;
   }
 
   private void checkIn() {

@@ -1,0 +1,77 @@
+package io.varve.writer.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.InputField;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A stream whose records all have a key that is one letter from a column's. */
+final class MisspelledKeyTest {
+  private static final Column PRICE = new Column("price", ColumnType.LONG);
+
+  private final WriterRig rig = new WriterRig(1);
+  private long sent;
+
+  @BeforeEach
+  void stall() {
+    rig.putTable(PRICE);
+    rig.withStream();
+    send("prize", 20);
+    send("prize", 5);
+
+    assertThat(error()).contains("every record has 'prize' and none has 'price'");
+    assertThat(rig.visible()).isEmpty();
+  }
+
+  private void send(String key, int count) {
+    for (int i = 0; i < count; i++) {
+      rig.topic.add(0, WriterRig.row(0, sent++).replace("}", ",\"" + key + "\":7}"));
+    }
+    rig.loop.run(3_000);
+  }
+
+  private String error() {
+    return rig.table().tasks().getFirst().error();
+  }
+
+  private void assertAllAreCommittedOnce() {
+    rig.loop.run(10_000);
+    assertThat(error()).isNull();
+    assertThat(rig.committed())
+        .containsExactlyInAnyOrderElementsOf(LongStream.range(0, sent).boxed().toList());
+  }
+
+  @Test
+  void itGoesOnOnceThePathIsCorrected() {
+    rig.putTable(PRICE.readFrom(new InputField("$.prize", false)));
+    assertAllAreCommittedOnce();
+  }
+
+  @Test
+  void itGoesOnOnceTheOtherFieldHasAColumn() {
+    rig.putTable(PRICE, new Column("prize", ColumnType.LONG));
+    assertAllAreCommittedOnce();
+  }
+
+  @Test
+  void itGoesOnByItselfOnceARecordHasTheKey() {
+    send("price", 1);
+    send("prize", 20);
+    assertAllAreCommittedOnce();
+  }
+
+  @Test
+  void theNextWriterWaitsToo() {
+    rig.restartWriter();
+    send("prize", 5);
+
+    assertThat(error()).contains("'prize'");
+    assertThat(rig.visible()).isEmpty();
+    send("price", 1);
+    assertAllAreCommittedOnce();
+  }
+}
