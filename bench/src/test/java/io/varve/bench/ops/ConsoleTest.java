@@ -43,6 +43,8 @@ class ConsoleTest {
       {"time": {"field": "ts", "format": "millis"},
        "columns": [{"name": "name", "type": "string"}, {"name": "n", "type": "long"}]}
       """;
+  private static final String UNIQUE_TABLE =
+      TABLE.replaceFirst("\\{", "{\"clusterBy\": [\"name\"], \"unique\": [\"n\"], ");
 
   @TempDir private static Path dir;
   private static Browser browser;
@@ -392,6 +394,50 @@ class ConsoleTest {
   }
 
   @Test
+  void aChartsKeysAreThoseOfTheGroupingWhateverTheValues() {
+    admin.putTable("keyed", TABLE);
+    admin.append(
+        "keyed",
+        LongStream.of(0, 0, 1, 2, 3, 4, 5)
+            .mapToObj(i -> row(START + i / 3 * HOUR, "a", 7 + i % 3))
+            .collect(joining("\n")));
+    run("SELECT __time, n, COUNT(*), SUM(n) FROM keyed GROUP BY 1, 2");
+    browser.await("#chart .legend", "9");
+    assertThat(browser.texts("#chart .legend span")).containsExactlyInAnyOrder("7", "8", "9");
+
+    run("SELECT * FROM (SELECT name, n, COUNT(*), SUM(n) AS total FROM keyed GROUP BY 1, 2)");
+    browser.await("#chart .bar", "a, 7\ntotal: 21");
+
+    run("SELECT __time, n FROM keyed");
+    browser.await("#chart", "Several rows have the same time");
+    assertThat(browser.texts("#chart polyline")).isEmpty();
+  }
+
+  @Test
+  void aLongLineHasTips() {
+    admin.putTable("dense", TABLE);
+    admin.append(
+        "dense",
+        LongStream.range(0, 700).mapToObj(n -> row(START + n, "a", n)).collect(joining("\n")));
+    run("SELECT __time, n FROM dense");
+    browser.await("#chart circle", "n: 699");
+  }
+
+  @Test
+  void theEditorOffersOnlyColumnsThatAreStored() {
+    admin.putTable(
+        "derived",
+        """
+        {"time": {"field": "ts", "format": "millis"},
+         "columns": [{"name": "raw", "type": "long", "stored": false},
+                     {"name": "twice", "type": "long", "expr": "2 * raw"}]}
+        """);
+    show("sql/derived");
+    browser.await("#columns", "derived: __time");
+    assertThat(browser.texts("#columns")).containsExactly("derived: __time, twice long");
+  }
+
+  @Test
   void ticksOfHugeAndTinyValuesFitBesideTheChart() {
     for (String value : List.of("4000000000000000001", "1e-7")) {
       run("SELECT 'a', %s AS \"%1$s\" UNION ALL SELECT 'b', 0".formatted(value));
@@ -474,6 +520,70 @@ class ConsoleTest {
     String failing = "UPDATE \"day\" SET n = 1 / (n - 5)";
     task(failing, true);
     browser.await("#history .bad", "dry run, failed");
+  }
+
+  @Test
+  void anUndoThatDidNotCommitUndoesNothing() {
+    admin.putTable("once", UNIQUE_TABLE);
+    admin.append("once", row(START, "a", 1) + "\n" + row(START, "a", 2));
+    String deletion = task("DELETE FROM once WHERE n = 1", false);
+    String undo = "{\"commit\": " + commitOf(deletion) + "}";
+    cluster.stop("worker-1");
+    try {
+      var job = admin.send("POST", "/v1/tables/once/undo", undo).orThrow().json().path("job");
+      admin.send("DELETE", "/v1/jobs/" + job.asString(), "").orThrow();
+    } finally {
+      cluster.start("worker-1");
+    }
+    show("timeline/once");
+    browser.await("#history tr", "undo, failed");
+    browser.await("#lineage", "· committed");
+    assertThat(browser.texts("#history tr")).noneMatch(event -> event.contains("undone by"));
+
+    admin.send("POST", "/v1/tables/once/undo", undo).orThrow();
+    browser.await("#lineage", "its rows are back");
+    browser.await("#history tr", "undone by");
+    assertThat(browser.texts("#history tr"))
+        .filteredOn(event -> event.contains("undone by"))
+        .singleElement()
+        .asString()
+        .contains("2024-10-04 00:00 – 01:00");
+    assertThat(browser.texts(".replaces button")).hasSize(1);
+  }
+
+  @Test
+  void aUniqueTablesLineageHasTheRowsThatItsCarryRewrote() {
+    admin.putTable("carry", UNIQUE_TABLE);
+    admin.append("carry", row(START, "a", 1));
+    String asked = "{\"interval\": \"%s\"}".formatted(new Interval(START - HOUR, START + HOUR));
+    var lock = admin.send("POST", "/v1/tables/carry/replaces", asked).orThrow().json().path("id");
+    admin.append(
+        "carry", LongStream.range(2, 6).mapToObj(n -> row(START, "a", n)).collect(joining("\n")));
+    byte[] part = row(START, "a", 2).getBytes(UTF_8);
+    admin.send("POST", "/v1/replaces/" + lock + "/data?part=0", VarveClient.NDJSON, part).orThrow();
+    admin.send("POST", "/v1/replaces/" + lock + "/commit", "").orThrow();
+
+    show("timeline/carry");
+    browser.await("#lineage", "· committed");
+    browser.await("#lineage .flow.carried", "3 rows");
+    browser.await(".replaces button", "2024-10-03 23:00 – 2024-10-04 01:00");
+  }
+
+  @Test
+  void historyHasNothingOfOtherTablesEvenOfTheSameName() {
+    admin.putTable("mine", TABLE);
+    admin.putTable("twice", TABLE);
+    admin.append("twice", row(START, "a", 1));
+    task("DELETE FROM twice WHERE n = 1", true);
+    admin.send("DELETE", "/v1/tables/twice", "").orThrow();
+    admin.putTable("twice", TABLE);
+    admin.send("PUT", "/v1/snapshots/only-mine", "{\"tables\": [\"mine\"]}").orThrow();
+
+    show("timeline/twice");
+    browser.await("#history tr", "Another table is named twice");
+    assertThat(browser.texts("#history tbody tr")).hasSize(1);
+    show("timeline/mine");
+    browser.await("#history tr", "snapshotonly-minemine");
   }
 
   @Test

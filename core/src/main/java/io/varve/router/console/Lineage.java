@@ -135,8 +135,15 @@ record Lineage(
   }
 
   private static Step step(ReplaceLock lock, Bucket old, Bucket next, List<Entry> output) {
-    List<Entry> carried = older(next.committedAfter(lock.cut()), lock);
-    List<Entry> pending = older(next.pending(), lock);
+    // The log entry that holds the commit may go on to add segments to the new version. A unique
+    // table's carry makes new ones too, but of rows from before the commit.
+    long latest = old.committed().isEmpty() ? 0 : old.committed().getLast().lastCommit();
+    List<Entry> carried =
+        next.committedAfter(lock.cut()).stream()
+            .filter(entry -> entry.firstVersion() != lock.id() || entry.lastCommit() <= latest)
+            .toList();
+    List<Entry> pending =
+        next.pending().stream().filter(entry -> entry.firstVersion() != lock.id()).toList();
     return new Step(
         old.start(),
         old.version(),
@@ -146,10 +153,5 @@ record Lineage(
         Layer.latest(carried, MAX_LAYERS),
         pending.size(),
         Layer.latest(pending, MAX_LAYERS));
-  }
-
-  /** The log entry that holds the commit may go on to add segments to the new version. */
-  private static List<Entry> older(List<Entry> entries, ReplaceLock lock) {
-    return entries.stream().filter(entry -> entry.firstVersion() != lock.id()).toList();
   }
 }

@@ -62,6 +62,7 @@ final class Painter {
             .toList();
     return new TimelineFrame(
         timeline.commit(),
+        table.id(),
         grain.millis(),
         window,
         focused,
@@ -70,7 +71,11 @@ final class Painter {
         table.buckets(window).stream().map(summaries::get).toList(),
         table.buckets(focused).stream().map(Painter::column).toList(),
         locks.stream().map(Painter::lock).toList(),
-        lineages(table, locks));
+        lineages(
+            table,
+            locks.stream()
+                .filter(lock -> !RecentReplaces.isUndo(timeline.job(lock.job())))
+                .toList()));
   }
 
   /** A stray row from the far future must not push today out of view. */

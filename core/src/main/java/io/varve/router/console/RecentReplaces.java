@@ -7,7 +7,11 @@ import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lineage of the replaces that this router has seen commit. An upgraded segment is committed
@@ -41,6 +45,7 @@ final class RecentReplaces {
       TableView before = last.table(lock.table());
       TableView after = next.table(lock.table());
       if (next.lock(lock.id()) == null
+          && !isUndo(next.job(lock.job()))
           && before != null
           && after != null
           && committed(lock, next, before, after)) {
@@ -52,16 +57,19 @@ final class RecentReplaces {
                 : new Kept(after.id(), job.commit(), job.commit(), lineage.countedAs(job)));
       }
     }
-    for (Job job : next.jobs().reversed()) {
-      if (job.id() <= last.commit()) {
-        break;
-      }
-      TableView table = next.table(job.spec().table());
-      if (job.spec().kind() == JobSpec.Kind.UNDO && table != null) {
+    for (Job job : next.jobs()) {
+      TableView table =
+          isUndo(job) && job.commit() > last.commit() ? next.table(job.spec().table()) : null;
+      if (table != null) {
         markUndone(table, job.spec());
       }
     }
     last = next;
+  }
+
+  /** An undo has no lineage of its own, even if it takes a lock. It marks what it takes back. */
+  static boolean isUndo(@Nullable Job job) {
+    return job != null && job.spec().kind() == JobSpec.Kind.UNDO;
   }
 
   /** A short job may take its lock and commit between two snapshots. */
@@ -111,10 +119,12 @@ final class RecentReplaces {
     newestFirst.replaceAll(kept -> kept.after(table.id(), undo));
   }
 
+  /** The table that has the most makes room. */
   private synchronized void keep(Kept kept) {
     newestFirst.addFirst(kept);
     if (newestFirst.size() > MAX_KEPT) {
-      newestFirst.removeLast();
+      var byTable = newestFirst.stream().collect(Collectors.groupingBy(Kept::table)).values();
+      newestFirst.remove(Collections.max(byTable, Comparator.comparingInt(List::size)).getLast());
     }
   }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One frame of the timeline page. Its size does not grow with the table.
  *
+ * @param created the commit that created the table, which is its id
  * @param step the width of a bucket, in milliseconds
  * @param window the time that {@code buckets} covers
  * @param focus the part of it that {@code columns} covers
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record TimelineFrame(
     long commit,
+    long created,
     long step,
     Interval window,
     Interval focus,

@@ -58,6 +58,7 @@ final class CompoundQuery implements PlanRunner {
     SqlResult result =
         new SqlResult(
             last.columns(),
+            last.stages(),
             rows,
             snapshot.timeline().commit(),
             snapshot.stale(),

@@ -82,6 +82,7 @@ final class Explanation {
     rows.endRow();
     return new SqlResult(
         COLUMNS,
+        List.of(),
         rows.build(),
         result.commit(),
         result.stale(),

@@ -9,6 +9,7 @@ import io.varve.query.exec.QueryMemory;
 import io.varve.query.function.Times;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -130,6 +131,10 @@ final class QueryEndpoint {
     }
     if (call.layout().names()) {
       headers.put("X-Druid-SQL-Header-Included", "yes");
+    }
+    if (call.layout().sqlTypes()) {
+      headers.put(
+          "X-Varve-Keys", Arrays.toString(GroupingKeys.of(result.stages()).stream().toArray()));
     }
     headers.put(QUERY_ID_HEADER, call.caller().queryId());
     HttpResponse response =

@@ -202,7 +202,8 @@ final class SqlService {
     RowBatch rows =
         LocalStages.run(
             plan, 0, systemRows(plan.source(), timeline, execution), execution.limits());
-    SqlResult result = new SqlResult(plan.columns(), rows, timeline.commit(), runner.stale());
+    SqlResult result =
+        new SqlResult(plan.columns(), plan.stages(), rows, timeline.commit(), runner.stale());
     return plan.explain()
         ? Explanation.of(plan, result, List.of(), execution.query, execution.startNanos)
         : result;
@@ -332,6 +333,7 @@ final class SqlService {
       SqlResult result =
           new SqlResult(
               plan.columns(),
+              plan.stages(),
               rows,
               answer.commit(),
               answer.stale(),

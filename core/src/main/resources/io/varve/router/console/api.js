@@ -58,8 +58,9 @@ export async function query(text, context, signal) {
   const request = { query: text, context, resultFormat: "array", header: true, sqlTypesHeader: true };
   const response = await send("/v1/sql", { method: "POST", body: JSON.stringify(request), signal });
   const [names, types, ...rows] = JSON.parse(await response.text(), exactDigits);
+  const keys = JSON.parse(response.headers.get("X-Varve-Keys") ?? "[]");
   return {
-    columns: names.map((name, index) => ({ name, index, type: types[index] })),
+    columns: names.map((name, index) => ({ name, index, type: types[index], isKey: keys.includes(index) })),
     rows,
     commit: response.headers.get("X-Varve-Commit"),
     stale: response.headers.has("X-Varve-Stale"),

@@ -1,6 +1,6 @@
 // Charts a result: lines over its time column, or else bars for its rows.
 
-import { html, label, svg } from "./dom.js";
+import { html, label, note, svg } from "./dom.js";
 import { iso, PALETTE, short, sum } from "./format.js";
 import { grainOf } from "./grain.js";
 import { timeAxis } from "./overview.js";
@@ -70,14 +70,20 @@ function lines(rows, time, names, measure, width) {
   const shown = series.slice(0, PALETTE.length);
   const drawn = shown.map(([name, own], index) => {
     const path = (stretch) => stretch.map(({ at, value }) => `${x(at)},${y(Number(value))}`).join(" ");
-    const dot = ({ at, value }) =>
-      svg("circle", { cx: x(at), cy: y(Number(value)), r: 3, "data-tip": `${iso(at)}\n${name}: ${value}` });
+    const dot = ({ at, value }, _, stretch) =>
+      svg("circle", {
+        cx: x(at),
+        cy: y(Number(value)),
+        r: 3,
+        "fill-opacity": points.length <= MAX_DOTS || stretch.length === 1 ? "1" : "0",
+        "data-tip": `${iso(at)}\n${name}: ${value}`,
+      });
     return svg(
       "g",
       { fill: PALETTE[index] },
       stretches(own, grain).map((stretch) => [
         svg("polyline", { points: path(stretch), stroke: PALETTE[index], class: "line" }),
-        (points.length <= MAX_DOTS || stretch.length === 1) && stretch.map(dot),
+        stretch.map(dot),
       ]),
     );
   });
@@ -128,33 +134,20 @@ function key(name, index) {
   return html("span", {}, swatch, name);
 }
 
-/**
- * The text columns, and as many of the numeric ones as it takes to give a series one point at a time.
- * A key repeats where a measure seldom does, so those with the fewest values come first.
- */
-function seriesColumns(rows, time, texts, numbers) {
-  const naming = [...texts];
-  const distinct = (...columns) =>
-    new Set(rows.map((row) => JSON.stringify(columns.map(({ index }) => row[index])))).size;
-  const values = new Map(numbers.map((number) => [number, distinct(number)]));
-  for (const number of numbers.toSorted((a, b) => values.get(a) - values.get(b))) {
-    if (distinct(time, ...naming, number) > distinct(time, ...naming)) naming.push(number);
-  }
-  return naming;
-}
-
 /** Null if the result has nothing to plot. */
 export function drawChart({ columns, rows }, measure, width) {
   if (!measure || !rows.some((row) => isPlottable(row[measure.index]))) return null;
   if (width === 0 || rows.length < 2 || rows.length > MAX_POINTS) return null;
-  const time = columns.find((column) => column.type === "TIMESTAMP");
-  const others = columns.filter((column) => column !== time && column !== measure);
-  const texts = others.filter((column) => !isNumeric(column));
-  const barColumns = texts.length > 0 ? texts : others.slice(0, 1);
-  const naming = time ? seriesColumns(rows, time, texts, others.filter(isNumeric)) : barColumns;
+  const others = columns.filter((column) => column !== measure);
+  const grouped = columns.some((column) => column.isKey);
+  const keyColumns = others.filter((column) => (grouped ? column.isKey : !isNumeric(column)));
+  const time = keyColumns.find((column) => column.type === "TIMESTAMP");
+  const naming = keyColumns.length > 0 ? keyColumns.filter((column) => column !== time) : others.slice(0, 1);
   const names = (row) =>
     naming.map((column) => (isNumeric(column) ? String(row[column.index]) : spell(row[column.index]))).join(", ") ||
     (time ? measure.name : "");
+  if (time && new Set(rows.map((row) => `${row[time.index]} ${names(row)}`)).size < rows.length)
+    return note("Several rows have the same time and series, so no line is drawn. Group by the time and the series.");
   const {
     shapes,
     keys = [],

@@ -27,7 +27,7 @@ export const moment = (millis) => `${date(millis)} ${clock(millis)}`;
 
 export function span(start, end) {
   if (Number.isNaN(new Date(start) - new Date(end))) return "an unbounded interval";
-  return `${moment(start)} – ${end - start < DAY_MILLIS ? clock(end) : moment(end)}`;
+  return `${moment(start)} – ${date(start) === date(end) ? clock(end) : moment(end)}`;
 }
 
 /** After a restore, versions have 14 digits. */

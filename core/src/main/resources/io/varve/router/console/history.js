@@ -13,6 +13,8 @@ const KINDS = {
   refused: ["cannot be undone yet", "plain"],
   undone: ["undone", "plain"],
   undo: ["undo", "good"],
+  undoing: ["undo, not finished", "warn"],
+  unmade: ["undo, failed", "bad"],
   dry: ["dry run", "plain"],
   unfinished: ["dry run, not finished", "warn"],
   failed: ["dry run, failed", "bad"],
@@ -25,7 +27,7 @@ const COLUMNS = [
   ["When (UTC)", ({ at }) => when(at)],
   ["", ({ kind }) => pill(...KINDS[kind])],
   ["What", ({ what }) => what, "prose"],
-  ["Interval", (event) => (event.interval ? interval(event.interval) : "all tables")],
+  ["Interval", (event) => (event.interval ? interval(event.interval) : (event.tables?.join(", ") ?? "all tables"))],
   ["Commit", ({ commit }) => (commit ? String(commit) : ""), "number"],
   ["Rows", ({ job }) => job && rowsChange(job), "number"],
   ["Sums that changed", ({ job }) => job && sumsChange(job), "prose"],
@@ -53,10 +55,15 @@ function ofChange(change, jobs) {
 /** An undo, and what it took back. If no job made that, the undo's own figures are those of the change, reversed. */
 function ofUndo(undo, jobs) {
   const commit = Number(undo.statement.split(" ")[1]);
+  const what = `${named(undo)}, of commit ${commit}`;
+  if (undo.state === "failed") return ofJob(undo, "unmade", `${what}: ${undo.error}`);
+  if (undo.state !== "succeeded") return ofJob(undo, "undoing", what);
   const job = jobs.find((each) => each.commit === commit && !each.dryRun);
-  const undone = job ?? { ...undo, commit, before: undo.after, after: undo.before };
+  const undone = job
+    ? { ...job, interval: undo.interval }
+    : { ...undo, commit, before: undo.after, after: undo.before };
   return [
-    ofJob(undo, "undo", `${named(undo)}, of commit ${commit}`),
+    ofJob(undo, "undo", what),
     ofJob(undone, "undone", `${job ? named(job) : `the change of commit ${commit}`}: undone by job ${undo.id}`),
   ];
 }
@@ -67,17 +74,22 @@ function ofDryRun(job) {
 }
 
 /** The latest events, and sentences on what they leave out. */
-async function historyOf(table) {
-  const [{ changes }, { snapshots }, { jobs }] = await Promise.all([
+async function historyOf(table, created) {
+  const [{ changes }, { snapshots }, { jobs: ofThatName }] = await Promise.all([
     get(`/v1/tables/${table}/history`),
     get("/v1/snapshots"),
     getExact(`/v1/jobs?${new URLSearchParams({ table })}`),
   ]);
+  // The undo of a drop creates the table anew, but with its past.
+  const since = ofThatName.some((job) => job.type === "undo" && job.commit === created) ? 0 : created;
+  const jobs = ofThatName.filter((job) => job.id >= since);
   const all = [
-    ...changes.map((change) => ofChange(change, jobs)),
+    ...changes.filter(({ type, commit }) => type === "drop" || commit >= since).map((change) => ofChange(change, jobs)),
     ...jobs.filter((job) => job.type === "undo").flatMap((undo) => ofUndo(undo, jobs)),
     ...jobs.filter((job) => job.dryRun).map(ofDryRun),
-    ...snapshots.map((snapshot) => ({ ...snapshot, kind: "snapshot", what: snapshot.name })),
+    ...snapshots
+      .filter(({ commit, tables }) => commit >= since && (!tables || tables.includes(table)))
+      .map((snapshot) => ({ ...snapshot, kind: "snapshot", what: snapshot.name })),
   ].sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
   const notes = [
     all.length === 0 && "Nothing can be undone, and there is no dry run or snapshot.",
@@ -99,13 +111,13 @@ export function historyPanel() {
     refill(body, [events, notes], () => [events.length > 0 && grid(COLUMNS, events), notes.map(note)]);
   }
 
-  async function follow(table) {
-    if (asked.table === table && performance.now() < asked.nextAt) return;
-    if (asked.table !== table) show([], []);
-    const own = { table, nextAt: Number.POSITIVE_INFINITY };
+  async function follow(table, created) {
+    if (asked.created === created && performance.now() < asked.nextAt) return;
+    if (asked.created !== created) show([], []);
+    const own = { created, nextAt: Number.POSITIVE_INFINITY };
     asked = own;
     try {
-      const latest = await historyOf(table);
+      const latest = await historyOf(table, created);
       if (asked === own) show(latest.events, latest.notes);
     } catch (error) {
       if (asked === own && error.name !== "AbortError") show([], [`The history is unknown: ${error.message}`]);

@@ -164,7 +164,7 @@ export function lineagePanel() {
         return html("button", { type: "button", "aria-pressed": String(start === step.start), click }, moment(start));
       }),
     );
-    const nothing = replace ? "It has changed no segments." : "This router has seen no replace of this table yet.";
+    const nothing = replace ? "It has changed no segments." : "This router remembers no replace of this table.";
     fill(drawing, step ? drawStep(table, replace, step, Math.max(MIN_WIDTH, drawing.clientWidth)) : note(nothing));
   }
 

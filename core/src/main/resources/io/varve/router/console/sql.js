@@ -46,7 +46,7 @@ function showResult(output, result, millis) {
     { "aria-label": "Column to chart", change: plot, hidden: measures.length < 2 },
     options,
   );
-  picker.selectedIndex = measures.length - 1;
+  picker.selectedIndex = measures.indexOf(measures.findLast((column) => !column.isKey) ?? measures.at(-1));
   const aside = html("div", { class: "controls" }, marks(result, millis), picker);
   fill(output, card("Result", aside, chart, resultGrid(result)));
   // The chart has no width while another page shows.
@@ -113,7 +113,8 @@ export function sqlPage() {
     fill(columns);
     if (table) {
       const definition = await get(`/v1/tables/${encodeURIComponent(table)}`);
-      fill(columns, `${table}: __time`, definition.columns.map(({ name, type }) => `, ${name} ${type}`).join(""));
+      const stored = definition.columns.filter((column) => column.stored !== false);
+      fill(columns, `${table}: __time`, stored.map(({ name, type }) => `, ${name} ${type}`).join(""));
     }
     described = table;
   }

@@ -32,7 +32,7 @@ function tip(table, bucket, layer) {
   if (layer.more) return `${count(layer.more, "older segment")}\n${count(layer.rows, "row")}`;
   const id = (ofVersion) => segmentId(table, bucket.start, ofVersion, layer.partition);
   const state = layer.commit ? `${count(layer.rows, "row")}, ${SOURCES[layer.source]}` : `pending, task ${layer.task}`;
-  const parent = layer.born === bucket.version ? "" : `\nupgraded from ${id(bucket.parentVersion)}`;
+  const parent = layer.born === bucket.version ? "" : `\ncarried or upgraded from ${id(bucket.parentVersion)}`;
   return `${id(bucket.version)}\n${state}${parent}`;
 }
 

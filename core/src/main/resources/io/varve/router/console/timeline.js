@@ -33,12 +33,12 @@ function chooseColours({ replaces }) {
   }
 }
 
-function figures({ buckets, locks }) {
+function figures({ buckets, locks, earlier, later }) {
   const total = (field) => sum(buckets, (bucket) => bucket[field]);
   return [
-    figure(short(total("rows")), "rows"),
+    figure(short(total("rows")), earlier === null && later === null ? "rows" : "rows in this window"),
     figure(bytes(total("size")), "stored"),
-    figure(exact(total("segments")), "segments"),
+    figure(exact(total("segments")), total("segments") === 1 ? "segment" : "segments"),
     figure(exact(total("pending")), "pending"),
     figure(exact(locks.length), locks.length === 1 ? "lock" : "locks"),
   ];
@@ -117,9 +117,9 @@ export function timelinePage(refreshNow) {
   async function refresh({ table }) {
     if (shown?.table !== table) [view, paused] = [{}, false];
     if (paused) return;
-    history.follow(table);
     const picture = await get(`/console/timeline/${table}?${new URLSearchParams(view)}`);
     if (paused) return;
+    history.follow(table, picture.created);
     chooseColours(picture);
     shown = unpack(picture, table);
     draw();

@@ -110,6 +110,24 @@ class PainterTest {
   }
 
   @Test
+  void aBusyTablePushesOutNoOtherTablesOnlyReplace() {
+    for (long lock = 1; lock < 200; lock++) {
+      long table = lock == 1 ? 1 : 2;
+      var held = new ReplaceLock(lock, "t", SCHEMA, new Interval(0, HOUR), 5, 0, List.of(), false);
+      replaces.follow(ofVersion(table, 0, List.of(held)));
+      replaces.follow(ofVersion(table, lock, List.of()));
+    }
+
+    assertThat(painter.paint(ofVersion(1, 1, List.of()), "t", 0, null, null).replaces()).hasSize(1);
+  }
+
+  private static Timeline ofVersion(long table, long version, List<ReplaceLock> locks) {
+    var bucket = new Bucket(0, version, 0, List.of(committed(1, version, 1)), List.of());
+    var view = new TableView(table, "t", SCHEMA, List.of(bucket));
+    return new Timeline(99, 1, List.of(view), List.of(), List.of(), locks, List.of());
+  }
+
+  @Test
   void onlyTheConsolesOwnFilesAreServed() {
     assertThat(Assets.get("main.js").contentType()).startsWith("text/javascript");
     for (String name :

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class QueryLogTest {
   private static final SqlQuery QUERY = new SqlQuery("SELECT 1", List.of(), "UTC", 0);
   private static final SqlResult RESULT =
-      new SqlResult(List.of(), RowBatch.of(1, List.of()), 7, false);
+      new SqlResult(List.of(), List.of(), RowBatch.of(1, List.of()), 7, false);
 
   private long nanos;
   private final QueryLog log =
