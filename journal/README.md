@@ -59,6 +59,8 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Unique tables](unique-tables.md)
 - [Taking back a unique table's unsealed appends](taking-appends-back.md)
 - [JSON, arrays and derived columns](json-arrays-and-transforms.md)
+- [Events, or rows that come back](events-or-stored-rows.md)
+- [Which field is this column?](fields-and-columns.md)
 - [Reach, frequency and overlap](reach-and-frequency.md)
 
 ## Storage and rewrites
