@@ -7,6 +7,7 @@
 **Cause.** A seal was refused after any change to its table, so one that took longer than the gap between two corrections never committed.
 
 **Fix.** A seal is refused only for a change to its own buckets. It then reserves them, and no job starts there until it has committed or keeps failing.
+The catalog also reports a table from whose inbox nothing has moved for 20 s, whatever the cause. `InboxRulesTest.aTableWhoseRowsAreNotSealedSaysSo` tests that.
 
 Checking only the buckets left the same hang for corrections of the current hour. Probing only what has changed shortens the race, but slow storage can still lose it every time.
 Holding back commits instead of claims would have needed a new wait in every kind of job. A reservation with a time limit fails just when seals are slow.

@@ -1,5 +1,7 @@
 package io.varve.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -11,6 +13,7 @@ import io.varve.input.RowKind;
 import io.varve.input.TimeWindow;
 import io.varve.objects.LakeFolder;
 import io.varve.schema.Column;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -115,7 +118,7 @@ public record Backfill(
       if (lock == null) {
         // A run may have been killed just after its commit.
         if (Files.exists(lockFile) && Lock.isCommit(Lock.read(lockFile).end(api))) {
-          done.restart(contents);
+          noteDone(done, contents, storedRows(Lock.read(lockFile), rows));
         }
         lock = Lock.take(api, table, interval, LEASE, !consent.ignoreStreams());
         lock.write(lockFile, false);
@@ -126,10 +129,9 @@ public record Backfill(
           guards(lock).requireNoRows();
         }
         if (!consent.again() && contents.equals(done.title())) {
-          guards(lock).requireUnchanged(rows);
+          guards(lock).requireUnchanged(done.batches() == 0 ? rows : Long.parseLong(done.line(0)));
         }
-        replace(lock, batches, log);
-        done.restart(contents);
+        noteDone(done, contents, replace(lock, batches, log));
       } catch (VarveException failure) {
         if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus() && lock.isHeld(api)) {
           Lock.release(api, lock.id());
@@ -139,6 +141,30 @@ public record Backfill(
     }
     Disk.delete(lockFile);
     Disk.delete(Path.of(lockFile + ".sent"));
+  }
+
+  private static void noteDone(SentLog done, String contents, long storedRows) {
+    done.restart(contents);
+    var _ = done.admit(0, Long.toString(storedRows));
+    done.sync();
+  }
+
+  /**
+   * A unique table drops repeats, and only the job that has committed its replace knows how many.
+   */
+  private long storedRows(Lock lock, long sent) {
+    if (!api.schema(table).hasIdentity()) {
+      return sent;
+    }
+    return api
+        .get("/v1/jobs?state=succeeded&table=" + URLEncoder.encode(table, UTF_8))
+        .get("jobs")
+        .list()
+        .stream()
+        .filter(job -> ("COMMIT " + lock.id()).equals(job.get("statement").textOrNull()))
+        .mapToLong(job -> job.get("after").get("rows").number())
+        .findFirst()
+        .orElse(sent);
   }
 
   /** The title ends with the table's width, on which the parts depend, except up to 0.2.0. */
@@ -185,7 +211,8 @@ public record Backfill(
         : 0;
   }
 
-  private void replace(Lock lock, FileBatches batches, SentLog log) {
+  /** Gives the number of rows that were stored. */
+  private long replace(Lock lock, FileBatches batches, SentLog log) {
     OptionalLong hidden = guards(lock).hiddenRows();
     guards(lock)
         .requireNothingLost(batches.survey(), allowed, column -> hiddenValues(lock, column));
@@ -212,14 +239,20 @@ public record Backfill(
                   }));
       sending.finish();
     }
+    long commit = commit(lock, parts);
+    long stored = storedRows(lock, rows.sum());
     output.result(
-        "Replaced %s of %s in %s with %s, at commit %d"
+        "Replaced %s of %s in %s with %s, at commit %d%s"
             .formatted(
                 BackfillGuards.described(hidden),
                 table,
                 lock.interval(),
-                Output.rows(rows.sum()),
-                commit(lock, parts)));
+                Output.rows(stored),
+                commit,
+                stored == rows.sum()
+                    ? ""
+                    : ". Dropped as repeats: " + Output.rows(rows.sum() - stored)));
+    return stored;
   }
 
   private long commit(Lock lock, int parts) {

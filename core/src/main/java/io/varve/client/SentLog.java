@@ -71,6 +71,10 @@ final class SentLog implements AutoCloseable {
     return Math.max(0, lines.size() - 1);
   }
 
+  String line(int index) {
+    return lines.get(index + 1);
+  }
+
   void restart(String title) {
     Disk.change(path, () -> file.truncate(0));
     lines.clear();
@@ -81,7 +85,7 @@ final class SentLog implements AutoCloseable {
   /** Records the next batch, or says whether an earlier one has the contents that it had then. */
   boolean admit(int index, String digest) {
     if (index < batches()) {
-      return lines.get(index + 1).equals(digest);
+      return line(index).equals(digest);
     }
     append(digest);
     return true;

@@ -15,6 +15,7 @@ import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.UpgradeMarks;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.meta.log.Witness;
+import io.varve.meta.recovery.Copy;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.rpc.Empty;
@@ -216,6 +217,11 @@ final class Founding {
             || new Witness(node.objects(), Clock.SYSTEM).isBlank())) {
       return "This replica has a log, but %s holds no cluster. Check the objects setting, and that the share is mounted. For a new cluster, start it on an empty folder."
           .formatted(location);
+    }
+    String unfinished =
+        Identity.isNowhere(node.objects()) ? null : Copy.whyUnfinished(node.objects());
+    if (unfinished != null) {
+      return location + " " + unfinished;
     }
     // It would take a later release's snapshot for a damaged one, and give up its folder.
     return stored == null

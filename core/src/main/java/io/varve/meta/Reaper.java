@@ -4,6 +4,7 @@ import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Probes;
+import io.varve.meta.log.Archive;
 import io.varve.meta.log.Log;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
@@ -94,7 +95,7 @@ final class Reaper {
     if (sweep != null && sweep.advance()) {
       deletions.run();
       for (Job erasure : due) {
-        if (sweep.serves(erasure) && clearBeginnings(erasure)) {
+        if (sweep.serves(erasure) && clearLog(erasure) && clearBeginnings(erasure)) {
           leader.submit(new Command.ConfirmErased(erasure.id()));
         }
       }
@@ -136,6 +137,18 @@ final class Reaper {
       }
       return orphans.isEmpty();
     }
+  }
+
+  /** False until a backup can take the place of the entries that may quote the rows. */
+  private boolean clearLog(Job erasure) {
+    Archive archive = new Archive(objects);
+    List<Long> pinned = leader.image().backups();
+    StoredImages.backups(objects).list().stream()
+        .map(StoredImages.Stored::number)
+        .filter(pinned::contains)
+        .findFirst()
+        .ifPresent(archive::cutThrough);
+    return !archive.reachesBackTo(erasure.commit());
   }
 
   /** False until a snapshot and a backup can take the current one's place. */

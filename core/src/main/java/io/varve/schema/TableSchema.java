@@ -2,9 +2,10 @@ package io.varve.schema;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,16 +116,24 @@ public record TableSchema(
 
   /** The indexes of the key, the time and the {@code unique} columns, in that order, or none. */
   public int[] identityColumns() {
+    Map<String, Integer> indexes = new HashMap<>();
+    for (int i = 0; i < columns.size(); i++) {
+      indexes.putIfAbsent(columns.get(i).name(), i);
+    }
     return Stream.of(clusterBy, List.of(Column.TIME.name()), unique)
         .filter(_ -> hasIdentity())
         .flatMap(List::stream)
-        .mapToInt(this::indexOf)
+        .mapToInt(name -> indexes.getOrDefault(name, -1))
         .distinct()
         .toArray();
   }
 
   public boolean isInIdentity(int column) {
-    return hasIdentity() && IntStream.of(identityColumns()).anyMatch(each -> each == column);
+    if (!hasIdentity() || column < 0 || column >= columns.size()) {
+      return false;
+    }
+    String name = columns.get(column).name();
+    return name.equals(Column.TIME.name()) || clusterBy.contains(name) || unique.contains(name);
   }
 
   /** The column's index, or -1. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why seals fail, if they have for a while
  * @param reserved where no job starts until the next seal, because one has overtaken the last try
  * @param sealed for the id of each stream's topic, offsets below which the table has every row
+ * @param stallsAt on the lease clock, when it counts as stalled if no append has left it, or 0
  */
 public record Inbox(
     List<Append> appends,
@@ -35,12 +36,13 @@ public record Inbox(
     @Nullable String problem,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval reserved,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
-        @Nullable Map<String, Map<Integer, Long>> sealed) {
+        @Nullable Map<String, Map<Integer, Long>> sealed,
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stallsAt) {
   private static final Order<Long, Append> APPENDS = Order.byLong(Append::firstOrigin);
   private static final Order<Long, Carry> CARRIES = Order.byLong(Carry::lock);
 
   public static final Inbox NONE =
-      new Inbox(List.of(), List.of(), List.of(), 0, Map.of(), null, null, null);
+      new Inbox(List.of(), List.of(), List.of(), 0, Map.of(), null, null, null, 0);
 
   /** One batch, or one commit of a stream's task. It has at least one entry. */
   public record Append(
@@ -157,6 +159,10 @@ public record Inbox(
     return changed(copy -> copy.sealed = offsets);
   }
 
+  public Inbox stallingAt(long time) {
+    return changed(copy -> copy.stallsAt = time);
+  }
+
   private Inbox changed(Consumer<Copy> change) {
     Copy copy = new Copy();
     change.accept(copy);
@@ -173,9 +179,11 @@ public record Inbox(
     @Nullable String problem = problem();
     @Nullable Interval reserved = reserved();
     @Nullable Map<String, Map<Integer, Long>> sealed = sealed();
+    long stallsAt = stallsAt();
 
     Inbox toInbox() {
-      return new Inbox(appends, spares, carries, changedAt, repeated, problem, reserved, sealed);
+      return new Inbox(
+          appends, spares, carries, changedAt, repeated, problem, reserved, sealed, stallsAt);
     }
   }
 
@@ -201,7 +209,8 @@ public record Inbox(
       @Nullable String problem,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval reserved,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
-          @Nullable Map<String, Map<Integer, Long>> sealed) {
+          @Nullable Map<String, Map<Integer, Long>> sealed,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stallsAt) {
 
     @SuppressWarnings("ReferenceEquality") // What a commit did not change is the same object.
     static @Nullable Changes between(Inbox before, Inbox after) {
@@ -217,7 +226,8 @@ public record Inbox(
               after.repeated,
               after.problem,
               after.reserved,
-              Objects.equals(before.sealed, after.sealed) ? null : after.sealed);
+              Objects.equals(before.sealed, after.sealed) ? null : after.sealed,
+              after.stallsAt);
       return before.equals(NONE) && after.equals(NONE) ? null : changes;
     }
 
@@ -230,7 +240,8 @@ public record Inbox(
           repeated,
           problem,
           reserved,
-          sealed == null ? base.sealed : sealed);
+          sealed == null ? base.sealed : sealed,
+          stallsAt);
     }
   }
 }

@@ -129,7 +129,7 @@ public record Timeline(
     return null;
   }
 
-  private boolean waitsForALockFromOutside(JobSpec spec) {
+  public boolean waitsForALockFromOutside(JobSpec spec) {
     return locks.stream()
         .anyMatch(lock ->
             lock.job() == 0

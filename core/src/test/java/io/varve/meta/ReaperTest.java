@@ -1,5 +1,6 @@
 package io.varve.meta;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +8,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
+import io.varve.meta.recovery.History;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.ObjectStore.Unfinished;
 import io.varve.segment.SampleRows;
@@ -21,12 +23,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What killed processes leave outside the catalog. */
 final class ReaperTest {
@@ -146,6 +152,29 @@ final class ReaperTest {
     undeletable = "";
     runUntil(() -> isComplete(erasure));
     assertThat(leader.reaper.problem()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErasureOutlastsWhatTheStoredLogQuotes(boolean marksComeAgain) {
+    String value = "zed@example.org";
+    var quoting = new JobSpec("t", Interval.ALL, value, null);
+    done(new Command.CancelJob(done(new Command.SubmitJob(5, quoting))));
+    long erasure = erase();
+    done(new Command.RenewLeases());
+    leader.backUp();
+    Map<String, byte[]> marks = new HashMap<>();
+    objects.list("meta/witness/").forEach(each -> marks.put(each.key(), objects.get(each.key())));
+    time.run(20_000);
+    if (marksComeAgain) {
+      marks.forEach(objects::putIfAbsent);
+    }
+
+    runUntil(() -> isComplete(erasure));
+
+    assertThat(objects.list(""))
+        .noneMatch(each -> new String(objects.get(each.key()), UTF_8).contains(value));
+    assertThat(History.read(objects).isWhole()).isTrue();
   }
 
   @Test

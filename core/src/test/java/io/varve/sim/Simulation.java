@@ -128,7 +128,13 @@ final class Simulation {
                   .matches(
                       "Commit [0-9]+ (has changed those hours|of table t cannot be undone).*|"
                           + Job.ERASED_ERROR);
-      if (job.state() == Job.State.FAILED && job.attempts() < 10 && !revoked && !overtaken) {
+      // A racing clock makes a lock from outside last for minutes.
+      boolean erased = String.valueOf(job.error()).contains("had to delete its statement");
+      if (job.state() == Job.State.FAILED
+          && job.attempts() < 10
+          && !revoked
+          && !overtaken
+          && !erased) {
         world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, "job failed: " + job);
       }
       if (job.upgraded() > 0) {

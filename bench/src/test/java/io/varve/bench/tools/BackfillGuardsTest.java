@@ -3,6 +3,8 @@ package io.varve.bench.tools;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.Processes;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +26,24 @@ final class BackfillGuardsTest extends OnToolsCluster {
             varve("backfill", "repeated", "repeated.csv", hour, "--overwrite", "--again")
                 .succeeded())
         .contains("Replaced 13 rows");
+  }
+
+  @Test
+  void aUniqueTablesBackfillCountsTheRowsThatItStored() throws Exception {
+    client.putTable(
+        "once",
+        """
+        {"time": {"field": "ts", "format": "millis"}, "clusterBy": ["id"], "unique": ["id"],
+         "columns": [{"name": "id", "type": "long"}, {"name": "price", "type": "double"}]}
+        """);
+    Files.writeString(ids("once.csv", 7), (HOUR + ",0,1\n").repeat(3), StandardOpenOption.APPEND);
+
+    for (int run = 0; run < 2; run++) {
+      assertThat(
+              varve("backfill", "once", "once.csv", "--interval=" + INTERVAL, "--overwrite")
+                  .succeeded())
+          .contains("with 7 rows", "repeats: 3 rows");
+    }
   }
 
   @Test

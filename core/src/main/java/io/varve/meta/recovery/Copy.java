@@ -26,14 +26,30 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a new cluster from a state and its files. The target holds no cluster until the last step,
  * and a second run goes on where the first one stopped.
  */
-record Copy(ObjectStore source, ObjectStore target) {
+public record Copy(ObjectStore source, ObjectStore target) {
   /** Says whose files an unfinished copy has, since clusters name theirs alike. */
   private static final String ORIGIN = "meta/copy-of";
+
+  /** Why nobody may found a cluster on some storage, or null. It would delete the files there. */
+  public static @Nullable String whyUnfinished(ObjectStore storage) {
+    if (!new Witness(storage, Clock.SYSTEM).isBlank()) {
+      return null;
+    }
+    if (storage.has(ORIGIN)) {
+      return "holds an unfinished copy of a cluster. Let `bin/varve restore --to` end, or run it again, and then start the nodes.";
+    }
+    // A cluster that has begun meanwhile leaves a mark before any file.
+    return storage.list(ObjectKeys.PREFIX).isEmpty()
+            || !new Witness(storage, Clock.SYSTEM).isBlank()
+        ? null
+        : "holds a cluster's data/ but no metadata. If it is being moved, start the nodes once all of it is there. For a new cluster, use an empty location.";
+  }
 
   /** Fails unless the target is empty, or holds an unfinished copy of this cluster. */
   void requireRoom() {
@@ -61,10 +77,10 @@ record Copy(ObjectStore source, ObjectStore target) {
     copyFiles(needed.stream().map(each -> each.file().key()).collect(toSet()));
     Set<FileRef> excused = accepted.stream().map(Verify.Fault::file).collect(toSet());
     List<Verify.Fault> lacking =
-        new Verify(target, false)
-            .faultsOf(needed, Set.of()).stream()
-                .filter(fault -> !excused.contains(fault.file()) && !fault.needed().derived())
-                .toList();
+        mend(
+            needed.stream()
+                .filter(each -> !excused.contains(each.file()) && !each.derived())
+                .toList());
     if (!lacking.isEmpty()) {
       throw new VarveException(
           ErrorCode.DAMAGED,
@@ -80,14 +96,37 @@ record Copy(ObjectStore source, ObjectStore target) {
     target.delete(ORIGIN);
   }
 
+  /**
+   * Reads the copy's files. An earlier run may have copied one that the source has since had
+   * mended.
+   */
+  private List<Verify.Fault> mend(List<NeededFile> needed) {
+    Verify verify = new Verify(target, true);
+    Set<String> faulty =
+        verify.faultsOf(needed, Set.of()).stream()
+            .map(fault -> fault.file().key())
+            .collect(toSet());
+    if (faulty.isEmpty()) {
+      return List.of();
+    }
+    faulty.forEach(target::delete);
+    copyFiles(faulty);
+    return verify.faultsOf(
+        needed.stream().filter(each -> faulty.contains(each.file().key())).toList(), Set.of());
+  }
+
   private byte[] origin() {
     return String.valueOf(Identity.readableIn(source)).getBytes(UTF_8);
   }
 
-  private static VarveException holdsACluster() {
+  private VarveException holdsACluster() {
+    boolean founded =
+        new Witness(target, Clock.SYSTEM).read().incarnation() == Mark.NEW_CLUSTER.incarnation();
     return new VarveException(
         ErrorCode.CONFLICT,
-        "The other location already holds a cluster. If an earlier copy made it, that is complete.");
+        founded
+            ? "The other location already holds a cluster, which no copy has made. Copy to an empty location."
+            : "The other location already holds a cluster. If an earlier copy made it, that is complete.");
   }
 
   private void copyFiles(Set<String> keys) {
@@ -101,13 +140,13 @@ record Copy(ObjectStore source, ObjectStore target) {
     ManyFiles.onEach("Copied", lacking, this::copy);
   }
 
-  /** False if the object is gone. */
+  /** False if the object is gone, or cannot be read. */
   private boolean copy(ObjectInfo object) {
     try (FileChannel copy = ScratchFiles.download(source, object.key(), 0, object.size())) {
       target.put(object.key(), copy);
       return true;
     } catch (VarveException e) {
-      if (e.code() == ErrorCode.NOT_FOUND) {
+      if (e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.DAMAGED) {
         return false;
       }
       throw e;

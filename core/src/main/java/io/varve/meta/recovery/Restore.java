@@ -48,7 +48,7 @@ public record Restore(
   /** What a restore would lose if it ran now. Changes nothing. */
   public RestoreReport preview() {
     RestorePlan plan = plan();
-    return plan.report(objects, plan.history().last(), plan.faultsIn(objects));
+    return plan.report(objects, plan.history().last(), plan.faultsIn(objects, true));
   }
 
   /** Restores in place, where no node has seen more than storage has. */
@@ -68,7 +68,8 @@ public record Restore(
     RestorePlan plan = plan();
     try (var _ = new Hold(objects, plan.commit())) {
       Mark planned = plan.history().last();
-      RestoreReport report = plan.report(objects, planned, plan.faultsIn(objects));
+      // Reading every file prolongs the outage, and could not stop one that accepts any loss.
+      RestoreReport report = plan.report(objects, planned, plan.faultsIn(objects, !acceptsLoss));
       requireAskedFor(plan, report);
       StoredImages backups = StoredImages.backups(objects);
       boolean pinned =
@@ -108,7 +109,7 @@ public record Restore(
     RestorePlan plan = plan();
     Mark last = plan.history().last();
     try (var _ = new Hold(objects, plan.commit())) {
-      RestoreReport report = plan.report(objects, last, plan.faultsIn(objects));
+      RestoreReport report = plan.report(objects, last, plan.faultsIn(objects, true));
       requireAskedFor(plan, report);
       copy.make(plan.state().ofNoCluster(), last, report.faults());
       return report;

@@ -33,7 +33,7 @@ record RestorePlan(
     // A state short of the last may name files that are gone, and its backup is then the better.
     return history.isWhole()
             || !history.keeps(history.start().commit())
-            || plan.faultsIn(objects).isEmpty()
+            || plan.faultsIn(objects, false).isEmpty()
         ? plan
         : new RestorePlan(
             history, false, history.start(), history.start().image(), history.skipped());
@@ -63,15 +63,18 @@ record RestorePlan(
     return state.timeline().commit();
   }
 
-  /** The files of the state that the source lacks, or that its leader may be deleting. */
-  List<Verify.Fault> faultsIn(ObjectStore source) {
+  /**
+   * The files of the state that the source lacks or has damaged, or that its leader may be
+   * deleting.
+   */
+  List<Verify.Fault> faultsIn(ObjectStore source, boolean readContents) {
     Set<String> condemned =
         history.latest().condemned(Integer.MAX_VALUE).stream()
             .map(Condemned::key)
             .collect(Collectors.toSet());
     List<NeededFile> needed =
         NeededFile.in(state).stream().filter(each -> !each.derived()).toList();
-    return new Verify(source, false).faultsOf(needed, condemned);
+    return new Verify(source, readContents).faultsOf(needed, condemned);
   }
 
   RestoreReport report(ObjectStore source, Mark last, List<Verify.Fault> faults) {

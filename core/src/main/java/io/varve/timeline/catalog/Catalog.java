@@ -187,7 +187,8 @@ public final class Catalog {
       case Command.Merge merge -> merges.merge(merge);
       case Command.Seal seal -> inboxes.seal(seal);
       case Command.ReportSeal report -> inboxes.report(report);
-      case Command.DiscardAppend discard -> inboxes.discard(discard, streams);
+      case Command.DiscardAppend discard ->
+          new TakeBackRules(state, files).discard(discard, streams);
       case Command.MergeSpares merge -> new SpareRules(state, files).merge(merge);
       case Command.AdvanceCarry advance -> carries.advance(advance);
       case Command.StageCarry stage -> carries.stage(stage);
@@ -245,10 +246,12 @@ public final class Catalog {
     state.ticks++;
     calendar.holdTo(storageMillis);
     locks.expire();
+    erasures.failLockedOutJobs(records);
     boolean more = false;
     for (TableView table : state.tables) {
       flushes.expire(table);
       carries.expireHolds(table);
+      inboxes.noticeStall(table.name());
       tasks.replaceUnconfirmed(table);
       if (state.rules.since(Rules.V2)) {
         rejects.tick(table.name());

@@ -6,6 +6,7 @@ import io.varve.timeline.RejectFile;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Outcome;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -13,6 +14,9 @@ import java.util.List;
  * the leader confirms when their files are gone.
  */
 final class ErasureRules {
+  /** By default, an erasure waits about this long for the older backups to go in any case. */
+  private static final long LOCKED_OUT_MILLIS = Duration.ofMinutes(3).toMillis();
+
   private final State state;
   private final HistoryRules history;
   private final RejectRules rejects;
@@ -31,6 +35,7 @@ final class ErasureRules {
   void begin(Job job) {
     String table = job.spec().table();
     history.erase(table);
+    new SpareRules(state, files).dropAllUnneeded(table);
     long discarded =
         state.rejectBooks.stream()
             .filter(book -> book.table().equals(table))
@@ -78,6 +83,39 @@ final class ErasureRules {
         spec.mayQuoteValues() ? null : spec.statement(),
         job.error() == null ? null : Job.ERASED_ERROR,
         job.finishedMillis());
+  }
+
+  /**
+   * Fails the jobs that an erasure waits for, if they in turn wait for a lock from outside. That
+   * may last for days, and their requests may quote the rows.
+   */
+  void failLockedOutJobs(JobRecords records) {
+    if (!state.rules.since(Rules.V5)) {
+      return;
+    }
+    for (Job erasure : state.jobs) {
+      if (erasure.purging() && state.wallMillis - erasure.finishedMillis() >= LOCKED_OUT_MILLIS) {
+        Job awaited = erasure.awaitedIn(state.jobs);
+        if (awaited != null && isLockedOut(awaited)) {
+          String why =
+              "erasure %d had to delete its statement, while it waited for a lock from outside: submit it again"
+                  .formatted(erasure.id());
+          records.put(awaited.stopped(Job.State.FAILED, why));
+        }
+      }
+    }
+  }
+
+  private boolean isLockedOut(Job job) {
+    Timeline timeline = state.timeline();
+    for (Job next = job;
+        next != null && !state.locks.has(next.lock());
+        next = timeline.jobInTheWay(next)) {
+      if (timeline.waitsForALockFromOutside(next.spec())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Outcome confirm(long id) {

@@ -274,7 +274,15 @@ final class FileRules {
     book.pins = book.pins.with(new Pin(commit, pin.nextOrigin(), state.commit, state.now));
   }
 
-  /** A deleted snapshot's files stay through the grace, and while a backup has the snapshot. */
+  /** A restore runs a job again on its input, so that ends as a deleted snapshot does. */
+  void outlastBackups(Timeline input) {
+    book.pins =
+        book.pins.with(new Pin(input.commit(), input.nextOrigin(), state.commit, state.now));
+  }
+
+  /**
+   * An ended pin's files stay through the grace, and while a backup has its snapshot or its job.
+   */
   void dropEndedPins() {
     for (Pin pin : book.pins) {
       if (pin.endedIn() != 0

@@ -35,6 +35,9 @@ record InboxRules(State state, FileRules files) {
 
   private static final int MAX_ENTRIES = 30_000;
 
+  /** Less than an append waits, so that the status has the cause by the time that it fails. */
+  private static final long STALL_MILLIS = 20_000;
+
   /** A batch is sealed whole, and its winners and spares must fit one command. */
   private static final long MAX_SEGMENT_COLUMNS = 500_000;
 
@@ -85,14 +88,15 @@ record InboxRules(State state, FileRules files) {
       requireIdentities(table.schema(), segment);
       entries.add(take(segment, 0));
     }
-    state.put(
-        table.with(
-            table.inbox().with(new Inbox.Append(state.commit, entries, read, sent, null, null))));
+    Inbox inbox =
+        table.inbox().with(new Inbox.Append(state.commit, entries, read, sent, null, null));
+    state.put(table.with(inbox.stallsAt() == 0 ? moved(inbox) : inbox));
   }
 
   static void requireIdentities(TableSchema schema, StoredSegment segment) {
+    Totals totals = Totals.ofSegments(List.of(segment));
     for (int column : schema.identityColumns()) {
-      if (Totals.ofSegments(List.of(segment)).countOf(column) != segment.summary().rows()) {
+      if (totals.countOf(column) != segment.summary().rows()) {
         throw Refusal.invalid(
             "A row has no value in %s, which is part of a unique table's identity"
                 .formatted(schema.columns().get(column).name()));
@@ -228,7 +232,7 @@ record InboxRules(State state, FileRules files) {
   /** Takes an append out of the inbox, and answers whoever waits for it. */
   void acknowledge(String name, Inbox.Append append, long repeated, Outcome outcome) {
     TableView table = state.table(name);
-    Inbox inbox = table.inbox().without(append).changedIn(state.commit);
+    Inbox inbox = moved(table.inbox().without(append).changedIn(state.commit));
     Inbox.Read read = append.read();
     if (read != null && repeated > 0 && table.stream(read.stream()) != null) {
       inbox = inbox.withRepeated(read.stream(), inbox.repeatedOf(read.stream()) + repeated);
@@ -250,8 +254,21 @@ record InboxRules(State state, FileRules files) {
     return state.done();
   }
 
-  Outcome discard(Command.DiscardAppend command, StreamRules streams) {
-    return new TakeBackRules(state, files).discard(command, streams);
+  /** Whatever the cause, and whether or not a worker knows of it. */
+  void noticeStall(String name) {
+    TableView table = state.table(name);
+    Inbox inbox = table.inbox();
+    if (inbox.problem() == null && inbox.stallsAt() != 0 && state.now >= inbox.stallsAt()) {
+      String problem =
+          "No new row has been checked for repeats in %d s. That takes a worker and a store, and their logs may say more."
+              .formatted(STALL_MILLIS / 1_000);
+      state.put(table.with(inbox.withProblem(problem)));
+    }
+  }
+
+  private Inbox moved(Inbox inbox) {
+    boolean waits = state.rules.since(Rules.V5) && !inbox.appends().isEmpty();
+    return inbox.stallingAt(waits ? state.now + STALL_MILLIS : 0);
   }
 
   static Receipt receipt(State state, Receipt.Request request) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The life of a replace lock: its grant, which freezes the input, its lease, and its end. */
@@ -351,6 +352,13 @@ final class LockRules {
   }
 
   void remove(ReplaceLock lock) {
+    Job job = state.jobs.find(lock.job());
+    if (job != null && state.rules.since(Rules.V5) && NeededFile.rereadsItsInput(job.spec())) {
+      Stream.of(lock.firstGrant(), lock.id())
+          .map(state.pinned::find)
+          .filter(Objects::nonNull)
+          .forEach(files::outlastBackups);
+    }
     CarryRules.end(state, files, lock);
     state.locks = state.locks.without(lock.id());
     state.lockBooks = state.lockBooks.without(lock.id());

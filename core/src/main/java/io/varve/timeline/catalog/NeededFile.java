@@ -1,12 +1,15 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Interval;
 import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.RejectFile;
+import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -61,6 +64,40 @@ public record NeededFile(
       FileRef request = job.spec().request();
       if (request != null && !job.finished()) {
         files.add(new NeededFile("the request of job " + job.id(), request, null));
+      }
+    }
+    for (ReplaceLock lock : state.locks) {
+      Job job = state.jobs.find(lock.job());
+      if (job != null && rereadsItsInput(job.spec())) {
+        files.addAll(readAgainBy(job, image.input(lock.id())));
+      }
+    }
+    return files;
+  }
+
+  /**
+   * Whether a job's next attempt may read files that its first lock pinned. Its locked hours do not
+   * count, since each attempt takes their rows from the table's present files.
+   */
+  static boolean rereadsItsInput(JobSpec job) {
+    boolean readsOnlyItsHours =
+        job.kind() == JobSpec.Kind.UNDO
+            || job.kind() == JobSpec.Kind.BACKFILL
+            || (job.locksHours()
+                && job.footprint() != null
+                && List.of(job.table()).equals(job.sources()));
+    return job.keepsCut() && !readsOnlyItsHours;
+  }
+
+  private static List<NeededFile> readAgainBy(Job job, Timeline input) {
+    List<NeededFile> files = new ArrayList<>();
+    for (TableView table : input.tables()) {
+      if (job.spec().mayRead(table.name())) {
+        Interval renewed =
+            table.name().equals(job.spec().table()) ? job.spec().locked() : Interval.NONE;
+        List<Bucket> read =
+            table.buckets().stream().filter(each -> !renewed.contains(each.start())).toList();
+        files.addAll(in("the input of job " + job.id() + " in " + table.name(), read));
       }
     }
     return files;

@@ -30,6 +30,13 @@ record SpareRules(State state, FileRules files) {
     dropUnneeded(name, arrivedIn.start());
   }
 
+  /** Revisions that end while their table is dropped leave their spares behind. */
+  void dropAllUnneeded(String name) {
+    if (state.rules.since(Rules.V5)) {
+      state.table(name).inbox().spares().forEach(bucket -> dropUnneeded(name, bucket.start()));
+    }
+  }
+
   /** An undo needs only those that came after its cut. */
   void dropUnneeded(String name, long start) {
     TableView table = state.table(name);

@@ -95,6 +95,7 @@ final class UndoRules {
       past = past.revivedAs(state.commit);
     }
     jobs.recordDone(spec, takeBack(past, revision, revision.before()));
+    new SpareRules(state, files).dropAllUnneeded(past.name());
     return state.done();
   }
 

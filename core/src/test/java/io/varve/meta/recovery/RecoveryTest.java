@@ -40,6 +40,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -198,6 +199,85 @@ class RecoveryTest {
         .hasMessageContaining("already holds a cluster");
     assertThatThrownBy(() -> new Restore(objects, newer + 1, false, false).run(null))
         .hasMessageContaining(List.of(newer, older).toString());
+  }
+
+  @Test
+  void noRestorePassesADamagedFileInSilence(@TempDir Path dir) {
+    String damaged = push();
+    backUp(dir);
+    flipAByte(damaged);
+    Restore restore = new Restore(objects, null, true, false);
+
+    assertThatThrownBy(() -> restore.copyTo(new MemoryObjectStore()))
+        .isInstanceOf(WouldLose.class)
+        .hasMessageContaining(damaged);
+    assertThatThrownBy(() -> restore.run(null))
+        .isInstanceOf(WouldLose.class)
+        .hasMessageContaining(damaged);
+  }
+
+  @Test
+  void aResumedCopyReplacesWhatWasCopiedDamaged(@TempDir Path dir) throws WouldLose {
+    String key = push();
+    backUp(dir);
+    MemoryObjectStore target = unfinishedCopy();
+    target.put(key, new byte[objects.get(key).length]);
+
+    new Restore(objects, null, true, false).copyTo(target);
+
+    assertThat(target.get(key)).isEqualTo(objects.get(key));
+  }
+
+  @Test
+  void noClusterIsFoundedOnAnUnfinishedCopyOrMove(@TempDir Path dir) {
+    String key = push();
+    backUp(dir);
+    MemoryObjectStore moved = new MemoryObjectStore();
+    assertThat(Copy.whyUnfinished(moved)).isNull();
+    moved.put(key, objects.get(key));
+
+    assertThat(Copy.whyUnfinished(moved)).contains("no metadata");
+    assertThat(Copy.whyUnfinished(unfinishedCopy())).contains("restore --to");
+  }
+
+  private MemoryObjectStore unfinishedCopy() {
+    AtomicBoolean killed = new AtomicBoolean();
+    var target =
+        new MemoryObjectStore() {
+          @Override
+          public void put(String key, byte[] contents) {
+            super.put(key, contents);
+            setFailing(!killed.getAndSet(true));
+          }
+        };
+    assertThatThrownBy(() -> new Restore(objects, null, true, false).copyTo(target))
+        .hasMessageContaining("set to fail");
+    target.setFailing(false);
+    return target;
+  }
+
+  @Test
+  void aCopyCanGiveUpAFileThatCannotBeRead(@TempDir Path dir) throws WouldLose {
+    String unreadable = push();
+    String sound = push();
+    backUp(dir);
+    var source =
+        new MemoryObjectStore() {
+          @Override
+          public byte[] get(String key) {
+            if (key.equals(unreadable)) {
+              throw new VarveException(ErrorCode.DAMAGED, "It cannot be read, although others can");
+            }
+            return super.get(key);
+          }
+        };
+    objects.list("").forEach(each -> source.put(each.key(), objects.get(each.key())));
+    MemoryObjectStore target = new MemoryObjectStore();
+
+    RestoreReport report = new Restore(source, null, true, true).copyTo(target);
+
+    assertThat(report.faults()).extracting(fault -> fault.file().key()).containsExactly(unreadable);
+    assertThat(target.has(sound)).isTrue();
   }
 
   @Test

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
-import io.varve.known.KnownBug;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
@@ -144,7 +143,6 @@ final class ErasureRulesTest {
   }
 
   @Test
-  @KnownBug(id = "N231", failsWith = "the erasure beside a job that cannot start")
   void anErasureDoesNotWaitForAJobThatALockHoldsUp() {
     world.push(H, List.of(ID, 1L));
     world.done(new Command.PutTable(world.request(), OTHER, World.SCHEMA));
@@ -158,6 +156,18 @@ final class ErasureRulesTest {
     assertThat(world.catalog.image().erasuresDue())
         .as("the erasure beside a job that cannot start")
         .hasSize(1);
+  }
+
+  @Test
+  void anErasureFailsNoJobThatOnlyWaitsForAWorker() {
+    world.push(H, List.of(ID, 1L));
+    world.done(new Command.PutTable(world.request(), OTHER, World.SCHEMA));
+    submit(OTHER, JobSpec.Mode.COMMIT, "SELECT * FROM clicks");
+    erase();
+
+    world.pass(Duration.ofMinutes(10));
+
+    assertThat(world.follower.jobs().getFirst().state()).isEqualTo(Job.State.QUEUED);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
+import io.varve.cluster.streams.StreamProblems;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.FileRef;
@@ -419,6 +420,47 @@ final class InboxRulesTest {
       assertThat(progress().servedBy(timeline, world.table(), world.stream()).committed())
           .containsEntry(0, (long) world.rows(timeline, Interval.ALL, false).size());
     }
+  }
+
+  @Test
+  void undoingADropBringsBackNoSpareThatNoUndoNeeds() {
+    world.push(H, ids(0, 1));
+    world.done(sealOfAll());
+    long lock = claim(submit(JobSpec.Kind.REPLACE, World.THE_HOUR));
+    world.stage(lock, 0, H, ids(0, 1));
+    world.done(new Command.AdvanceCarry(lock, 0, false, 0));
+    world.done(new Command.AdvanceCarry(lock, 1, false, 0));
+    world.done(new Command.CommitReplace(lock, 1, null, 1));
+    long now = world.push(H, ids(0, 1));
+    var repeat = new Command.Sifted(H, List.of(), List.of(world.upload(H, ids(0, 1))));
+    world.done(new Command.Seal(world.request(), TABLE, now, now, List.of(1L), List.of(repeat)));
+    assertThat(world.table().inbox().spares()).hasSize(1);
+    world.pass(Duration.ofMinutes(3));
+    long drop = world.done(new Command.DropTable(world.request(), TABLE));
+    world.pass(Duration.ofMinutes(3));
+
+    world.done(new Command.Undo(world.request(), TABLE, drop, "admin", true));
+
+    assertThat(world.table().inbox().spares()).isEmpty();
+  }
+
+  @Test
+  void aTableWhoseRowsAreNotSealedSaysSo() {
+    world.pass(Duration.ofMinutes(1));
+    push("p", 0, ids(0, 5));
+    world.pass(Duration.ofSeconds(15));
+    assertThat(StreamProblems.of(world.follower)).isEmpty();
+
+    push("p", 1, ids(5, 9));
+    world.pass(Duration.ofSeconds(10));
+    assertThat(StreamProblems.of(world.follower))
+        .singleElement()
+        .asString()
+        .contains("has stalled");
+
+    world.done(sealOfAll());
+    world.pass(Duration.ofMinutes(1));
+    assertThat(StreamProblems.of(world.follower)).isEmpty();
   }
 
   private long submit(JobSpec.Kind kind, Interval hours) {

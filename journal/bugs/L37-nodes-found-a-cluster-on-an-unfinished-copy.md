@@ -1,0 +1,13 @@
+# L37: nodes on an unfinished copy found an empty cluster
+
+**Found by** an independent tester, which was a model.
+
+**How it showed.** `restore --to` was killed, and nodes were started on its target. They made a healthy cluster without tables. A second run of the command then said that the copy might be complete.
+
+**Cause.** Founding never looked for `meta/copy-of`, and the command took any mark for its own.
+
+**Fix.** Replicas refuse storage without marks that has `meta/copy-of` or anything in `data/`, which covers a half-done move too. The command tells a founded cluster from a copy by its incarnation.
+
+**Test.** `RecoveryTest.noClusterIsFoundedOnAnUnfinishedCopyOrMove` tests the new check, and so could not fail before. The tester's script did.
+
+**Cost.** A listing at each start of a replica.
