@@ -5,9 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.varve.schema.ColumnType;
 import io.varve.schema.FieldPaths;
 import io.varve.values.BadValue;
+import io.varve.values.NestedWriter;
 import io.varve.values.Numbers;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -20,8 +19,9 @@ import tools.jackson.core.json.JsonReadFeature;
 
 /** Collects rows from JSON objects, one object at a time. It belongs to one thread. */
 final class JsonRowReader {
-  static final JsonFactory JSON =
+  private static final JsonFactory JSON =
       JsonFactory.builder()
+          .streamReadConstraints(NestedWriter.PARSER_LIMITS)
           .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
           // So that NaN is refused with its column, and passes in a field that is ignored.
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -32,6 +32,7 @@ final class JsonRowReader {
 
   private static final Pattern COMMENT = Pattern.compile("\\x{feff}?\\s*(#|//|/\\*)");
   private static final int BYTE_ORDER_MARK_BYTES = 3;
+  private static final int SHORT_TEXT_BYTES = 4 << 10;
 
   private final RowAssembler row;
 
@@ -77,7 +78,8 @@ final class JsonRowReader {
   @Nullable String addAlone(byte[] bytes, int offset, int length) {
     int mark = byteOrderMarkLength(bytes, offset, length);
     try (JsonParser parser =
-        JSON.createParser(ObjectReadContext.empty(), bytes, offset + mark, length - mark)) {
+        parsersFor(length)
+            .createParser(ObjectReadContext.empty(), bytes, offset + mark, length - mark)) {
       keys.startRecord();
       readObject(parser);
       if (parser.nextToken() != null) {
@@ -93,6 +95,11 @@ final class JsonRowReader {
       row.discard();
       return describe(malformed, bytes, offset, length);
     }
+  }
+
+  /** A factory remembers thousands of names, so a text that may have long ones gets its own. */
+  static JsonFactory parsersFor(int bytes) {
+    return bytes <= SHORT_TEXT_BYTES ? JSON : JSON.copy();
   }
 
   static int byteOrderMarkLength(byte[] bytes, int offset, int length) {
@@ -135,26 +142,25 @@ final class JsonRowReader {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       FieldPaths member = object.member(name);
       parser.nextToken();
-      if (member == null && seen.wantsMembersOf(name)) {
-        seen.add(skipButForNames(parser, name));
+      seen.add(SourceField.value(name));
+      if (member == null) {
+        skipButForNames(parser, name, seen);
       } else {
-        seen.add(SourceField.value(name));
         readValue(parser, member);
       }
     }
   }
 
-  private static SourceField skipButForNames(JsonParser parser, String name) {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
+  private static void skipButForNames(JsonParser parser, String path, MisspelledKeys.Keys seen) {
+    if (parser.currentToken() != JsonToken.START_OBJECT || !seen.wantsMembersOf(path)) {
       parser.skipChildren();
-      return SourceField.value(name);
+      return;
     }
-    List<SourceField> members = new ArrayList<>();
     for (String key = parser.nextName(); key != null; key = parser.nextName()) {
       parser.nextToken();
-      members.add(skipButForNames(parser, key));
+      seen.addNested(path + "." + key);
+      skipButForNames(parser, path + "." + key, seen);
     }
-    return SourceField.struct(name, () -> members);
   }
 
   private void readField(JsonParser parser, JsonToken token, int column) {

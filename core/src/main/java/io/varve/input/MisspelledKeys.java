@@ -44,7 +44,7 @@ final class MisspelledKeys {
       this.object = object;
     }
 
-    /** Whether {@link #add} may ask for the members of a field that no column reads. */
+    /** Whether the members of a field that no column reads may stand for a column. */
     boolean wantsMembersOf(String name) {
       return !names.judge(object, name).begun().isEmpty();
     }
@@ -54,6 +54,15 @@ final class MisspelledKeys {
         known.add(field.name());
       } else if (misses.size() < NearNames.MAX_REMEMBERED) {
         misses.addAll(names.missesOf(object, field));
+      }
+    }
+
+    /** For a member of such a field, with dots between its keys. */
+    void addNested(String path) {
+      if (misses.size() < NearNames.MAX_REMEMBERED) {
+        names.judge(object, path).misses().stream()
+            .filter(miss -> miss.likeness() == Likeness.SAME_WORDS)
+            .forEach(misses::add);
       }
     }
 

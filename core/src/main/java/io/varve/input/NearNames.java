@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 final class NearNames {
   static final int MAX_REMEMBERED = 4_000;
 
+  /** The longest path, with a word break after each letter. */
+  private static final int MAX_NEAR_CHARS = 2 * FieldPaths.MAX_PATH_CHARS;
+
   enum Likeness {
     /** It differs only in its case, its word breaks or its nesting. */
     SAME_WORDS,
@@ -71,6 +74,7 @@ final class NearNames {
 
   private final InputLayout layout;
   private final Map<FieldPaths, List<Target>> targets = new HashMap<>();
+  private final Map<FieldPaths, List<Miss>> ofForeignKeys = new HashMap<>();
   private final Map<Step, Stray> judged = new HashMap<>();
   private final Map<Integer, String> columnWords = new HashMap<>();
 
@@ -97,11 +101,14 @@ final class NearNames {
   }
 
   Stray judge(FieldPaths object, String name) {
+    if (name.length() > MAX_NEAR_CHARS) {
+      return new Stray(List.of(), List.of());
+    }
     Step key = new Step(object, name);
     Stray stray = judged.get(key);
     if (stray == null) {
       stray = compare(object, name);
-      if (judged.size() < MAX_REMEMBERED && name.length() <= FieldPaths.MAX_PATH_CHARS) {
+      if (judged.size() < MAX_REMEMBERED) {
         judged.put(key, stray);
       }
     }
@@ -123,16 +130,27 @@ final class NearNames {
           && object.equals(layout.paths())
           && words.equals(wordsOf(column))) {
         misses.add(new Miss(name, target, Likeness.COLUMNS_NAME));
-      } else if (column != FieldPaths.NO_COLUMN
-          && layout.holdsStoredRows()
-          && !name.equals(Transform.EXPORT_MARK.name())) {
-        misses.add(new Miss(name, target, Likeness.NO_COLUMN));
       }
-      if (target.words.length() > words.length() && target.words.startsWith(words)) {
+      if (!words.isEmpty()
+          && target.words.length() > words.length()
+          && target.words.startsWith(words)) {
         begun.add(target);
       }
     }
-    return new Stray(misses, begun);
+    boolean foreign =
+        misses.isEmpty() && layout.holdsStoredRows() && !name.equals(Transform.EXPORT_MARK.name());
+    return new Stray(foreign ? missesOfAll(object, name) : misses, begun);
+  }
+
+  /** The first such key of an object stands for the others, of which there may be thousands. */
+  private List<Miss> missesOfAll(FieldPaths object, String name) {
+    return ofForeignKeys.computeIfAbsent(
+        object,
+        _ ->
+            targetsIn(object).stream()
+                .filter(target -> target.place.column() != FieldPaths.NO_COLUMN)
+                .map(target -> new Miss(name, target, Likeness.NO_COLUMN))
+                .toList());
   }
 
   private String wordsOf(int column) {

@@ -110,6 +110,9 @@ final class ParquetSlicer {
       }
     } catch (VarveException | BadValue known) {
       throw known;
+    } catch (StackOverflowError _) {
+      throw VarveException.badInput(
+          "its fields are nested too deeply to be read: leave the deepest out");
     } catch (OutOfMemoryError _) {
       throw memory.refusal();
     } catch (RuntimeException | LinkageError e) {

@@ -33,7 +33,7 @@ record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
   private static final String MARK = Transform.EXPORT_MARK.name();
 
   /** The longest row in any script. A mark that is missed beyond it gets its row refused. */
-  private static final int PEEK_BYTES = 4 * BatchReader.MAX_ROW_BYTES;
+  private static final int CSV_PEEK_BYTES = 4 * BatchReader.MAX_ROW_BYTES;
 
   /** It leaves the text where it was. */
   static TextInput ofNdjson(BufferedInputStream text, InputLayout.Request request)
@@ -41,7 +41,8 @@ record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
     List<String> keys = new ArrayList<>();
     String mark = null;
     try (JsonParser parser =
-        JsonRowReader.JSON.createParser(ObjectReadContext.empty(), peek(text))) {
+        JsonRowReader.parsersFor(BatchReader.MAX_ROW_BYTES)
+            .createParser(ObjectReadContext.empty(), peek(text, BatchReader.MAX_ROW_BYTES))) {
       boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
       while (isObject && parser.nextName() != null) {
         String key = parser.currentName();
@@ -94,7 +95,7 @@ record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
       for (CsvRecord row :
           CsvHeader.dialect(header.separator())
               .trimWhitespacesAroundQuotes(header.padded())
-              .ofCsvRecord(new InputStreamReader(peek(text), UTF_8))) {
+              .ofCsvRecord(new InputStreamReader(peek(text, CSV_PEEK_BYTES), UTF_8))) {
         if (row.getStartingLineNumber() > header.line()
             && !row.getFields().stream().allMatch(String::isBlank)) {
           String mark = cell < row.getFieldCount() ? row.getField(cell).strip() : "";
@@ -111,11 +112,11 @@ record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
     return null;
   }
 
-  private static InputStream peek(BufferedInputStream text) throws IOException {
-    text.mark(PEEK_BYTES + 1);
+  private static InputStream peek(BufferedInputStream text, int bytes) throws IOException {
+    text.mark(bytes + 1);
     return BoundedInputStream.builder()
         .setInputStream(text)
-        .setMaxCount(PEEK_BYTES)
+        .setMaxCount(bytes)
         .setPropagateClose(false)
         .get();
   }

@@ -10,6 +10,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.json.JsonFactory;
 
@@ -22,8 +23,21 @@ public final class NestedWriter {
   public static final int MAX_CHARS = 1 << 20;
   public static final int MAX_ELEMENTS = 10_000;
 
+  /** More than the longest decimal of Avro, Protobuf or Parquet that is read. */
+  private static final int MAX_DIGITS = 4_000;
+
+  /** A parser must take whatever another format can put in a value. */
+  public static final StreamReadConstraints PARSER_LIMITS =
+      StreamReadConstraints.builder()
+          .maxNameLength(3 * MAX_CHARS)
+          .maxNumberLength(MAX_DIGITS)
+          .build();
+
   private static final JsonFactory JSON =
-      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
+      JsonFactory.builder()
+          .streamReadConstraints(PARSER_LIMITS)
+          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .build();
 
   private final Nested type;
   private final StringBuilder text = new StringBuilder();

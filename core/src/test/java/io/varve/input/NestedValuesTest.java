@@ -95,6 +95,16 @@ final class NestedValuesTest {
     }
   }
 
+  /** Avro and Protobuf can bring them, and their exports must load. */
+  @Test
+  void longNamesAndNumbersAreRead() {
+    for (String value :
+        List.of("{\"" + "k".repeat(60_000) + "\":1}", "[0." + "1".repeat(1_500) + "]")) {
+      json(Nested.JSON, value, value);
+      assertThat(NestedWriter.parse(Nested.JSON, value)).isEqualTo(value);
+    }
+  }
+
   @Test
   void limits() {
     String deep = "[".repeat(NestedWriter.MAX_DEPTH) + "]".repeat(NestedWriter.MAX_DEPTH);

@@ -96,6 +96,23 @@ final class RowGrowthTest {
   }
 
   @Test
+  void thousandsOfForeignKeysInAStoredRowTakeLittleMemory() {
+    var request =
+        new InputLayout.Request(
+            deriving(900, "v"), new Provenance("t", RowKind.STORED), null, false);
+    InputLayout layout = request.layOut(null);
+    NearNames names = new NearNames(layout);
+
+    assertThat(
+            IntStream.range(0, 100)
+                .boxed()
+                .flatMap(i -> names.judge(layout.paths(), "foreign" + i).misses().stream())
+                .distinct()
+                .count())
+        .isBetween(900L, 2_000L);
+  }
+
+  @Test
   void aTextThatAStructRepeatsComesInSmallSlices() throws SQLException {
     Path file =
         write(
