@@ -279,7 +279,11 @@ class TenantsTest {
 
     assertThat(Files.readAllLines(file))
         .map(line -> line.substring(line.indexOf(',') + 1))
-        .containsExactlyInAnyOrder("k,v", "2,name-2", "3,name-3", "4,name-4");
+        .containsExactlyInAnyOrder(
+            "k,v,__varve_export",
+            "2,name-2,table:names",
+            "3,name-3,table:names",
+            "4,name-4,table:names");
     assertThatThrownBy(() -> new Export(api, "names", null, 2, output).unlocked(null, file))
         .hasMessageContaining("--snapshot");
   }
