@@ -39,6 +39,11 @@ final class KafkaLink implements AutoCloseable {
 
   static final int MAX_FETCH_BYTES = 2 << 20;
 
+  /** How long a replica that has frozen holds up a look at the topic. */
+  private static final Duration WAIT_FOR_REPLICAS = Duration.ofSeconds(2);
+
+  private static final Duration DOUBT_EVERY = Duration.ofSeconds(2);
+
   private final String topic;
   private final ConsumerConfig config;
   private final Set<String> chosen;
@@ -50,7 +55,9 @@ final class KafkaLink implements AutoCloseable {
   private final Connections connections;
   private final NetworkClient client;
 
-  private boolean refreshing;
+  private final SecondOpinions opinions;
+  private long doubtedAtNanos = System.nanoTime();
+private boolean refreshing;
 
   /** Time in polls only, since a task that has paused gives the brokers no chance to answer. */
   private long waitedMillis;
@@ -88,6 +95,7 @@ final class KafkaLink implements AutoCloseable {
         config, config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG), metadata);
     connections = NetworkClients.connections(config, metrics, limit, log);
     client = NetworkClients.open(config, metadata, connections, log);
+ opinions = new SecondOpinions(this, metadata);
   }
 
   private static ConsumerConfig configOf(StreamSpec spec) {
@@ -186,6 +194,26 @@ final class KafkaLink implements AutoCloseable {
     }
   }
 
+  /** Has the next polls ask some replica for a {@link SecondOpinions second opinion}, if due. */
+  void doubtLeaders() {
+    if (System.nanoTime() - doubtedAtNanos >= DOUBT_EVERY.toNanos()) {
+      doubtedAtNanos = System.nanoTime();
+      opinions.askOne();
+      opinions.advance();
+    }
+  }
+
+  /** Takes up any later leader that a replica knows of, and gives the replicas that did not say. */
+  List<Node> confirmLeaders() {
+    long deadline = System.nanoTime() + WAIT_FOR_REPLICAS.toNanos();
+    opinions.askAll();
+    opinions.advance();
+    while (opinions.arePending() && System.nanoTime() - deadline < 0) {
+      poll(RETRY);
+    }
+    return opinions.missing();
+  }
+
   /** The next poll ends the broker's open requests, as if the connection had broken. */
   void hangUp(int broker) {
     client.disconnect(Integer.toString(broker));
@@ -213,14 +241,19 @@ final class KafkaLink implements AutoCloseable {
    */
   CompletableFuture<ClientResponse> send(
       Node broker, AbstractRequest.Builder<?> request, int holdMillis) {
+    connections.allowHold(broker.idString(), holdMillis);
+    lastHoldMillis = holdMillis;
+    return sendAside(broker, request);
+  }
+
+  /** As {@link #send}, for a question that may queue behind a fetch which the broker holds. */
+  CompletableFuture<ClientResponse> sendAside(Node broker, AbstractRequest.Builder<?> request) {
     CompletableFuture<ClientResponse> answer = new CompletableFuture<>();
     long now = Time.SYSTEM.milliseconds();
     client.send(
         client.newClientRequest(
             broker.idString(), request, now, true, NetworkClients.NO_TIMEOUT, answer::complete),
         now);
-    connections.allowHold(broker.idString(), holdMillis);
-    lastHoldMillis = holdMillis;
     return answer;
   }
 
@@ -234,6 +267,7 @@ final class KafkaLink implements AutoCloseable {
     }
     limit.check();
     metadata.maybeThrowAnyException();
+ opinions.advance();
     long waited = Math.clamp(Time.SYSTEM.milliseconds() - start, 0, wait.toMillis());
     connections.listen(waited, client::hasInFlightRequests);
     connections

@@ -71,7 +71,8 @@ public final class KafkaSource implements RecordSource {
 
   private @Nullable KafkaLink link;
   private @Nullable Fetcher fetcher;
-  private @Nullable String toldUnserved;
+  private @Nullable UnknownEnds unknown;
+private @Nullable String toldUnserved;
   private volatile boolean struggling;
   private boolean quiet;
   private long readAtNanos = System.nanoTime();
@@ -106,7 +107,7 @@ public final class KafkaSource implements RecordSource {
 
   @Override
   public CompletableFuture<Topic> describe() {
-    return onThread(() -> new TopicWatch(link()).describe());
+    return onThread(() -> new TopicWatch(link()).describe(false));
   }
 
   @Override
@@ -142,13 +143,15 @@ public final class KafkaSource implements RecordSource {
     return struggling;
   }
 
-  /** Succeeds if the leader of each of the topic's partitions answers on a new connection. */
-  public static CompletableFuture<Topic> probe(StreamSpec spec) {
+  /** Succeeds if the leader of each of the topic's partitions answers on a new connection.
+   *
+   * @param certain whether all their replicas must confirm that they still lead
+   */
+  public static CompletableFuture<Topic> probe(StreamSpec spec, boolean certain) {
     var source =
         new KafkaSource(
             Pools.fixed("kafka-probe", 1), spec, MAX_SILENCE, new ReadMemory(Long.MAX_VALUE));
-    return source
-        .describe()
+    return source.onThread(() -> new TopicWatch(source.link()).describe(certain))
         .thenApply(topic -> {
           if (!topic.ranges().stream().allMatch(OffsetRange::known)) {
             throw new VarveException(
@@ -185,7 +188,10 @@ public final class KafkaSource implements RecordSource {
     return link;
   }
 
-  private Fetch read(Topic topic, SortedMap<Integer, LogPosition> from) {
+  private Fetch read(Topic topic, SortedMap<Integer, LogPosition> all) {
+    SortedMap<Integer, LogPosition> from = new TreeMap<>();
+    SortedMap<Integer, LogPosition> others = new TreeMap<>();
+    all.forEach((partition, position) -> (topic.ranges().get(partition).known() ? from : others).put(partition, position));
     if (fetcher != null && !fetcher.standsAt(from)) {
       disconnect();
     }
@@ -193,13 +199,13 @@ public final class KafkaSource implements RecordSource {
     long deadline =
         System.nanoTime() + (quiet ? QUIET_HOLD : MAX_SILENCE.plus(chunkPeriod)).toNanos();
     while (new TopicWatch(brokers).matches(topic)) {
-      if (fetcher == null) {
-        fetcher = new Fetcher(brokers, from, spans);
+      if (fetcher == null || unknown == null) { fetcher = new Fetcher(brokers, from, spans);
+ unknown = new UnknownEnds(brokers, others);
       }
-      if (fetcher.cursors().stream().anyMatch(cursor -> isBack(cursor, topic))) {
+      if (unknown.anyIsBack()) {
         break;
       }
-      String unserved = whyUnserved(brokers, fetcher);
+      String unserved = whyUnserved(brokers, fetcher, unknown);
       if (!Objects.equals(unserved, toldUnserved)) {
         toldUnserved = unserved;
         return new Unserved(unserved);
@@ -211,11 +217,12 @@ public final class KafkaSource implements RecordSource {
         return found == null ? new Records(List.of(), Map.of(), Map.of()) : found;
       }
       brokers.refreshIfOlderThan(REFRESH_PERIOD);
+ brokers.doubtLeaders();
       // The extra moment lets a held fetch and this read end in one wake-up.
-      fetcher.exchange(pace(brokers, fetcher), Duration.ofNanos(left).plus(KafkaLink.RETRY));
+      fetcher.exchange(pace(brokers, fetcher), unknown.patience(Duration.ofNanos(left).plus(KafkaLink.RETRY)));
       gather(fetcher);
-      struggling = fetcher.struggles();
-      ends.hear(fetcher.cursors(), !quiet);
+      struggling = fetcher.struggles() || !others.isEmpty();
+      ends.hear(fetcher.cursors(), !quiet && others.isEmpty());
     }
     disconnect();
     return new TopicChanged();
@@ -229,10 +236,7 @@ public final class KafkaSource implements RecordSource {
     }
   }
 
-  /** Nothing is taken from a partition until the task knows its range. */
-  private static boolean isBack(PartitionCursor cursor, Topic topic) {
-    return !topic.ranges().get(cursor.partition()).known() && cursor.isAnswered();
-  }
+  
 
   /** The time that the task took since the last chunk counts towards the next one's period. */
   private Pace pace(KafkaLink brokers, Fetcher open) {
@@ -326,14 +330,15 @@ public final class KafkaSource implements RecordSource {
     return new OutOfRange(ranges);
   }
 
-  private @Nullable String whyUnserved(KafkaLink brokers, Fetcher open) {
+  private @Nullable String whyUnserved(KafkaLink brokers, Fetcher open, UnknownEnds untold) {
     OptionalInt first =
         open.cursors().stream()
             .filter(PartitionCursor::isUnserved)
             .mapToInt(PartitionCursor::partition)
             .min();
     String why = first.isEmpty() ? open.whyDamaged() : brokers.whyUnserved(first.getAsInt());
-    return why == null ? null : complaint(why);
+    why = why == null ? untold.why() : why;
+return why == null ? null : complaint(why);
   }
 
   private String complaint(String why) {
@@ -364,7 +369,7 @@ public final class KafkaSource implements RecordSource {
         Fetcher _ = fetcher) {
       link = null;
       fetcher = null;
-      quiet = false;
+unknown = null; quiet = false;
     } finally {
       memory.keep(Stage.REPLY, 0);
       memory.keep(Stage.BLOCK, 0);

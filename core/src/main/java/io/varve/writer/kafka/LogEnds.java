@@ -111,7 +111,8 @@ final class LogEnds implements AutoCloseable {
       if (link == null) {
         link = new KafkaLink(spec);
       }
-      question.answer().complete(new TopicWatch(link).ends(question.partitions()));
+      link.doubtLeaders();
+question.answer().complete(new TopicWatch(link).ends(question.partitions()));
     } catch (RuntimeException _) {
       // The task's own reads report what is wrong.
       disconnect();

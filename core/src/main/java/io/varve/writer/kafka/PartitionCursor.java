@@ -204,10 +204,7 @@ final class PartitionCursor implements AutoCloseable {
     return lookBack.from(position);
   }
 
-  /** Whether a broker has said anything of this partition's log. */
-  boolean isAnswered() {
-    return end != UNKNOWN || loss != null || damage != null || hasRecords();
-  }
+  
 
   boolean needsCheck() {
     return !checked && leaderEpoch.isPresent() && position.epoch() != LogPosition.NO_EPOCH;

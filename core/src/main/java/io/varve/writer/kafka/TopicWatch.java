@@ -36,14 +36,24 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.jspecify.annotations.Nullable;
 
-/** Asks brokers for a topic's id and its partitions' ranges. Every call blocks. */
+/** Asks brokers for a topic's id and its partitions' ranges. Its calls block. */
 record TopicWatch(KafkaLink link) {
   private static final String POLICY_UNTOLD =
       "the broker does not tell whether the topic is compacted, which takes the DescribeConfigs permission";
 
-  /** The id is read on both sides of the ranges, so that they are known to be its own. */
-  Topic describe() {
+  /**
+   * The id is read on both sides of the ranges, so that they are known to be its own.
+   *
+   * @param certain whether to fail if a leader may have been deposed, so that its end may be old
+   */
+  Topic describe(boolean certain) {
     link.awaitRefresh();
+    List<Node> silent = link.confirmLeaders();
+    if (certain && !silent.isEmpty()) {
+      throw new KafkaException(
+          "its replica at %s:%d does not confirm who leads its partitions."
+              .formatted(silent.getFirst().host(), silent.getFirst().port()));
+    }
     Uuid id = link.topicId();
     List<Integer> partitions = IntStream.range(0, link.partitionCount()).boxed().toList();
     Map<Integer, OffsetRange> found = ranges(partitions);
@@ -83,9 +93,15 @@ record TopicWatch(KafkaLink link) {
       LogPosition start = starts.getOrDefault(partition, end);
       ranges.put(
           partition,
-          new OffsetRange(start.offset(), Math.max(start.offset(), end.offset()), end.epoch()));
+          new OffsetRange(start.offset(), Math.max(start.offset(), end.offset()), epochOf(partition, end)));
     });
     return ranges;
+  }
+
+  private int epochOf(int partition, LogPosition end) {
+    return end.epoch() == LogPosition.NO_EPOCH
+        ? LogPosition.NO_EPOCH
+        : Math.max(end.epoch(), link.leaderOf(partition).epoch.orElse(LogPosition.NO_EPOCH));
   }
 
   /** The high watermarks. A stream cannot reach one while a transaction before it is open. */
@@ -94,6 +110,18 @@ record TopicWatch(KafkaLink link) {
     offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP)
         .forEach((partition, end) -> ends.put(partition, end.offset()));
     return ends;
+  }
+
+  /** It does not block. Each answer says whether a leader has told some partition's end. */
+  List<CompletableFuture<Boolean>> askForEnds(List<Integer> partitions) {
+    return ask(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED).stream()
+        .map(answer -> answer.thenApply(TopicWatch::tellsAnOffset))
+        .toList();
+  }
+
+  private static boolean tellsAnOffset(ClientResponse answer) {
+    return answer.responseBody() instanceof ListOffsetsResponse reply
+        && reply.errorCounts().containsKey(Errors.NONE);
   }
 
   /** The first offset whose record has at least that time. Negative if there is none. */
@@ -214,11 +242,9 @@ record TopicWatch(KafkaLink link) {
     }
     return requests.entrySet().stream()
         .map(each ->
-            link.send(
-                each.getKey(),
+            link.sendAside( each.getKey(),
                 ListOffsetsRequest.Builder.forConsumer(false, level)
-                    .setTargetTimes(List.of(each.getValue())),
-                0))
+                    .setTargetTimes(List.of(each.getValue()))))
         .toList();
   }
 

@@ -185,7 +185,7 @@ public final class TaskRunner implements AutoCloseable {
         // Its own ends would show no lag, however much is waiting.
         progress.ends().clear();
       }
-      progress.ends().putAll(known);
+      known.forEach((partition, end) -> progress.ends().merge(partition, end, Math::max));
       return progress;
     });
   }

@@ -41,12 +41,11 @@ public final class TopicProbes {
 
   /** Goes by the stream's latest settings, so one that is mended or deleted holds nobody back. */
   public CompletableFuture<Empty> probe(StreamName name) {
-    return describe(name).thenApply(_ -> Empty.INSTANCE);
+    return describe(name, false).thenApply(_ -> Empty.INSTANCE);
   }
 
   public CompletableFuture<WriterApi.TopicEnds> ends(StreamName name) {
-    return describe(name)
-        .thenApply(topic -> {
+    return describe(name, true).thenApply(topic -> {
           Map<Integer, Long> ends = new TreeMap<>();
           for (int partition = 0; partition < topic.ranges().size(); partition++) {
             OffsetRange range = topic.ranges().get(partition);
@@ -58,7 +57,7 @@ public final class TopicProbes {
         });
   }
 
-  private CompletableFuture<Topic> describe(StreamName name) {
+  private CompletableFuture<Topic> describe(StreamName name, boolean certain) {
     TableView table =
         Objects.requireNonNullElse(feed.current(), Timeline.EMPTY).table(name.table());
     StreamView stream = table == null ? null : table.stream(name.stream());
@@ -67,7 +66,7 @@ public final class TopicProbes {
             new VarveException(ErrorCode.NOT_FOUND, "There is no such stream"))
         : CompletableFuture.completedFuture(stream.spec())
             .thenApply(keys::open)
-            .thenCompose(KafkaSource::probe);
+            .thenCompose(spec -> KafkaSource.probe(spec, certain));
   }
 
   public Dependency topicOf(StreamName stream) {

@@ -1,0 +1,100 @@
+package io.varve.writer.kafka;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Time;
+
+/**
+ * Asks a topic's replicas who leads its partitions. A broker that is cut off from its controller
+ * goes on naming itself, and Kafka's client may ask no other. It cannot drop a replica from its list
+ * of those in sync, so its successor is on that list.
+ */
+final class SecondOpinions {
+  private final KafkaLink link;
+  private final Metadata metadata;
+  private final Set<Node> unasked = new HashSet<>();
+  private final Map<Node, CompletableFuture<ClientResponse>> asked = new HashMap<>();
+  private final Set<Node> heard = new HashSet<>();
+
+  SecondOpinions(KafkaLink link, Metadata metadata) {
+    this.link = link;
+    this.metadata = metadata;
+  }
+
+  void askOne() {
+    List<Node> followers = followers();
+    if (!followers.isEmpty()) {
+      unasked.add(followers.get(ThreadLocalRandom.current().nextInt(followers.size())));
+    }
+  }
+
+  void askAll() {
+    heard.clear();
+    if (!followers().isEmpty()) {
+      // A leader too, which an answer may show to be a follower by now.
+      metadata.fetch().partitionsForTopic(link.topic()).forEach(each -> unasked.addAll(List.of(each.inSyncReplicas())));
+      unasked.removeIf(Node::isEmpty);
+    }
+  }
+
+  boolean arePending() {
+    return !unasked.isEmpty() || !asked.isEmpty();
+  }
+
+  /** The followers that have said nothing of this topic since {@link #askAll}. */
+  List<Node> missing() {
+    return followers().stream().filter(broker -> !heard.contains(broker)).toList();
+  }
+
+  private List<Node> followers() {
+    return metadata.fetch().partitionsForTopic(link.topic()).stream()
+        .flatMap(each -> Stream.of(each.inSyncReplicas()).filter(node -> !node.equals(each.leader())))
+        .filter(node -> !node.isEmpty())
+        .distinct()
+        .toList();
+  }
+
+  /** Call it after each poll. */
+  void advance() {
+    unasked.removeIf(this::askOrGiveUp);
+    asked.entrySet().removeIf(each -> {
+      if (each.getValue().isDone() && each.getValue().join().responseBody() instanceof MetadataResponse reply) {
+        hear(each.getKey(), reply);
+      }
+      return each.getValue().isDone();
+    });
+  }
+
+  private boolean askOrGiveUp(Node broker) {
+    if (!asked.containsKey(broker) && link.isReady(broker)) {
+      asked.put(broker, link.sendAside(broker, new MetadataRequest.Builder(List.of(link.topic()), false)));
+    }
+    return asked.containsKey(broker) || link.hasFailed(broker);
+  }
+
+  private void hear(Node broker, MetadataResponse reply) {
+    for (MetadataResponse.TopicMetadata topic : reply.topicMetadata()) {
+      if (topic.topicId().equals(metadata.fetch().topicId(link.topic()))) {
+        heard.add(broker);
+        if (topic.partitionMetadata().stream().anyMatch(this::isNews)) {
+          metadata.updateWithCurrentRequestVersion(reply, false, Time.SYSTEM.milliseconds());
+        }
+      }
+    }
+  }
+
+  private boolean isNews(MetadataResponse.PartitionMetadata told) {
+    return told.leaderEpoch.orElse(-1) > link.leaderOf(told.partition()).epoch.orElse(-1);
+  }
+}
