@@ -62,6 +62,7 @@ public interface RecordSource extends AutoCloseable {
       @Nullable WriterSchema schema,
       @Nullable String problem) {
     private static final long UNTRACED = Long.MIN_VALUE;
+ private static final String ABOUT_A_SCHEMA = "schema ";
 
     /** A record whose source could not find it again. */
     public SourceRecord(int partition, long offset, int epoch, byte[] value, int size) {
@@ -77,6 +78,15 @@ public interface RecordSource extends AutoCloseable {
     public SourceRecord with(@Nullable WriterSchema itsSchema, @Nullable String itsProblem) {
       return new SourceRecord(
           partition, offset, epoch, epochStart, timestamp, value, size, itsSchema, itsProblem);
+    }
+
+    SourceRecord withoutSchema(int id, @Nullable String why) {
+      return with(null, ABOUT_A_SCHEMA + id + ": " + why);
+    }
+
+    /** Whether its problem is what a registry said, which may be different another time. */
+    public boolean lacksSchema() {
+      return problem != null && problem.startsWith(ABOUT_A_SCHEMA);
     }
 
     public LogPosition next() {

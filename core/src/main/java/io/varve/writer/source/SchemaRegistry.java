@@ -1,5 +1,6 @@
 package io.varve.writer.source;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -45,7 +46,7 @@ public final class SchemaRegistry {
   private static final int MAX_CACHED_SCHEMAS = 256;
   private static final int MAX_REFERENCES = 256;
   private static final Duration ASK_AGAIN = Duration.ofMillis(200);
-  private static final int FEW_MISSES = 4;
+  private static final int FEW_MISSES = 3;
 
   /** Registries count up from 1 or 100,001, and a record's own bytes mostly spell far more. */
   private static final int FIRST_UNLIKELY_ID = 1 << 24;
@@ -70,7 +71,12 @@ public final class SchemaRegistry {
           .expireAfterAccess(Duration.ofMinutes(1))
           .build();
 
-  private SchemaRegistry(StreamSpec.Registry registry, StreamSpec spec, Duration lag) {
+  /** The context in which the topic's subject was found. */
+  private @Nullable String home;
+
+  private int highestId;
+
+  SchemaRegistry(StreamSpec.Registry registry, StreamSpec spec, Duration lag) {
     this.registry = registry;
     this.subject = spec.topic() + "-value";
     this.protobuf = spec.format().equals("protobuf");
@@ -87,14 +93,17 @@ public final class SchemaRegistry {
    */
   static UnaryOperator<List<SourceRecord>> resolverFor(StreamSpec spec, Duration lag) {
     StreamSpec.Registry registry = spec.registry();
-    return registry == null
-        ? UnaryOperator.identity()
-        : new SchemaRegistry(registry, spec, lag)::resolve;
+    if (registry == null) {
+      return UnaryOperator.identity();
+    }
+    SchemaRegistry asked = new SchemaRegistry(registry, spec, lag);
+    return records -> asked.resolve(records, System.nanoTime());
   }
 
-  private List<SourceRecord> resolve(List<SourceRecord> records) {
+  /** The lag counts from a time by which all these records had been produced. */
+List<SourceRecord> resolve(List<SourceRecord> records, long producedByNanos) {
     Map<Integer, UnaryOperator<SourceRecord>> verdicts = new HashMap<>();
-    long deadline = System.nanoTime() + lag.toNanos();
+    long deadline = producedByNanos + lag.toNanos();
     return records.stream()
         .map(record ->
             record.problem() != null
@@ -116,28 +125,28 @@ public final class SchemaRegistry {
       if (failure.code() != ErrorCode.BAD_INPUT && failure.code() != ErrorCode.NOT_FOUND) {
         throw failure;
       }
-      String problem = "schema " + id + ": " + failure.getMessage();
-      return record -> record.with(null, problem);
+      return record -> record.withoutSchema(id, failure.getMessage());
     }
   }
 
   /**
    * Records without the framing may start with a zero, and then each seems to name another schema.
-   * So after a few misses none is waited for, and only likely ones are asked for.
+   * So only likely ids are waited for, and after a few misses only those are asked for.
    */
   private WriterSchema await(int id, long deadline) {
-    boolean likely = id < FIRST_UNLIKELY_ID;
+    boolean likely = id - highestId < FIRST_UNLIKELY_ID;
     boolean noisy = missed.asMap().keySet().stream().limit(FEW_MISSES).count() == FEW_MISSES;
     if (noisy && !likely) {
       throw VarveException.badInput(
           "the registry lacks several such ids, so these bytes are probably none. A schema's id must stand before the value, and not in a header");
     }
-    boolean patient = likely && !noisy && missed.getIfPresent(id) == null;
+    boolean patient = likely && missed.getIfPresent(id) == null;
     while (true) {
       boolean last = !patient || System.nanoTime() - deadline >= 0;
       try {
         WriterSchema schema = load(id, last);
         missed.invalidate(id);
+ highestId = Math.max(highestId, id);
         return schema;
       } catch (VarveException failure) {
         if (failure.code() != ErrorCode.NOT_FOUND) {
@@ -153,22 +162,34 @@ public final class SchemaRegistry {
   }
 
   /**
-   * Each context of a registry has its own ids, and the subject says which is meant. Where subjects
-   * are not named after topics, Confluent's registry ignores it, and others may find nothing. So
-   * may a node that lags, and the bare id could then give another context's schema.
+   * Each context of a registry has its own ids, and the subject says which is meant. If the subject
+   * lacks the id, Confluent's registry looks in the default context, as this does for others. That is
+   * right where subjects are not named after topics, and wrong on a node that lags.
    *
    * @param last whether the lag has been waited out
    */
   private JsonNode byId(int id, boolean last) {
     String path = "/schemas/ids/" + id;
+    JsonNode found;
+    String owner;
     try {
-      return get(path + "?subject=" + encoded(subject));
+      found = get(path + "?subject=" + encoded(subject));
+      owner = found.hasNonNull("subject") || hasSeveralContexts() ? subjectOf(id, found) : subject;
     } catch (VarveException failure) {
-      if (failure.code() != ErrorCode.NOT_FOUND || (!last && hasSeveralContexts())) {
+      if (failure.code() != ErrorCode.NOT_FOUND) {
         throw failure;
       }
-      return get(path);
+      found = get(path);
+      owner = found.path("subject").asString("");
     }
+    String context = contextOf(owner);
+    if (owner.equals(context + subject)) {
+      home = context;
+    } else if (home == null ? !last && hasSeveralContexts() : !home.equals(context)) {
+      throw new VarveException(
+          ErrorCode.NOT_FOUND, "the registry has it only outside the context of subject " + subject);
+    }
+    return found;
   }
 
   private boolean hasSeveralContexts() {
@@ -185,11 +206,8 @@ public final class SchemaRegistry {
     return subject.startsWith(":.") ? subject.substring(0, subject.indexOf(':', 1) + 1) : "";
   }
 
-  /** Older registries name a schema's subject only when asked for its versions. */
-  private String contextOfReferences(int id, JsonNode schema) {
-    if (schema.hasNonNull("subject") || schema.path("references").isEmpty()) {
-      return contextOf(schema.path("subject").asString(""));
-    }
+  /** Older registries name a schema's subject only when asked for its versions, or not at all. */
+  private String subjectOf(int id, JsonNode schema) { if (schema.hasNonNull("subject")) { return schema.path("subject").asString(""); }
     String path =
         "/schemas/ids/%d/versions?subject=%s&deleted=true".formatted(id, encoded(subject));
     HttpResponse<byte[]> reply = send(path);
@@ -205,7 +223,11 @@ public final class SchemaRegistry {
     if (reply.statusCode() != 200 || !versions.isArray()) {
       throw unusable(path, reply);
     }
-    return contextOf(versions.path(0).path("subject").asString(""));
+    List<String> owners = versions.valueStream().map(each -> each.path("subject").asString("")).toList();
+    return owners.stream()
+        .filter(owner -> owner.equals(contextOf(owner) + subject))
+        .findFirst()
+        .orElse(owners.isEmpty() ? "" : owners.getFirst());
   }
 
   private WriterSchema load(int id, boolean last) {
@@ -215,7 +237,7 @@ public final class SchemaRegistry {
       throw VarveException.badInput("its type is " + type + ", which is not the stream's format");
     }
     SequencedMap<String, String> referred = new LinkedHashMap<>();
-    addReferences(found, contextOfReferences(id, found), referred, new HashSet<>());
+    if (!found.path("references").isEmpty()) {addReferences(found, contextOf(subjectOf(id, found)), referred, new HashSet<>());}
     String text = found.path("schema").asString();
     if (!protobuf) {
       return new AvroSchema(text, referred.values().stream().distinct().toList());

@@ -1,5 +1,6 @@
 package io.varve.writer.source;
 
+import java.util.HashMap;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.ReadSpan;
@@ -17,17 +18,22 @@ public final class SourceWithSchemas implements RecordSource {
   private static final Duration REGISTRY_LAG = Duration.ofSeconds(3);
 
   private final RecordSource source;
-  private final UnaryOperator<List<SourceRecord>> resolver;
+  private final SchemaRegistry registry;
   private final Executor blocking;
 
-  private SourceWithSchemas(RecordSource source, StreamSpec spec, Executor blocking) {
-    this.source = source;
-    this.resolver = SchemaRegistry.resolverFor(spec, REGISTRY_LAG);
+  /** The partitions' ends at some time. A backlog before them is waited for only once. */
+  private final Map<Integer, Long> ends = new HashMap<>();
+
+  private long endsAtNanos;
+
+  private SourceWithSchemas(RecordSource source, SchemaRegistry registry, Executor blocking) { this.source = source;
+    this.registry = registry;
     this.blocking = blocking;
   }
 
   public static RecordSource of(RecordSource source, StreamSpec spec, Executor blocking) {
-    return spec.registry() == null ? source : new SourceWithSchemas(source, spec, blocking);
+    StreamSpec.Registry named = spec.registry();
+return named == null ? source : new SourceWithSchemas(source, new SchemaRegistry(named, spec, REGISTRY_LAG), blocking);
   }
 
   @Override
@@ -42,9 +48,17 @@ public final class SourceWithSchemas implements RecordSource {
         .thenApplyAsync(
             fetch ->
                 fetch instanceof Records read
-                    ? new Records(resolver.apply(read.records()), read.next(), read.ends())
+                    ? withSchemas(read)
                     : fetch,
             blocking);
+  }
+
+  private Records withSchemas(Records read) {
+    if (read.next().entrySet().stream().anyMatch(next -> next.getValue().offset() > ends.getOrDefault(next.getKey(), 0L))) {
+      ends.putAll(read.ends());
+      endsAtNanos = System.nanoTime();
+    }
+    return new Records(registry.resolve(read.records(), endsAtNanos), read.next(), read.ends());
   }
 
   @Override

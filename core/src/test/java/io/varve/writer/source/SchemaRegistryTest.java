@@ -1,5 +1,8 @@
 package io.varve.writer.source;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -119,20 +122,39 @@ class SchemaRegistryTest {
     assertThat(asked.getLast()).startsWith("/subjects/user/");
   }
 
-  @Test
-  void aLaggingRegistryWithContextsIsNotAskedForAnotherContextsSchema() {
+  /** The stream knows of contexts from its first schema, or else from the registry's list. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aLaggingNodeGivesNoSchemaOfAnotherContext(boolean listsContexts, boolean fallsBackItself) {
+    String ours = "{\"subject\": \":.eu:clicks-value\", " + SCHEMA.substring(1);
+    String theirs = "{\"subject\": \"refunds-value\", \"schemaType\": \"JSON\", " + SCHEMA.substring(1);
+    String lagging = "/schemas/ids/2?subject=clicks-value";
+
     List<SourceRecord> records =
         resolve(
-            IntStream.of(1),
+            listsContexts ? IntStream.of(2) : IntStream.of(1, 2),
             path -> {
               if (path.equals("/contexts")) {
-                return "[\".\", \".eu\"]";
+                return listsContexts ? "[\".\", \".eu\"]" : null;
               }
-              return path.contains("subject=") && asked.size() == 1 ? null : SCHEMA;
+              if (path.equals(lagging) && Collections.frequency(asked, lagging) == 1) {
+                return fallsBackItself ? theirs : null;
+              }
+              return path.contains("subject=") ? ours : theirs;
             });
 
-    assertThat(records.getFirst().problem()).isNull();
-    assertThat(asked).doesNotContain("/schemas/ids/1");
+    assertThat(records).map(SourceRecord::problem).containsOnlyNulls();
+  }
+
+  @Test
+  void aNewSchemaIsWaitedForAlsoAfterBytesThatAreNoIds() {
+    String lagging = "/schemas/ids/7?subject=clicks-value";
+    IntStream ids = IntStream.concat(IntStream.range(1 << 28, (1 << 28) + 4), IntStream.of(7));
+
+    List<SourceRecord> records =
+        resolve(ids, _ -> Collections.frequency(asked, lagging) > 1 ? SCHEMA : null);
+
+    assertThat(records.getLast().problem()).isNull();
   }
 
   @Test
