@@ -22,6 +22,12 @@ records from there on as one that lost nothing. More fingerprints would not clos
 superseded, during any pause. So each restart would stop healthy streams, and the operator could check no more than the stream can. Storing the last record's key would show whether compaction could have removed it,
 but only after reading the rest of the log. In the expired case, the skipped records have expired too, and the loss is missed only if the log starts at exactly the position.
 
+**Second fix.** That reasoning missed the records' times. Compaction only takes records away, so among offsets that were read, none can later have a time beyond all that were seen. A task keeps that span and time for each partition, and commits them.
+When the last record cannot be compared, it asks Kafka for the first offset with a later time. If that lies in the span, the log has regrown, and the partition stops. This finds it as long as one regrown record before the position survives, with a later time.
+
+**Still left.** If none survives, Kafka holds no skipped record either. If their times are no later, as when producers set old times, only a fingerprint of every record could tell. The search also says nothing if a record from before the span has a later time.
+Replicas that are compacted to different degrees could cause a false stop, with times out of order. A reset ends it.
+
 **Tests.** `KafkaConnectionTest`, `KafkaFailoverTest`, `FetchedLogTest`, `PartitionCursorTest` and `OffsetsTest`. `aLogThatHasRegrownIsNoticedThoughCompaction…` is marked.
 
 **Cost.** One batch is fetched again for each partition on a new connection. The error cannot say where the logs part.

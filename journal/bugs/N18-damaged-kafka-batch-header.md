@@ -22,6 +22,11 @@ A fetch below the file's first offset goes to the file before, and any other pas
 **An idea, not tried.** A search by time might name the damaged batch's false offset, whose true record has another time. That needs a record in the batch that is later than all before it.
 Producers set those times, so where they are equal or out of order, no request tells the damage from compaction.
 
+**Third fix.** We tried that idea, with the spans of [K3](K3-log-regrows-under-same-epoch.md). No reply spans two files, so only a gap before a reply is searched by time, at one request for each such reply. It finds the batch if it has a later time than all before it,
+and its false offset lies among those read. It was tested against a model of the broker's search only. Otherwise the damage stays hidden, as shown above.
+
+A stream that may not read the topic's settings used to pass all gaps in silence. It now stalls at one, and names the permission and `allow.offset.gaps`.
+
 **Tests.** `WithheldTest`, `FetchedLogTest`, `PartitionCursorTest` and `KafkaConnectionTest.aDamagedHeaderHoldsUpItsPartitionAlone`. `aLoweredOffsetIsFoundAtTheStartOfABrokersFile` is marked.
 
 **Cost.** On a compacted topic, a new connection may take a few more fetches.

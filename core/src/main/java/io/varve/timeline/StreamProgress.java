@@ -2,6 +2,7 @@ package io.varve.timeline;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param rejectedFiles those that are still kept, oldest first
  * @param refills the replaces since, committed or not, that may add some of those
  * @param repeated how many of its rows lost to others in a unique table
+ * @param formerSources those of the rejected records, oldest first
+ * @param commit at which all this held, or 0 from release 0.4.0
  */
 public record StreamProgress(
     Map<Integer, Long> committed,
@@ -21,7 +24,17 @@ public record StreamProgress(
     long filtered,
     List<RejectFile> rejectedFiles,
     List<Refill> refills,
-    long repeated) {
+    long repeated,
+    List<FormerSource> formerSources,
+    long commit) {
+  public StreamProgress {
+    formerSources = Objects.requireNonNullElse(formerSources, List.of());
+  }
+
+  /** Whether some partition is to go on from an end of its log that no writer has found yet. */
+  public boolean seeksStart() {
+    return committed.values().stream().anyMatch(offset -> offset < 0);
+  }
 
   /**
    * Leaves out the offsets of a unique table whose rows a query would lack.
@@ -43,6 +56,7 @@ public record StreamProgress(
             .orElse(Map.of());
     Map<Integer, Long> shown = new TreeMap<>(committed);
     shown.replaceAll((partition, offset) -> Math.min(offset, sealed.getOrDefault(partition, 0L)));
-    return new StreamProgress(shown, rejected, filtered, rejectedFiles, refills, repeated);
+    return new StreamProgress(
+        shown, rejected, filtered, rejectedFiles, refills, repeated, formerSources, commit);
   }
 }

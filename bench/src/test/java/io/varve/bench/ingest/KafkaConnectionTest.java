@@ -106,6 +106,34 @@ class KafkaConnectionTest extends OnStreams {
     assertThat(ids()).isEqualTo(expected);
   }
 
+  /** The new log has offsets 0 to 99 and 200, as if compaction had taken the others. */
+  @Test
+  void soIsOneThatLacksTheLastOffsetReadByTheNextTask() throws IOException {
+    startStream();
+    produce(0, 200);
+    awaitExactRows();
+    varve.send("DELETE", stream(), "").orThrow();
+
+    String other = name + "-other";
+    kafka.createTopic(other, 1);
+    long last = 0;
+    try (Producer<String, String> producer = producer(Map.of("enable.idempotence", false))) {
+      for (int offset = 0; offset <= 100; offset++) {
+        last = Files.size(logOf(other));
+        assertThat(producer.send(new ProducerRecord<>(other, "{}"))).succeedsWithin(PATIENCE);
+      }
+    }
+    kafka.kill();
+    Files.copy(logOf(other), logOf(name), REPLACE_EXISTING);
+    try (FileChannel log = FileChannel.open(logOf(name), WRITE)) {
+      log.write(ByteBuffer.allocate(Long.BYTES).putLong(0, 200), last);
+    }
+    kafka.restart();
+
+    startStream();
+    awaitError("offset 0 now holds a record that was never read");
+  }
+
   /** A batch's first offset ends with its byte 7, and its format's version is byte 16. */
   @ParameterizedTest
   @CsvSource({"7, is stopped", "16, offset 1"})

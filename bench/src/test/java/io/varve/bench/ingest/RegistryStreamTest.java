@@ -78,12 +78,15 @@ class RegistryStreamTest extends OnStreams {
   }
 
   private void startStream(String format, String password) {
-    var login =
-        Map.of("url", registry.url(), "username", MockRegistry.USERNAME, "password", password);
+    startStream(format, password, name, registry);
+  }
+
+  private void startStream(String format, String password, String topic, MockRegistry asked) {
+    var login = Map.of("url", asked.url(), "username", MockRegistry.USERNAME, "password", password);
     var spec =
         Map.of(
             "topic",
-            name,
+            topic,
             "consumer",
             Map.of("bootstrap.servers", brokers()),
             "format",
@@ -135,6 +138,28 @@ class RegistryStreamTest extends OnStreams {
     await("rejects", status -> status.path("rejected").asInt() == count);
     assertThat(varve.get(stream() + "/rejected").at("/records/0/reason").asString())
         .contains(reason);
+  }
+
+  @Test
+  void aReplayAfterAMoveAsksTheRegistryThatTheRecordCameWith() throws IOException {
+    String fields =
+        """
+        {"type": "record", "name": "Click", "fields": [{"name": "%s", "type": "long"}, {"name": "%s", "type": "long"}]}
+        """;
+    try (MockRegistry first = new MockRegistry();
+        MockRegistry second = new MockRegistry()) {
+      int id = first.register("click", "AVRO", fields.formatted("ts", "n"));
+      assertThat(second.register("click", "AVRO", fields.formatted("n", "ts"))).isEqualTo(id);
+      produce(id, 0, 3, RegistryStreamTest::avro);
+      startStream("avro", MockRegistry.PASSWORD, name, first);
+      awaitRejected(3, "required");
+      readIdFrom("$.n");
+
+      kafka.createTopic(name + "-new", 1);
+      startStream("avro", MockRegistry.PASSWORD, name + "-new", second);
+      assertThat(replay().path("rows").asInt()).isEqualTo(3);
+      assertThat(ids()).isEqualTo(expected);
+    }
   }
 
   @Test

@@ -153,8 +153,10 @@ public final class WriterApi {
    * Asks for the records that were rejected after a commit.
    *
    * @param ignoresReplaces also for those that a replace may have added since
+   * @param ignoresMoves whether all are read with the stream's present format and registry
    */
-  public record Replay(String table, String stream, long after, boolean ignoresReplaces) {}
+  public record Replay(
+      String table, String stream, long after, boolean ignoresReplaces, boolean ignoresMoves) {}
 
   /**
    * One step of a replay.

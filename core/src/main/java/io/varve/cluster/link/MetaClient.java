@@ -214,7 +214,8 @@ public final class MetaClient implements Metadata, AutoCloseable {
 
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
-    Command known = node.identity().protocols().finalized() >= 5 ? command : command.bare();
+    Command known =
+        node.identity().protocols().finalized() >= 5 ? command : command.beforeVersion5();
     byte[] bytes = Mappers.BINARY.writerFor(Command.class).writeValueAsBytes(known);
     if (bytes.length > MetaApi.MAX_COMMAND_BYTES) {
       String message =

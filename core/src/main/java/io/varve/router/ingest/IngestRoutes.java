@@ -57,7 +57,10 @@ public final class IngestRoutes {
     routes.addWithoutBody("DELETE", STREAM, Access.ADMIN, streams::delete);
     RejectedActions rejected = new RejectedActions(meta, node.rpc(), observe);
     routes.addWithoutBody(
-        "POST", STREAM + "/rejected/replay?ignoreReplaces", Access.ADMIN, rejected::replay);
+        "POST",
+        STREAM + "/rejected/replay?ignoreReplaces&ignoreMoves",
+        Access.ADMIN,
+        rejected::replay);
     routes.addWithoutBody("DELETE", STREAM + "/rejected?through", Access.ADMIN, rejected::discard);
     routes.add("POST", STREAM + "/reset", Access.ADMIN, streams::reset);
     routes.add(

@@ -46,23 +46,32 @@ final class RejectedActions {
   }
 
   CompletableFuture<HttpResponse> replay(HttpRequest request) {
-    String insists = Objects.requireNonNullElse(request.query("ignoreReplaces"), "false");
-    if (!insists.matches("true|false")) {
-      throw VarveException.badInput("ignoreReplaces must be true or false, not " + insists);
-    }
+    boolean ignoresReplaces = isOn(request, "ignoreReplaces");
+    boolean ignoresMoves = isOn(request, "ignoreMoves");
     return CompletableFuture.supplyAsync(
-            () -> replay(request.path("table"), request.path("stream"), insists.equals("true")),
+            () ->
+                replay(
+                    request.path("table"), request.path("stream"), ignoresReplaces, ignoresMoves),
             Thread::startVirtualThread)
         .thenCompose(done -> observe.apply(done.commit()).thenApply(_ -> HttpResponse.json(done)));
   }
 
+  private static boolean isOn(HttpRequest request, String parameter) {
+    String value = Objects.requireNonNullElse(request.query(parameter), "false");
+    if (!value.matches("true|false")) {
+      throw VarveException.badInput(parameter + " must be true or false, not " + value);
+    }
+    return value.equals("true");
+  }
+
   /** It ends at what was rejected when it began, however fast more comes. */
-  private Summary replay(String table, String stream, boolean ignoresReplaces) {
+  private Summary replay(
+      String table, String stream, boolean ignoresReplaces, boolean ignoresMoves) {
     List<String> damage = new ArrayList<>();
     List<RejectFile> files = meta.progress(table, stream).join().rejectedFiles();
     Summary done = new Summary(0, 0, meta.latestCommit().join());
     for (long after = 0; !files.isEmpty() && after < files.getLast().commit(); ) {
-      Replayed step = step(new Replay(table, stream, after, ignoresReplaces));
+      Replayed step = step(new Replay(table, stream, after, ignoresReplaces, ignoresMoves));
       Optional.ofNullable(step.damage()).ifPresent(damage::add);
       done =
           new Summary(

@@ -194,7 +194,9 @@ public final class CatalogImage {
         book.rejects(name).filtered(),
         kept,
         RejectRules.refills(state, rejects),
-        state.table(table).inbox().repeatedOf(name));
+        state.table(table).inbox().repeatedOf(name),
+        rejects.formerSources(),
+        timeline.commit());
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.varve.timeline.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
+import io.varve.timeline.FormerSource;
 import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.index.Index;
@@ -7,6 +10,7 @@ import io.varve.timeline.index.Order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rejected records that are kept for a stream's name. It outlives the stream.
@@ -14,6 +18,7 @@ import java.util.Objects;
  * @param bytes the size of all the files
  * @param recent what the stream has committed lately
  * @param refills oldest first
+ * @param sources the former ones that records may still be kept of, oldest first
  */
 record RejectBook(
     String table,
@@ -21,7 +26,8 @@ record RejectBook(
     List<RejectFile> files,
     long bytes,
     Recent recent,
-    List<Refill> refills) {
+    List<Refill> refills,
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<FormerSource> sources) {
   static final Order<String, RejectBook> ORDER = Order.by(book -> key(book.table, book.stream));
 
   private static final Order<Long, RejectFile> FILES = Order.byLong(RejectFile::commit);
@@ -53,7 +59,7 @@ record RejectBook(
   static RejectBook of(State state, String table, String stream) {
     RejectBook book = state.rejectBooks.find(key(table, stream));
     return book == null
-        ? new RejectBook(table, stream, List.of(), 0, Recent.NONE, List.of())
+        ? new RejectBook(table, stream, List.of(), 0, Recent.NONE, List.of(), null)
         : book;
   }
 
@@ -68,7 +74,8 @@ record RejectBook(
         Index.of(FILES, files).with(file),
         bytes + file.file().length(),
         recent,
-        refills);
+        refills,
+        sources);
   }
 
   RejectBook without(RejectFile file) {
@@ -78,11 +85,21 @@ record RejectBook(
         Index.of(FILES, files).without(file.commit()),
         bytes - file.file().length(),
         recent,
-        refills);
+        refills,
+        sources);
   }
 
   RejectBook with(Recent other) {
-    return new RejectBook(table, stream, files, bytes, other, refills);
+    return new RejectBook(table, stream, files, bytes, other, refills, sources);
+  }
+
+  List<FormerSource> formerSources() {
+    return Objects.requireNonNullElse(sources, List.of());
+  }
+
+  RejectBook withSources(List<FormerSource> others) {
+    return new RejectBook(
+        table, stream, files, bytes, recent, refills, others.isEmpty() ? null : others);
   }
 
   /** Past the bound, the two oldest become one, which can only hold more records back. */
@@ -93,6 +110,6 @@ record RejectBook(
       Refill oldest = all.removeFirst();
       all.set(0, oldest.and(all.getFirst()));
     }
-    return new RejectBook(table, stream, files, bytes, recent, List.copyOf(all));
+    return new RejectBook(table, stream, files, bytes, recent, List.copyOf(all), sources);
   }
 }

@@ -31,7 +31,9 @@ record ShownRules(State state) {
       Offset offset = offsets.get(i);
       long shown = cut == null ? Shown.UNKNOWN : cut.offsets().get(i);
       if (shown > Math.max(offset.next().offset(), offset.owedBelow())) {
-        change(table, List.of(offset), _ -> new Shown(shown, task.stream()));
+        TaskBook book = state.taskBooks.find(task.id());
+        Integer epoch = cut == null || book == null ? null : book.epochOf(task.partitions().get(i));
+        change(table, List.of(offset), _ -> new Shown(shown, task.stream(), epoch));
       }
     }
   }
@@ -73,7 +75,7 @@ record ShownRules(State state) {
       return owes(table, stream);
     }
     List<Offset> owed = readBy(table, stream, partitions).stream().filter(Offset::owed).toList();
-    change(table, owed, old -> new Shown(Objects.requireNonNull(old).offset(), stream));
+    change(table, owed, old -> Objects.requireNonNull(old).owedBy(stream));
     return !owed.isEmpty();
   }
 
@@ -107,12 +109,16 @@ record ShownRules(State state) {
    * Clears what a task has paid, and says whether that is all that it inherited.
    *
    * @param atEnd whether it has committed all that its partitions held when it started. More cannot
-   *     be read again, except in a partition that is stopped.
+   *     be read again, except in a partition that is stopped. That ends no binding debt, since its
+   *     broker may be wrong.
    */
   boolean settle(String table, Task task, boolean atEnd) {
     List<Offset> offsets = readBy(table, task.stream(), task.partitions());
     List<Offset> paid =
-        offsets.stream().filter(each -> !each.owed() || (atEnd && !each.stranded())).toList();
+        offsets.stream()
+            .filter(
+                each -> !each.owed() || (atEnd && !each.stranded() && each.bindingDebt() == null))
+            .toList();
     change(table, paid, _ -> null);
     return paid.size() == offsets.size() && (atEnd || !offsets.isEmpty());
   }
@@ -153,7 +159,7 @@ record ShownRules(State state) {
   }
 
   private void raise(String table, String stream, List<Offset> offsets) {
-    change(table, offsets, _ -> new Shown(Shown.UNKNOWN, stream));
+    change(table, offsets, _ -> new Shown(Shown.UNKNOWN, stream, null));
   }
 
   private List<Offset> readBy(String table, String stream, List<Integer> partitions) {

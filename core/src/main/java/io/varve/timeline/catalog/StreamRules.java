@@ -8,6 +8,7 @@ import io.varve.timeline.Task;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.ReadSpan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -62,6 +63,7 @@ final class StreamRules {
       rejects.requireRoomFor(table, name);
     }
     if (old == null || !old.spec().equals(spec)) {
+      new FormerSourceRules(state).beforePut(table, name, spec);
       if (old != null && goesOn(old, spec)) {
         update(table, old.withSpec(spec));
       } else if (old != null && old.spec().topic().equals(spec.topic())) {
@@ -140,6 +142,7 @@ final class StreamRules {
   }
 
   Outcome delete(String table, String stream) {
+    new FormerSourceRules(state).keep(table, stream(table, stream));
     remove(table, stream);
     shown.forgive(table, stream, null);
     TableView view = state.table(table);
@@ -212,9 +215,11 @@ final class StreamRules {
       reached = old == null ? 0 : old.committed();
     }
     var key = new TableBook.Partition(topicId, partition);
+    TableBook.Shown debt = old == null ? null : old.shown();
     state.put(
         book.with(
-            new TableBook.Offset(key, next, reached, null, old == null ? null : old.shown())));
+            new TableBook.Offset(
+                key, next, reached, null, debt == null ? null : debt.ifFound(), null)));
   }
 
   Outcome stopPartition(Command.StopPartition command) {
@@ -230,7 +235,8 @@ final class StreamRules {
     String why = TaskRules.shorten(state.rules, command.why());
     state.put(
         table.with(
-            new TableBook.Offset(old.partition(), old.next(), old.reached(), why, old.shown())));
+            new TableBook.Offset(
+                old.partition(), old.next(), old.reached(), why, old.shown(), old.span())));
     return state.done();
   }
 
@@ -269,11 +275,28 @@ final class StreamRules {
     }
     // Returned and not thrown, because what the task found out must stay.
     return state.taskBooks.has(task.id())
-        ? new Outcome.TaskStarted(
-            resolvePositions(table, task, command),
-            state.retentionMillis(),
-            state.book(table).stopped(command.topicId(), task.partitions()))
+        ? started(table, task, command)
         : TaskRules.fenced(task.id()).outcome();
+  }
+
+  private Outcome started(String table, Task task, Command.StartTask command) {
+    Map<Integer, LogPosition> positions = resolvePositions(table, task, command);
+    TableBook book = state.book(table);
+    Map<Integer, String> stopped = book.stopped(command.topicId(), task.partitions());
+    if (!state.rules.since(Rules.V5)) {
+      return new Outcome.TaskStarted(positions, state.retentionMillis(), stopped, null, null);
+    }
+    Map<Integer, Integer> epochs = new TreeMap<>();
+    Map<Integer, LogPosition> debts = new TreeMap<>();
+    Map<Integer, ReadSpan> spans = new TreeMap<>();
+    for (int partition : task.partitions()) {
+      TableBook.Offset offset = Objects.requireNonNull(book.offset(command.topicId(), partition));
+      epochs.put(partition, command.ranges().get(partition).epoch());
+      debts.computeIfAbsent(partition, _ -> offset.bindingDebt());
+      spans.computeIfAbsent(partition, _ -> offset.span());
+    }
+    state.taskBooks = state.taskBooks.with(tasks.book(task.id()).withEpochsOfAtLeast(epochs));
+    return new Outcome.TaskStarted(positions, state.retentionMillis(), stopped, debts, spans);
   }
 
   private @Nullable String obstacleToReading(
@@ -402,6 +425,9 @@ final class StreamRules {
   }
 
   void committed(String table, String stream, Command.CommitAppend command) {
+    if (command.spans() != null) {
+      command.spans().forEach((partition, span) -> keepSpan(table, stream, partition, span));
+    }
     boolean keptByAge = state.rules.since(Rules.V2);
     if (command.rejected() + command.filtered() > 0) {
       countSkipped(table, stream, command, keptByAge ? null : command.rejectedFile());
@@ -409,6 +435,12 @@ final class StreamRules {
     if (keptByAge) {
       rejects.committed(table, stream, command);
     }
+  }
+
+  private void keepSpan(String table, String stream, int partition, ReadSpan span) {
+    TableBook book = state.book(table);
+    String topicId = Objects.requireNonNull(stream(table, stream).topicId());
+    state.put(book.with(Objects.requireNonNull(book.offset(topicId, partition)).withSpan(span)));
   }
 
   void tableDropped(String table) {

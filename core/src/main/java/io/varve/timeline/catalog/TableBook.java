@@ -2,9 +2,11 @@ package io.varve.timeline.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
+import io.varve.base.Since;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.ReadSpan;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
 import java.util.Arrays;
@@ -49,7 +51,8 @@ record TableBook(
       LogPosition next,
       @Nullable Long reached,
       @Nullable String stopped,
-      @Nullable Shown shown) {
+      @Nullable Shown shown,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReadSpan span) {
     boolean owed() {
       return shown != null && next.offset() < shown.offset();
     }
@@ -59,13 +62,24 @@ record TableBook(
       return stopped != null && owed() && owedBelow() != Shown.UNKNOWN;
     }
 
+    /** The debt that only reading it again or a reset can end, if there is one. */
+    @Nullable LogPosition bindingDebt() {
+      return shown != null && owed() && shown.epoch() != null
+          ? new LogPosition(shown.offset(), shown.epoch())
+          : null;
+    }
+
     /** The offset below which rows are owed, or 0 if none are. */
     long owedBelow() {
       return shown != null && owed() ? shown.offset() : 0;
     }
 
     Offset with(@Nullable Shown other) {
-      return new Offset(partition, next, reached, stopped, other);
+      return new Offset(partition, next, reached, stopped, other, span);
+    }
+
+    Offset withSpan(ReadSpan other) {
+      return new Offset(partition, next, reached, stopped, shown, other);
     }
 
     /** The offset below which rows may have been committed. Negative if it is not known. */
@@ -74,10 +88,26 @@ record TableBook(
     }
   }
 
-  /** Queries may have shown a partition's rows below an offset, and a stream must commit them. */
-  record Shown(long offset, String stream) {
+  /**
+   * Queries may have shown a partition's rows below an offset, and a stream must commit them.
+   *
+   * @param epoch the latest of Kafka's leaders that they can have come from. If it is null, a task
+   *     that has read all that it finds ends the debt.
+   */
+  record Shown(
+      long offset,
+      String stream,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer epoch) {
     /** Until a task says that it has committed all that the log held when it started. */
     static final long UNKNOWN = Long.MAX_VALUE;
+
+    Shown owedBy(String heir) {
+      return new Shown(offset, heir, epoch);
+    }
+
+    Shown ifFound() {
+      return new Shown(offset, stream, null);
+    }
   }
 
   /** A topic that has offsets, and the stream that last knew it by its id. */
@@ -214,7 +244,8 @@ record TableBook(
             next,
             null,
             old == null ? null : old.stopped(),
-            old == null ? null : old.shown()));
+            old == null ? null : old.shown(),
+            old == null ? null : old.span()));
   }
 
   TableBook with(Offset offset) {

@@ -44,6 +44,11 @@ public sealed interface Command {
     return this;
   }
 
+  /** What is sent in its place until the upgrade to version 5 of the protocol is finalized. */
+  default Command beforeVersion5() {
+    return bare();
+  }
+
   default Command meantFor(TableView table) {
     return meantFor(List.of(table));
   }
@@ -99,6 +104,7 @@ public sealed interface Command {
    *
    * @param records how many the output holds
    * @param heeded the refills whose records were held back, or null if the user ignores all
+   * @param filtered how many records the table's filter dropped
    */
   record RewriteRejects(
       long request,
@@ -108,8 +114,27 @@ public sealed interface Command {
       @Nullable FileRef output,
       long records,
       List<StoredSegment> segments,
-      @Nullable List<Refill> heeded)
-      implements Identified {}
+      @Nullable List<Refill> heeded,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered)
+      implements Identified {
+    public RewriteRejects(
+        long request,
+        String table,
+        String stream,
+        List<RejectFile> inputs,
+        @Nullable FileRef output,
+        long records,
+        List<StoredSegment> segments,
+        @Nullable List<Refill> heeded) {
+      this(request, table, stream, inputs, output, records, segments, heeded, 0);
+    }
+
+    @Override
+    public Command beforeVersion5() {
+      return new RewriteRejects(
+          request, table, stream, inputs, output, records, segments, heeded, 0);
+    }
+  }
 
   /** Drops the records that were rejected up to a commit. {@link Outcome.Done}. */
   record DiscardRejects(long request, String table, String stream, long through)
@@ -149,8 +174,8 @@ public sealed interface Command {
 
   /**
    * Tells what the owner of a task sees in Kafka, and asks where to read. It is sent before
-   * reading, and again when the topic's id or partition count changes, which may fence the task.
-   * {@link Outcome.TaskStarted}.
+   * reading, and again when the topic's id or partition count changes, which may fence the task. It
+   * also goes before the first record of a later leader is shown. {@link Outcome.TaskStarted}.
    *
    * @param ranges one for each partition of the topic, in order
    */
@@ -203,6 +228,7 @@ public sealed interface Command {
    * @param flushed the highest {@link Flush} that the task had seen when it cut these rows, or 0
    * @param lastChunk the segments hold exactly the chunks up to this one that were not committed
    * @param filtered the number of records that the table's filter dropped within the advances
+   * @param spans what has been read of the partitions that advance
    */
   record CommitAppend(
       long task,
@@ -215,8 +241,52 @@ public sealed interface Command {
       List<Long> successors,
       long flushed,
       long lastChunk,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered)
-      implements Command {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans)
+      implements Command {
+    public CommitAppend(
+        long task,
+        long seq,
+        List<Sealed> segments,
+        List<Long> unused,
+        List<Advance> advances,
+        long rejected,
+        @Nullable FileRef rejectedFile,
+        List<Long> successors,
+        long flushed,
+        long lastChunk,
+        long filtered) {
+      this(
+          task,
+          seq,
+          segments,
+          unused,
+          advances,
+          rejected,
+          rejectedFile,
+          successors,
+          flushed,
+          lastChunk,
+          filtered,
+          null);
+    }
+
+    @Override
+    public Command beforeVersion5() {
+      return new CommitAppend(
+          task,
+          seq,
+          segments,
+          unused,
+          advances,
+          rejected,
+          rejectedFile,
+          successors,
+          flushed,
+          lastChunk,
+          filtered);
+    }
+  }
 
   /**
    * Raises tasks' cuts to what their writers have reported. Tasks that have ended are passed over.

@@ -1,11 +1,14 @@
 package io.varve.timeline.command;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.varve.base.ErrorCode;
+import io.varve.base.Since;
 import io.varve.base.VarveException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog's answer to a command. A retry gets the first attempt's. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
@@ -27,9 +30,17 @@ public sealed interface Outcome {
    * @param positions negative for an end of a partition whose range was not known
    * @param retentionMillis the time that retention went by when this was decided
    * @param stopped why some partitions must not be read
+   * @param shown how far earlier tasks have shown rows that are owed, and the latest epoch that
+   *     those can have had
+   * @param spans what earlier tasks have read
    */
   record TaskStarted(
-      Map<Integer, LogPosition> positions, long retentionMillis, Map<Integer, String> stopped)
+      Map<Integer, LogPosition> positions,
+      long retentionMillis,
+      Map<Integer, String> stopped,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable Map<Integer, LogPosition> shown,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans)
       implements Outcome {
     public TaskStarted {
       stopped = Objects.requireNonNullElse(stopped, Map.of());

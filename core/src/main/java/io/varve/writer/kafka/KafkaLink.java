@@ -57,7 +57,7 @@ final class KafkaLink implements AutoCloseable {
 
   private final SecondOpinions opinions;
   private long doubtedAtNanos = System.nanoTime();
-private boolean refreshing;
+  private boolean refreshing;
 
   /** Time in polls only, since a task that has paused gives the brokers no chance to answer. */
   private long waitedMillis;
@@ -95,7 +95,7 @@ private boolean refreshing;
         config, config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG), metadata);
     connections = NetworkClients.connections(config, metrics, limit, log);
     client = NetworkClients.open(config, metadata, connections, log);
- opinions = new SecondOpinions(this, metadata);
+    opinions = new SecondOpinions(this, metadata);
   }
 
   private static ConsumerConfig configOf(StreamSpec spec) {
@@ -267,7 +267,7 @@ private boolean refreshing;
     }
     limit.check();
     metadata.maybeThrowAnyException();
- opinions.advance();
+    opinions.advance();
     long waited = Math.clamp(Time.SYSTEM.milliseconds() - start, 0, wait.toMillis());
     connections.listen(waited, client::hasInFlightRequests);
     connections

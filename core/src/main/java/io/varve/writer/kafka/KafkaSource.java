@@ -72,7 +72,7 @@ public final class KafkaSource implements RecordSource {
   private @Nullable KafkaLink link;
   private @Nullable Fetcher fetcher;
   private @Nullable UnknownEnds unknown;
-private @Nullable String toldUnserved;
+  private @Nullable String toldUnserved;
   private volatile boolean struggling;
   private boolean quiet;
   private long readAtNanos = System.nanoTime();
@@ -143,7 +143,8 @@ private @Nullable String toldUnserved;
     return struggling;
   }
 
-  /** Succeeds if the leader of each of the topic's partitions answers on a new connection.
+  /**
+   * Succeeds if the leader of each of the topic's partitions answers on a new connection.
    *
    * @param certain whether all their replicas must confirm that they still lead
    */
@@ -151,7 +152,8 @@ private @Nullable String toldUnserved;
     var source =
         new KafkaSource(
             Pools.fixed("kafka-probe", 1), spec, MAX_SILENCE, new ReadMemory(Long.MAX_VALUE));
-    return source.onThread(() -> new TopicWatch(source.link()).describe(certain))
+    return source
+        .onThread(() -> new TopicWatch(source.link()).describe(certain))
         .thenApply(topic -> {
           if (!topic.ranges().stream().allMatch(OffsetRange::known)) {
             throw new VarveException(
@@ -191,7 +193,8 @@ private @Nullable String toldUnserved;
   private Fetch read(Topic topic, SortedMap<Integer, LogPosition> all) {
     SortedMap<Integer, LogPosition> from = new TreeMap<>();
     SortedMap<Integer, LogPosition> others = new TreeMap<>();
-    all.forEach((partition, position) -> (topic.ranges().get(partition).known() ? from : others).put(partition, position));
+    all.forEach((partition, position) ->
+        (topic.ranges().get(partition).known() ? from : others).put(partition, position));
     if (fetcher != null && !fetcher.standsAt(from)) {
       disconnect();
     }
@@ -199,8 +202,9 @@ private @Nullable String toldUnserved;
     long deadline =
         System.nanoTime() + (quiet ? QUIET_HOLD : MAX_SILENCE.plus(chunkPeriod)).toNanos();
     while (new TopicWatch(brokers).matches(topic)) {
-      if (fetcher == null || unknown == null) { fetcher = new Fetcher(brokers, from, spans);
- unknown = new UnknownEnds(brokers, others);
+      if (fetcher == null || unknown == null) {
+        fetcher = new Fetcher(brokers, from, spans);
+        unknown = new UnknownEnds(brokers, others);
       }
       if (unknown.anyIsBack()) {
         break;
@@ -217,9 +221,10 @@ private @Nullable String toldUnserved;
         return found == null ? new Records(List.of(), Map.of(), Map.of()) : found;
       }
       brokers.refreshIfOlderThan(REFRESH_PERIOD);
- brokers.doubtLeaders();
+      brokers.doubtLeaders();
       // The extra moment lets a held fetch and this read end in one wake-up.
-      fetcher.exchange(pace(brokers, fetcher), unknown.patience(Duration.ofNanos(left).plus(KafkaLink.RETRY)));
+      fetcher.exchange(
+          pace(brokers, fetcher), unknown.patience(Duration.ofNanos(left).plus(KafkaLink.RETRY)));
       gather(fetcher);
       struggling = fetcher.struggles() || !others.isEmpty();
       ends.hear(fetcher.cursors(), !quiet && others.isEmpty());
@@ -235,8 +240,6 @@ private @Nullable String toldUnserved;
       open.gather(System.nanoTime() + GATHERING.toNanos());
     }
   }
-
-  
 
   /** The time that the task took since the last chunk counts towards the next one's period. */
   private Pace pace(KafkaLink brokers, Fetcher open) {
@@ -338,7 +341,7 @@ private @Nullable String toldUnserved;
             .min();
     String why = first.isEmpty() ? open.whyDamaged() : brokers.whyUnserved(first.getAsInt());
     why = why == null ? untold.why() : why;
-return why == null ? null : complaint(why);
+    return why == null ? null : complaint(why);
   }
 
   private String complaint(String why) {
@@ -369,7 +372,8 @@ return why == null ? null : complaint(why);
         Fetcher _ = fetcher) {
       link = null;
       fetcher = null;
-unknown = null; quiet = false;
+      unknown = null;
+      quiet = false;
     } finally {
       memory.keep(Stage.REPLY, 0);
       memory.keep(Stage.BLOCK, 0);

@@ -112,7 +112,7 @@ final class LogEnds implements AutoCloseable {
         link = new KafkaLink(spec);
       }
       link.doubtLeaders();
-question.answer().complete(new TopicWatch(link).ends(question.partitions()));
+      question.answer().complete(new TopicWatch(link).ends(question.partitions()));
     } catch (RuntimeException _) {
       // The task's own reads report what is wrong.
       disconnect();

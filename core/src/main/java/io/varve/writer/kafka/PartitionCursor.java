@@ -204,8 +204,6 @@ final class PartitionCursor implements AutoCloseable {
     return lookBack.from(position);
   }
 
-  
-
   boolean needsCheck() {
     return !checked && leaderEpoch.isPresent() && position.epoch() != LogPosition.NO_EPOCH;
   }

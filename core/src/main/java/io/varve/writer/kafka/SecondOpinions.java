@@ -17,8 +17,8 @@ import org.apache.kafka.common.utils.Time;
 
 /**
  * Asks a topic's replicas who leads its partitions. A broker that is cut off from its controller
- * goes on naming itself, and Kafka's client may ask no other. It cannot drop a replica from its list
- * of those in sync, so its successor is on that list.
+ * goes on naming itself, and Kafka's client may ask no other. It cannot drop a replica from its
+ * list of those in sync, so its successor is on that list.
  */
 final class SecondOpinions {
   private final KafkaLink link;
@@ -43,7 +43,10 @@ final class SecondOpinions {
     heard.clear();
     if (!followers().isEmpty()) {
       // A leader too, which an answer may show to be a follower by now.
-      metadata.fetch().partitionsForTopic(link.topic()).forEach(each -> unasked.addAll(List.of(each.inSyncReplicas())));
+      metadata
+          .fetch()
+          .partitionsForTopic(link.topic())
+          .forEach(each -> unasked.addAll(List.of(each.inSyncReplicas())));
       unasked.removeIf(Node::isEmpty);
     }
   }
@@ -59,7 +62,8 @@ final class SecondOpinions {
 
   private List<Node> followers() {
     return metadata.fetch().partitionsForTopic(link.topic()).stream()
-        .flatMap(each -> Stream.of(each.inSyncReplicas()).filter(node -> !node.equals(each.leader())))
+        .flatMap(
+            each -> Stream.of(each.inSyncReplicas()).filter(node -> !node.equals(each.leader())))
         .filter(node -> !node.isEmpty())
         .distinct()
         .toList();
@@ -68,17 +72,22 @@ final class SecondOpinions {
   /** Call it after each poll. */
   void advance() {
     unasked.removeIf(this::askOrGiveUp);
-    asked.entrySet().removeIf(each -> {
-      if (each.getValue().isDone() && each.getValue().join().responseBody() instanceof MetadataResponse reply) {
-        hear(each.getKey(), reply);
-      }
-      return each.getValue().isDone();
-    });
+    asked
+        .entrySet()
+        .removeIf(each -> {
+          if (each.getValue().isDone()
+              && each.getValue().join().responseBody() instanceof MetadataResponse reply) {
+            hear(each.getKey(), reply);
+          }
+          return each.getValue().isDone();
+        });
   }
 
   private boolean askOrGiveUp(Node broker) {
     if (!asked.containsKey(broker) && link.isReady(broker)) {
-      asked.put(broker, link.sendAside(broker, new MetadataRequest.Builder(List.of(link.topic()), false)));
+      asked.put(
+          broker,
+          link.sendAside(broker, new MetadataRequest.Builder(List.of(link.topic()), false)));
     }
     return asked.containsKey(broker) || link.hasFailed(broker);
   }

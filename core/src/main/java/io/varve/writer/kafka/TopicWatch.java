@@ -93,7 +93,8 @@ record TopicWatch(KafkaLink link) {
       LogPosition start = starts.getOrDefault(partition, end);
       ranges.put(
           partition,
-          new OffsetRange(start.offset(), Math.max(start.offset(), end.offset()), epochOf(partition, end)));
+          new OffsetRange(
+              start.offset(), Math.max(start.offset(), end.offset()), epochOf(partition, end)));
     });
     return ranges;
   }
@@ -114,7 +115,8 @@ record TopicWatch(KafkaLink link) {
 
   /** It does not block. Each answer says whether a leader has told some partition's end. */
   List<CompletableFuture<Boolean>> askForEnds(List<Integer> partitions) {
-    return ask(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED).stream()
+    return ask(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED)
+        .stream()
         .map(answer -> answer.thenApply(TopicWatch::tellsAnOffset))
         .toList();
   }
@@ -242,7 +244,8 @@ record TopicWatch(KafkaLink link) {
     }
     return requests.entrySet().stream()
         .map(each ->
-            link.sendAside( each.getKey(),
+            link.sendAside(
+                each.getKey(),
                 ListOffsetsRequest.Builder.forConsumer(false, level)
                     .setTargetTimes(List.of(each.getValue()))))
         .toList();

@@ -52,7 +52,8 @@ final class UnknownEnds {
   /** An election is waited out, unless a partition's start depends on when it ends. */
   @Nullable String why() {
     for (var each : positions.entrySet()) {
-      if (each.getValue().offset() < 0 || System.nanoTime() - sinceNanos > KafkaLink.TIMEOUT.toNanos()) {
+      if (each.getValue().offset() < 0
+          || System.nanoTime() - sinceNanos > KafkaLink.TIMEOUT.toNanos()) {
         return link.whyUnserved(each.getKey());
       }
     }

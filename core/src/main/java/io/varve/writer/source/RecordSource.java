@@ -62,7 +62,7 @@ public interface RecordSource extends AutoCloseable {
       @Nullable WriterSchema schema,
       @Nullable String problem) {
     private static final long UNTRACED = Long.MIN_VALUE;
- private static final String ABOUT_A_SCHEMA = "schema ";
+    private static final String ABOUT_A_SCHEMA = "schema ";
 
     /** A record whose source could not find it again. */
     public SourceRecord(int partition, long offset, int epoch, byte[] value, int size) {

@@ -1,6 +1,5 @@
 package io.varve.writer.source;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -31,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -101,7 +101,7 @@ public final class SchemaRegistry {
   }
 
   /** The lag counts from a time by which all these records had been produced. */
-List<SourceRecord> resolve(List<SourceRecord> records, long producedByNanos) {
+  List<SourceRecord> resolve(List<SourceRecord> records, long producedByNanos) {
     Map<Integer, UnaryOperator<SourceRecord>> verdicts = new HashMap<>();
     long deadline = producedByNanos + lag.toNanos();
     return records.stream()
@@ -146,7 +146,7 @@ List<SourceRecord> resolve(List<SourceRecord> records, long producedByNanos) {
       try {
         WriterSchema schema = load(id, last);
         missed.invalidate(id);
- highestId = Math.max(highestId, id);
+        highestId = Math.max(highestId, id);
         return schema;
       } catch (VarveException failure) {
         if (failure.code() != ErrorCode.NOT_FOUND) {
@@ -163,8 +163,8 @@ List<SourceRecord> resolve(List<SourceRecord> records, long producedByNanos) {
 
   /**
    * Each context of a registry has its own ids, and the subject says which is meant. If the subject
-   * lacks the id, Confluent's registry looks in the default context, as this does for others. That is
-   * right where subjects are not named after topics, and wrong on a node that lags.
+   * lacks the id, Confluent's registry looks in the default context, as this does for others. That
+   * is right where subjects are not named after topics, and wrong on a node that lags.
    *
    * @param last whether the lag has been waited out
    */
@@ -187,7 +187,8 @@ List<SourceRecord> resolve(List<SourceRecord> records, long producedByNanos) {
       home = context;
     } else if (home == null ? !last && hasSeveralContexts() : !home.equals(context)) {
       throw new VarveException(
-          ErrorCode.NOT_FOUND, "the registry has it only outside the context of subject " + subject);
+          ErrorCode.NOT_FOUND,
+          "the registry has it only outside the context of subject " + subject);
     }
     return found;
   }
@@ -207,7 +208,10 @@ List<SourceRecord> resolve(List<SourceRecord> records, long producedByNanos) {
   }
 
   /** Older registries name a schema's subject only when asked for its versions, or not at all. */
-  private String subjectOf(int id, JsonNode schema) { if (schema.hasNonNull("subject")) { return schema.path("subject").asString(""); }
+  private String subjectOf(int id, JsonNode schema) {
+    if (schema.hasNonNull("subject")) {
+      return schema.path("subject").asString("");
+    }
     String path =
         "/schemas/ids/%d/versions?subject=%s&deleted=true".formatted(id, encoded(subject));
     HttpResponse<byte[]> reply = send(path);
@@ -223,7 +227,8 @@ List<SourceRecord> resolve(List<SourceRecord> records, long producedByNanos) {
     if (reply.statusCode() != 200 || !versions.isArray()) {
       throw unusable(path, reply);
     }
-    List<String> owners = versions.valueStream().map(each -> each.path("subject").asString("")).toList();
+    List<String> owners =
+        versions.valueStream().map(each -> each.path("subject").asString("")).toList();
     return owners.stream()
         .filter(owner -> owner.equals(contextOf(owner) + subject))
         .findFirst()
@@ -237,7 +242,9 @@ List<SourceRecord> resolve(List<SourceRecord> records, long producedByNanos) {
       throw VarveException.badInput("its type is " + type + ", which is not the stream's format");
     }
     SequencedMap<String, String> referred = new LinkedHashMap<>();
-    if (!found.path("references").isEmpty()) {addReferences(found, contextOf(subjectOf(id, found)), referred, new HashSet<>());}
+    if (!found.path("references").isEmpty()) {
+      addReferences(found, contextOf(subjectOf(id, found)), referred, new HashSet<>());
+    }
     String text = found.path("schema").asString();
     if (!protobuf) {
       return new AvroSchema(text, referred.values().stream().distinct().toList());

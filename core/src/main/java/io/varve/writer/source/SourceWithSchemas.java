@@ -1,16 +1,14 @@
 package io.varve.writer.source;
 
-import java.util.HashMap;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.ReadSpan;
 import java.time.Duration;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.UnaryOperator;
 
 /** Gives fetched records their schemas. If the registry fails, so does the fetch. */
 public final class SourceWithSchemas implements RecordSource {
@@ -26,14 +24,17 @@ public final class SourceWithSchemas implements RecordSource {
 
   private long endsAtNanos;
 
-  private SourceWithSchemas(RecordSource source, SchemaRegistry registry, Executor blocking) { this.source = source;
+  private SourceWithSchemas(RecordSource source, SchemaRegistry registry, Executor blocking) {
+    this.source = source;
     this.registry = registry;
     this.blocking = blocking;
   }
 
   public static RecordSource of(RecordSource source, StreamSpec spec, Executor blocking) {
     StreamSpec.Registry named = spec.registry();
-return named == null ? source : new SourceWithSchemas(source, new SchemaRegistry(named, spec, REGISTRY_LAG), blocking);
+    return named == null
+        ? source
+        : new SourceWithSchemas(source, new SchemaRegistry(named, spec, REGISTRY_LAG), blocking);
   }
 
   @Override
@@ -46,15 +47,12 @@ return named == null ? source : new SourceWithSchemas(source, new SchemaRegistry
     return source
         .fetch(topic, from)
         .thenApplyAsync(
-            fetch ->
-                fetch instanceof Records read
-                    ? withSchemas(read)
-                    : fetch,
-            blocking);
+            fetch -> fetch instanceof Records read ? withSchemas(read) : fetch, blocking);
   }
 
   private Records withSchemas(Records read) {
-    if (read.next().entrySet().stream().anyMatch(next -> next.getValue().offset() > ends.getOrDefault(next.getKey(), 0L))) {
+    if (read.next().entrySet().stream()
+        .anyMatch(next -> next.getValue().offset() > ends.getOrDefault(next.getKey(), 0L))) {
       ends.putAll(read.ends());
       endsAtNanos = System.nanoTime();
     }

@@ -4,9 +4,11 @@ import io.varve.schema.TableSchema;
 import io.varve.timeline.command.Command.Advance;
 import io.varve.timeline.command.Command.CommitAppend;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.ReadSpan;
 import io.varve.writer.env.WriterEnv;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -22,6 +24,7 @@ final class Committer {
       TableSchema schema,
       OriginPool.Cut origins,
       List<Advance> advances,
+      Map<Integer, ReadSpan> spans,
       long flushed,
       long lastChunk) {}
 
@@ -70,7 +73,8 @@ final class Committer {
             plan.origins().successors(),
             plan.flushed(),
             plan.lastChunk(),
-            plan.generation().filtered());
+            plan.generation().filtered(),
+            plan.spans().isEmpty() ? null : plan.spans());
     channel.submit(
         command,
         outcome -> {

@@ -30,6 +30,7 @@ final class Generation {
   private long heapBytes;
   private long rows;
   private long filtered;
+  private boolean holdsCut;
 
   /** {@code chunkBytes} is the chunk's own {@link DecodedRecords#heapBytes}. */
   void add(DecodedRecords chunk, long chunkBytes) {
@@ -40,6 +41,15 @@ final class Generation {
     filtered += chunk.filtered();
     heapBytes += chunkBytes;
     rows += chunk.rows().rows().rows();
+  }
+
+  /** From now on, only its commit raises the task's cut. */
+  void holdCut() {
+    holdsCut = true;
+  }
+
+  boolean holdsCut() {
+    return holdsCut;
   }
 
   long heapBytes() {

@@ -1,10 +1,12 @@
 package io.varve.writer.stream;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.ReadSpan;
 import io.varve.writer.source.RecordSource;
 import io.varve.writer.source.RecordSource.Disordered;
 import io.varve.writer.source.RecordSource.Diverged;
@@ -16,9 +18,11 @@ import io.varve.writer.source.RecordSource.Topic;
 import io.varve.writer.source.RecordSource.TopicChanged;
 import io.varve.writer.source.RecordSource.Unserved;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,6 +45,10 @@ final class PartitionReader {
   /** Where to fetch from, for each partition that can still be read. */
   private final SortedMap<Integer, LogPosition> next = new TreeMap<>();
 
+  /** Those that were set aside, until metadata has heard of that. */
+  private final Set<Integer> stopping = new HashSet<>();
+
+  private ShownMarks shown = new ShownMarks(Map.of());
   private Topic topic = new Topic("", List.of());
 
   /** {@code onPositions} hears the committed offsets whenever the topic has been looked up. */
@@ -65,12 +73,31 @@ final class PartitionReader {
                   if (outcome instanceof Outcome.Refused refused) {
                     retry(refused.toException(), () -> announceTopic(then));
                   } else {
-                    topic = found;
-                    take(outcome.expect(Outcome.TaskStarted.class));
-                    then.run();
+                    begin(found, outcome.expect(Outcome.TaskStarted.class), then);
                   }
                 }),
         failure -> retry(failure, () -> announceTopic(then)));
+  }
+
+  private void begin(Topic found, Outcome.TaskStarted started, Runnable then) {
+    shown = new ShownMarks(Objects.requireNonNullElse(started.shown(), Map.of()));
+    for (var each : started.positions().entrySet()) {
+      int leader = found.ranges().get(each.getKey()).epoch();
+      if (leader != LogPosition.NO_EPOCH
+          && leader < Math.max(each.getValue().epoch(), shown.epochOf(each.getKey()))
+          && !started.stopped().containsKey(each.getKey())) {
+        // Where such a leader's log ends says nothing of what was shown.
+        String why =
+            "The leader of partition %d is older than the last record read from it."
+                .formatted(each.getKey());
+        retry(new VarveException(ErrorCode.UNAVAILABLE, why), () -> announceTopic(then));
+        return;
+      }
+    }
+    topic = found;
+    source.recall(Objects.requireNonNullElse(started.spans(), Map.of()));
+    take(started);
+    then.run();
   }
 
   private void take(Outcome.TaskStarted started) {
@@ -88,6 +115,7 @@ final class PartitionReader {
             next.merge(partition, position, (own, stored) -> own.offset() < 0 ? stored : own);
           }
         });
+    shown.lostBy(topic).forEach(this::setAsideForShownRows);
     onPositions.accept(started);
   }
 
@@ -102,7 +130,14 @@ final class PartitionReader {
   }
 
   boolean canRead(int partition) {
-    return next.containsKey(partition);
+    return next.containsKey(partition) || stopping.contains(partition);
+  }
+
+  Map<Integer, ReadSpan> spansOf(List<Command.Advance> advances) {
+    Map<Integer, ReadSpan> all = source.spans();
+    Map<Integer, ReadSpan> some = new TreeMap<>();
+    advances.forEach(advance -> some.computeIfAbsent(advance.partition(), all::get));
+    return some;
   }
 
   /** The next read gives the records after these positions again. */
@@ -122,12 +157,15 @@ final class PartitionReader {
   }
 
   private void onFetch(Fetch fetch, Consumer<Records> then) {
+    String unread =
+        fetch instanceof Records records ? shown.beyond(next).whyUnreadable(records) : null;
+    if (unread != null) {
+      retry(new VarveException(ErrorCode.UNAVAILABLE, unread), () -> read(then));
+      return;
+    }
     channel.report(SOURCE, null);
     switch (fetch) {
-      case Records records -> {
-        next.putAll(records.next());
-        then.accept(records);
-      }
+      case Records records -> onRecords(records, then);
       case OutOfRange lost -> {
         new TreeMap<>(lost.held())
             .forEach((partition, held) -> setAside(partition, wanted -> whyGone(wanted, held)));
@@ -165,17 +203,58 @@ final class PartitionReader {
     }
   }
 
+  private void onRecords(Records records, Consumer<Records> then) {
+    Set<Integer> replaced = shown.beyond(next).replacedIn(records);
+    if (!replaced.isEmpty()) {
+      replaced.forEach(this::setAsideForShownRows);
+      read(then);
+      return;
+    }
+    next.putAll(records.next());
+    if (records.next().entrySet().stream()
+        .noneMatch(each -> each.getValue().epoch() > topic.ranges().get(each.getKey()).epoch())) {
+      then.accept(records);
+      return;
+    }
+    // An heir must know which leaders' records may have been shown.
+    List<OffsetRange> ranges = new ArrayList<>(topic.ranges());
+    records
+        .next()
+        .forEach((partition, position) -> {
+          OffsetRange old = ranges.get(partition);
+          ranges.set(
+              partition,
+              new OffsetRange(
+                  old.earliest(), old.latest(), Math.max(old.epoch(), position.epoch())));
+        });
+    topic = new Topic(topic.id(), ranges, topic.openFrom());
+    channel.submit(
+        new Command.StartTask(channel.task(), topic.id(), ranges), _ -> then.accept(records));
+  }
+
+  private void setAsideForShownRows(int partition) {
+    setAside(
+        partition,
+        wanted ->
+            "Kafka has lost records before offset %d that queries have shown and that are not committed. It is read up to %d"
+                .formatted(shown.offsetOf(partition), wanted));
+  }
+
   /** Metadata hears first, because a successor might not see the loss once the log has regrown. */
   private void setAside(int partition, LongFunction<String> why) {
     LogPosition wanted = next.remove(partition);
     if (wanted != null) {
       stopped.add(partition);
+      stopping.add(partition);
       String problem =
           "Partition %d is stopped: %s. Reset it to go on."
               .formatted(partition, why.apply(wanted.offset()));
       channel.submit(
           new Command.StopPartition(channel.task(), partition, problem),
-          _ -> channel.report(subject(partition), problem));
+          _ -> {
+            stopping.remove(partition);
+            channel.report(subject(partition), problem);
+          });
     }
   }
 

@@ -9,19 +9,18 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.FormerSource;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
-import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.Receipts;
 import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.live.BucketedRows;
-import io.varve.writer.source.RecordSource.SourceRecord;
 import io.varve.writer.source.SchemaRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,7 +94,8 @@ final class RejectRewriter {
         return false;
       }
     }
-    var _ = swap(requests.getAsLong(), table, stream, inputs, recordsOf(loaded), List.of(), null);
+    var _ =
+        swap(requests.getAsLong(), table, stream, inputs, recordsOf(loaded), List.of(), null, 0);
     return true;
   }
 
@@ -112,7 +112,7 @@ final class RejectRewriter {
   }
 
   /**
-   * Reads the first group of files after a commit as the stream would read them now. It stops
+   * Reads the first group of files after a commit by the table's present definition. It stops
    * before a file that cannot be read, or passes over one that comes first.
    *
    * @param refills null to ignore them, also those that begin meanwhile
@@ -122,6 +122,7 @@ final class RejectRewriter {
       String stream,
       List<RejectFile> files,
       @Nullable List<Refill> refills,
+      List<FormerSource> sources,
       long after,
       long nowMillis) {
     List<List<RejectFile>> groups =
@@ -138,12 +139,16 @@ final class RejectRewriter {
     List<RejectedRecord> records = recordsOf(sound);
     TableSchema schema = table.schema();
     ChunkDecoder decoder = new ChunkDecoder(schema, Runnable::run, 1);
-    var resolver =
-        SchemaRegistry.resolverFor(keys.open(Objects.requireNonNull(table.stream(stream)).spec()));
+    var schemas =
+        new ReplaySchemas(
+            Objects.requireNonNull(table.stream(stream)),
+            sources,
+            spec -> SchemaRegistry.resolverFor(keys.open(spec)));
     int width = schema.columns().size();
     List<RowBatch> taken = new ArrayList<>(List.of(RowBatch.empty(schema.types())));
     List<RejectedRecord> left = new ArrayList<>();
     int done = 0;
+    long filtered = 0;
     int maxBuckets = StreamTask.maxBuckets(schema);
     int step = StreamTask.MAX_CHUNK_CELLS / width;
     Set<Long> buckets = new HashSet<>();
@@ -151,9 +156,7 @@ final class RejectRewriter {
         && (long) (done - left.size()) * width < MAX_CELLS
         && buckets.size() < maxBuckets) {
       List<RejectedRecord> some = records.subList(done, Math.min(records.size(), done + step));
-      DecodedRecords chunk =
-          decoder.decode(
-              resolver.apply(some.stream().map(RejectRewriter::asRead).toList()), nowMillis);
+      DecodedRecords chunk = decoder.decode(schemas.resolve(some), nowMillis);
       if (chunk.rows().buckets().length > maxBuckets) {
         step = some.size() / 2;
         continue;
@@ -168,6 +171,7 @@ final class RejectRewriter {
       }
       Arrays.stream(chunk.rows().buckets()).forEach(buckets::add);
       taken.add(chunk.rows().rows());
+      filtered += chunk.filtered();
       left.addAll(asFirstRejected(chunk.rejects(), some));
       done += some.size();
       step = Math.min(2 * step, StreamTask.MAX_CHUNK_CELLS / width);
@@ -184,7 +188,7 @@ final class RejectRewriter {
                 BucketedRows.of(rows, schema.segmentGranularity()),
                 HeapBudget.unlimited()));
     long request = requests.getAsLong();
-    long commit = swap(request, table.name(), stream, inputs, left, segments, refills);
+    long commit = swap(request, table.name(), stream, inputs, left, segments, refills, filtered);
     if (schema.hasIdentity() && !segments.isEmpty()) {
       var asked = new Receipt.Request(table.name(), table.id(), commit, commit, request);
       commit = new Receipts(Clock.SYSTEM, env.metadata()).await(asked).join().commit();
@@ -199,18 +203,6 @@ final class RejectRewriter {
     return refills.stream()
         .anyMatch(
             refill -> Arrays.stream(buckets).anyMatch(bucket -> refill.mayHold(bucket, first)));
-  }
-
-  /** A record that was not kept whole stays rejected, for the same reason. */
-  private static SourceRecord asRead(RejectedRecord record) {
-    String problem = record.value().length == record.size() ? null : record.reason();
-    return new SourceRecord(
-            record.partition(),
-            record.offset(),
-            LogPosition.NO_EPOCH,
-            record.value(),
-            record.size())
-        .with(null, problem);
   }
 
   /**
@@ -268,11 +260,12 @@ final class RejectRewriter {
       List<RejectFile> inputs,
       List<RejectedRecord> left,
       List<StoredSegment> segments,
-      @Nullable List<Refill> heeded) {
+      @Nullable List<Refill> heeded,
+      long filtered) {
     FileRef output = left.isEmpty() ? null : env.uploadRejects(left);
     var command =
         new Command.RewriteRejects(
-            request, table, stream, inputs, output, left.size(), segments, heeded);
+            request, table, stream, inputs, output, left.size(), segments, heeded, filtered);
     return env.metadata().submit(command, Outcome.Done.class).join().commit();
   }
 }

@@ -13,6 +13,7 @@ import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import io.varve.writer.env.WriterEnv;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -82,6 +83,7 @@ public final class RejectService implements AutoCloseable {
               replay.stream(),
               kept.rejectedFiles(),
               replay.ignoresReplaces() ? null : kept.refills(),
+              replay.ignoresMoves() ? List.of() : kept.formerSources(),
               replay.after(),
               meta.retentionMillis().join());
         },

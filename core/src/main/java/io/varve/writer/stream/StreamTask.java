@@ -66,6 +66,7 @@ public final class StreamTask {
    */
   private static final Duration HAND_OVER_PAUSE = Duration.ofSeconds(5);
 
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
   private static final String ALLOCATING = "allocating";
   private static final String MATCHING = "matching records with columns";
   private static final Duration WAIT_FOR_STORES = Duration.ofMillis(20);
@@ -392,12 +393,37 @@ public final class StreamTask {
   private void advance(Records records) {
     long lagBefore = offsets.lag();
     long passed = offsets.advance(records);
-    reporter.reached(live.seq(), offsets.published(partitions));
+    if (open.rejected() > 0
+        && !open.holdsCut()
+        && records.records().stream().anyMatch(SourceRecord::lacksSchema)) {
+      holdCut(open);
+    }
+    reportCut();
     catchUp.read(passed, offsets.lag(), lagBefore);
     checkCaughtUp();
     commitIfDue();
     account();
     channel.execute(this::readOn);
+  }
+
+  /**
+   * An heir cannot tell a record whose schema was missing from one whose row was shown. So no cut
+   * passes the former before its commit, which comes soon.
+   */
+  private void holdCut(Generation generation) {
+    generation.holdCut();
+    channel.schedule(
+        LONGEST_HOLD,
+        () -> {
+          commitDue |= open.equals(generation);
+          commitIfDue();
+        });
+  }
+
+  private void reportCut() {
+    if (!open.holdsCut() && (committing == null || !committing.holdsCut())) {
+      reporter.reached(live.seq(), offsets.published(partitions));
+    }
   }
 
   private void checkCaughtUp() {
@@ -443,7 +469,13 @@ public final class StreamTask {
       if (flush || !advances.isEmpty() || !cut.unused().isEmpty()) {
         commit(
             new Committer.Plan(
-                open, schema, cut, advances, flush ? flushSeen : flushCut, live.seq()));
+                open,
+                schema,
+                cut,
+                advances,
+                reader.spansOf(advances),
+                flush ? flushSeen : flushCut,
+                live.seq()));
       }
     }
     if (paused) {
@@ -465,6 +497,7 @@ public final class StreamTask {
           reporter.committed(plan.lastChunk());
           readOnAfterHandOver(plan.flushed());
           offsets.commitCut();
+          reportCut();
           retentionClock.hear(done.retentionMillis());
           origins.add(plan.origins().successors(), done, loop.nanos());
           live.markCommitted(plan.lastChunk(), generation.heapBytes());

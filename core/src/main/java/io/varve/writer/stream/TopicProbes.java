@@ -45,7 +45,8 @@ public final class TopicProbes {
   }
 
   public CompletableFuture<WriterApi.TopicEnds> ends(StreamName name) {
-    return describe(name, true).thenApply(topic -> {
+    return describe(name, true)
+        .thenApply(topic -> {
           Map<Integer, Long> ends = new TreeMap<>();
           for (int partition = 0; partition < topic.ranges().size(); partition++) {
             OffsetRange range = topic.ranges().get(partition);

@@ -29,13 +29,23 @@ class DoubtfulLeadersTest {
   @AutoClose private final ScriptedBroker first = new ScriptedBroker(cluster);
   @AutoClose private final ScriptedBroker second = new ScriptedBroker(cluster);
   private final StreamSpec spec =
-      new StreamSpec(ScriptedBroker.TOPIC, Map.of("bootstrap.servers", first.address()), "json", 1, StreamSpec.StartAt.EARLIEST);
+      new StreamSpec(
+          ScriptedBroker.TOPIC,
+          Map.of("bootstrap.servers", first.address()),
+          "json",
+          1,
+          StreamSpec.StartAt.EARLIEST);
 
   @AutoClose
   private final KafkaSource source =
-      new KafkaSource(Executors.newSingleThreadExecutor(), spec, Duration.ofMillis(100), new ReadMemory(Long.MAX_VALUE));
+      new KafkaSource(
+          Executors.newSingleThreadExecutor(),
+          spec,
+          Duration.ofMillis(100),
+          new ReadMemory(Long.MAX_VALUE));
 
-  private final SortedMap<Integer, LogPosition> next = new TreeMap<>(Map.of(0, LogPosition.at(0), 1, LogPosition.at(0)));
+  private final SortedMap<Integer, LogPosition> next =
+      new TreeMap<>(Map.of(0, LogPosition.at(0), 1, LogPosition.at(0)));
 
   DoubtfulLeadersTest() throws IOException {}
 
@@ -43,14 +53,17 @@ class DoubtfulLeadersTest {
   void theEndsAreThoseOfTheSuccessorThoughTheFirstBrokerNamesItself() {
     deposeTheFirst();
 
-    assertThat(KafkaSource.probe(spec, true).join().ranges()).map(OffsetRange::latest).containsExactly(3L, 3L);
+    assertThat(KafkaSource.probe(spec, true).join().ranges())
+        .map(OffsetRange::latest)
+        .containsExactly(3L, 3L);
   }
 
   @Test
   void noEndIsCertainWhileAReplicaInSyncCannotBeAsked() {
     second.hangsUp = true;
 
-    assertThatThrownBy(KafkaSource.probe(spec, true)::join).hasMessageContaining(second.address() + " does not confirm");
+    assertThatThrownBy(KafkaSource.probe(spec, true)::join)
+        .hasMessageContaining(second.address() + " does not confirm");
     assertThat(source.describe().join().ranges()).allMatch(OffsetRange::known);
   }
 
@@ -69,7 +82,10 @@ class DoubtfulLeadersTest {
     next.put(0, LogPosition.at(-1));
     Topic topic = source.describe().join();
 
-    assertThat(source.fetch(topic, next).join()).isInstanceOf(RecordSource.Unserved.class).asString().contains("partition 0");
+    assertThat(source.fetch(topic, next).join())
+        .isInstanceOf(RecordSource.Unserved.class)
+        .asString()
+        .contains("partition 0");
     readUntil(topic, _ -> offsets().equals(List.of(-1L, 1L)));
 
     first.withholdsEndOfPartition0 = false;

@@ -65,9 +65,14 @@ final class ScriptedBroker implements AutoCloseable {
       while (!hangsUp) {
         ByteBuffer bytes = ByteBuffer.wrap(in.readNBytes(in.readInt()));
         RequestHeader asked = RequestHeader.parse(bytes);
-        var request = AbstractRequest.parseRequest(asked.apiKey(), asked.apiVersion(), new ByteBufferAccessor(bytes)).request;
+        var request =
+            AbstractRequest.parseRequest(
+                    asked.apiKey(), asked.apiVersion(), new ByteBufferAccessor(bytes))
+                .request;
         var header = asked.toResponseHeader();
-        ByteBuffer reply = RequestUtils.serialize(header.data(), header.headerVersion(), answer(request.data()), asked.apiVersion());
+        ByteBuffer reply =
+            RequestUtils.serialize(
+                header.data(), header.headerVersion(), answer(request.data()), asked.apiVersion());
         ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + reply.remaining());
         client.getOutputStream().write(frame.putInt(reply.remaining()).put(reply).array());
       }
@@ -81,20 +86,37 @@ final class ScriptedBroker implements AutoCloseable {
       case MetadataRequestData _ -> metadata();
       case ListOffsetsRequestData asked -> offsets(asked);
       case FetchRequestData asked -> records(asked);
-      default -> new ApiVersionsResponseData().setApiKeys(ApiVersionsResponse.brokerApiVersions(ListenerType.BROKER, false, false));
+      default ->
+          new ApiVersionsResponseData()
+              .setApiKeys(ApiVersionsResponse.brokerApiVersions(ListenerType.BROKER, false, false));
     };
   }
 
   private ApiMessage metadata() {
     var reply = new MetadataResponseData();
     for (ScriptedBroker each : cluster) {
-      reply.brokers().add(new MetadataResponseData.MetadataResponseBroker().setNodeId(cluster.indexOf(each)).setHost(each.listener.getInetAddress().getHostAddress()).setPort(each.listener.getLocalPort()));
+      reply
+          .brokers()
+          .add(
+              new MetadataResponseData.MetadataResponseBroker()
+                  .setNodeId(cluster.indexOf(each))
+                  .setHost(each.listener.getInetAddress().getHostAddress())
+                  .setPort(each.listener.getLocalPort()));
     }
     List<Integer> ids = cluster.stream().map(cluster::indexOf).toList();
-    var topic = new MetadataResponseData.MetadataResponseTopic().setName(TOPIC).setTopicId(TOPIC_ID);
+    var topic =
+        new MetadataResponseData.MetadataResponseTopic().setName(TOPIC).setTopicId(TOPIC_ID);
     int toldEpoch = epoch; // Read first, since a test sets it last.
-for (int partition = 0; partition < 2; partition++) {
-      topic.partitions().add(new MetadataResponseData.MetadataResponsePartition().setPartitionIndex(partition).setLeaderId(leader).setLeaderEpoch(toldEpoch).setReplicaNodes(ids).setIsrNodes(ids));
+    for (int partition = 0; partition < 2; partition++) {
+      topic
+          .partitions()
+          .add(
+              new MetadataResponseData.MetadataResponsePartition()
+                  .setPartitionIndex(partition)
+                  .setLeaderId(leader)
+                  .setLeaderEpoch(toldEpoch)
+                  .setReplicaNodes(ids)
+                  .setIsrNodes(ids));
     }
     reply.topics().add(topic);
     return reply;
@@ -106,7 +128,14 @@ for (int partition = 0; partition < 2; partition++) {
       boolean latest = asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP;
       boolean withheld = latest && asked.partitionIndex() == 0 && withholdsEndOfPartition0;
       long start = asked.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP ? 0 : -1;
-      topic.partitions().add(new ListOffsetsResponseData.ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex()).setErrorCode((withheld ? Errors.OFFSET_NOT_AVAILABLE : Errors.NONE).code()).setLeaderEpoch(epoch).setOffset(latest ? end : start));
+      topic
+          .partitions()
+          .add(
+              new ListOffsetsResponseData.ListOffsetsPartitionResponse()
+                  .setPartitionIndex(asked.partitionIndex())
+                  .setErrorCode((withheld ? Errors.OFFSET_NOT_AVAILABLE : Errors.NONE).code())
+                  .setLeaderEpoch(epoch)
+                  .setOffset(latest ? end : start));
     }
     return new ListOffsetsResponseData().setTopics(List.of(topic));
   }
@@ -115,8 +144,21 @@ for (int partition = 0; partition < 2; partition++) {
     LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
     var topic = new FetchResponseData.FetchableTopicResponse().setTopicId(TOPIC_ID);
     for (var asked : request.topics().getFirst().partitions()) {
-      topic.partitions().add(new FetchResponseData.PartitionData().setPartitionIndex(asked.partition()).setHighWatermark(end).setLastStableOffset(end).setRecords(
-          asked.fetchOffset() < 0 || asked.fetchOffset() >= end ? MemoryRecords.EMPTY : MemoryRecords.withRecords(asked.fetchOffset(), Compression.NONE, -1, new SimpleRecord(0, new byte[1]))));
+      topic
+          .partitions()
+          .add(
+              new FetchResponseData.PartitionData()
+                  .setPartitionIndex(asked.partition())
+                  .setHighWatermark(end)
+                  .setLastStableOffset(end)
+                  .setRecords(
+                      asked.fetchOffset() < 0 || asked.fetchOffset() >= end
+                          ? MemoryRecords.EMPTY
+                          : MemoryRecords.withRecords(
+                              asked.fetchOffset(),
+                              Compression.NONE,
+                              -1,
+                              new SimpleRecord(0, new byte[1]))));
     }
     return new FetchResponseData().setResponses(List.of(topic));
   }

@@ -1,8 +1,5 @@
 package io.varve.writer.source;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,6 +21,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SchemaRegistryTest {
   private static final String SCHEMA = "{\"schema\": \"\\\"long\\\"\"}";
@@ -127,7 +127,8 @@ class SchemaRegistryTest {
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void aLaggingNodeGivesNoSchemaOfAnotherContext(boolean listsContexts, boolean fallsBackItself) {
     String ours = "{\"subject\": \":.eu:clicks-value\", " + SCHEMA.substring(1);
-    String theirs = "{\"subject\": \"refunds-value\", \"schemaType\": \"JSON\", " + SCHEMA.substring(1);
+    String theirs =
+        "{\"subject\": \"refunds-value\", \"schemaType\": \"JSON\", " + SCHEMA.substring(1);
     String lagging = "/schemas/ids/2?subject=clicks-value";
 
     List<SourceRecord> records =

@@ -8,11 +8,13 @@ import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A topic in memory, which answers each fetch after a chunk period. */
@@ -20,6 +22,15 @@ final class FakeTopic implements RecordSource {
   static final int MAX_RECORDS = 3_000;
 
   boolean holdsMemory;
+
+  /** The leader's, which new records get. */
+  int epoch = LogPosition.NO_EPOCH;
+
+  /** The records for which the registry has no schema now. */
+  Predicate<String> unregistered = _ -> false;
+
+  /** By partition and offset. */
+  private final Map<List<Integer>, Integer> epochs = new HashMap<>();
 
   private final Loop loop;
 
@@ -46,6 +57,7 @@ final class FakeTopic implements RecordSource {
   }
 
   void add(int partition, String value) {
+    epochs.put(List.of(partition, logs.get(partition).size()), epoch);
     logs.get(partition).add(value);
   }
 
@@ -59,7 +71,7 @@ final class FakeTopic implements RecordSource {
   }
 
   private OffsetRange range(int partition) {
-    return new OffsetRange(starts.getOrDefault(partition, 0L), logs.get(partition).size());
+    return new OffsetRange(starts.getOrDefault(partition, 0L), logs.get(partition).size(), epoch);
   }
 
   private Topic topic() {
@@ -96,14 +108,21 @@ final class FakeTopic implements RecordSource {
           byte[] bytes = value.getBytes(UTF_8);
           found
               .records()
-              .add(new SourceRecord(partition, offset, LogPosition.NO_EPOCH, bytes, bytes.length));
+              .add(
+                  new SourceRecord(
+                          partition, offset, epochAt(partition, offset), bytes, bytes.length)
+                      .with(null, unregistered.test(value) ? "schema 1: not found" : null));
         }
       }
-      found.next().put(partition, LogPosition.at(offset));
+      found.next().put(partition, new LogPosition(offset, epochAt(partition, offset - 1)));
       found.ends().put(partition, range.latest());
     }
     holdsMemory = !found.records().isEmpty();
     return found;
+  }
+
+  private int epochAt(int partition, long offset) {
+    return epochs.getOrDefault(List.of(partition, (int) offset), LogPosition.NO_EPOCH);
   }
 
   @Override

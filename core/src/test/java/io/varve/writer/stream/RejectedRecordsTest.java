@@ -73,12 +73,14 @@ class RejectedRecordsTest {
     rig.putTable();
     List<RejectFile> before = files();
 
-    Replayed replayed = rewriter().replay(rig.table(), STREAM, before, List.of(), 0, 0);
+    Replayed replayed = rewriter().replay(rig.table(), STREAM, before, List.of(), List.of(), 0, 0);
 
     assertThat(List.of(replayed.rows(), replayed.rejected())).containsExactly(600L, 1L);
-    assertThatThrownBy(() -> rewriter().replay(rig.table(), STREAM, before, List.of(), 0, 0))
+    assertThatThrownBy(
+            () -> rewriter().replay(rig.table(), STREAM, before, List.of(), List.of(), 0, 0))
         .hasMessageContaining("meanwhile");
-    assertThat(rewriter().replay(rig.table(), STREAM, files(), List.of(), 0, 0).rows()).isZero();
+    assertThat(rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0).rows())
+        .isZero();
     rig.assertAllCommittedOnce();
     assertThat(rejecting()).isNull();
   }
@@ -95,20 +97,21 @@ class RejectedRecordsTest {
       listed = id < 5 ? files().getLast().commit() : listed;
     }
     rewriter().merge(TABLE, STREAM, files());
-    rewriter().replay(rig.table(), STREAM, files(), List.of(), 0, rig.loop.wallMillis());
+    rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, rig.loop.wallMillis());
     assertThat(files()).hasSize(1);
     List<RejectFile> before = files();
 
     rig.meta.done(new Command.DiscardRejects(rig.request(), TABLE, STREAM, listed));
 
     assertThat(RejectedRecord.load(rig.objects, files().getFirst()).records()).hasSize(17);
-    assertThatThrownBy(() -> rewriter().replay(rig.table(), STREAM, before, List.of(), 0, 0))
+    assertThatThrownBy(
+            () -> rewriter().replay(rig.table(), STREAM, before, List.of(), List.of(), 0, 0))
         .hasMessageContaining("meanwhile");
     rewriter().merge(TABLE, STREAM, files());
     assertThat(files()).extracting(RejectFile::records).containsExactly(17L);
     rig.retention = null;
     rig.putTable();
-    rewriter().replay(rig.table(), STREAM, files(), List.of(), 0, 0);
+    rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0);
     assertThat(rig.committed()).isEqualTo(rig.produced().subList(5, 22));
   }
 
@@ -124,7 +127,7 @@ class RejectedRecordsTest {
     rig.putTable();
     rig.meta.maxCommandBytes = 2 * StreamTask.MAX_BUCKETS * 64;
     while (!files().isEmpty()) {
-      assertThat(rewriter().replay(rig.table(), STREAM, files(), List.of(), 0, 0).rows())
+      assertThat(rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0).rows())
           .isPositive();
     }
     rig.assertAllCommittedOnce();
@@ -174,14 +177,15 @@ class RejectedRecordsTest {
       byte[] damaged = sound.clone();
       damaged[bit / 8] ^= (byte) (1 << bit % 8);
       rig.objects.put(file.key(), damaged);
-      Replayed step = rewriter().replay(rig.table(), STREAM, files(), List.of(), 0, 0);
+      Replayed step = rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0);
       assertThat(step.damage()).contains("checksum of " + file.key());
       assertThat(rig.committed()).isEmpty();
       assertThat(new Verify(rig.objects, true).faultsOf(needed, Set.of())).hasSize(1);
     }
     rig.objects.put(file.key(), sound);
     assertThat(new Verify(rig.objects, true).faultsOf(needed, Set.of())).isEmpty();
-    assertThat(rewriter().replay(rig.table(), STREAM, files(), List.of(), 0, 0).rows()).isOne();
+    assertThat(rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0).rows())
+        .isOne();
   }
 
   @Test
@@ -211,7 +215,7 @@ class RejectedRecordsTest {
 
     List<Replayed> steps = new ArrayList<>();
     for (long after = 0; after != Long.MAX_VALUE; after = steps.getLast().through()) {
-      steps.add(rewriter().replay(rig.table(), STREAM, files(), List.of(), after, 0));
+      steps.add(rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), after, 0));
     }
 
     assertThat(rig.committed()).hasSize(2);
@@ -226,12 +230,13 @@ class RejectedRecordsTest {
     rig.meta.apply(new Command.CommitReplace(lock, null)).expect(Outcome.Done.class);
 
     Replayed first =
-        rewriter().replay(rig.table(), STREAM, files(), rig.progress().refills(), 0, 0);
+        rewriter().replay(rig.table(), STREAM, files(), rig.progress().refills(), List.of(), 0, 0);
 
     assertThat(List.of(first.rows(), first.rejected())).containsExactly(2L, 2L);
     assertThat(RejectedRecord.load(rig.objects, files().getFirst()).records())
         .allMatch(record -> record.reason().contains("ignoreReplaces"));
-    assertThat(rewriter().replay(rig.table(), STREAM, files(), null, 0, 0).rows()).isEqualTo(2);
+    assertThat(rewriter().replay(rig.table(), STREAM, files(), null, List.of(), 0, 0).rows())
+        .isEqualTo(2);
     rig.assertAllCommittedOnce();
   }
 
@@ -257,7 +262,7 @@ class RejectedRecordsTest {
   }
 
   private long replayHeeding(List<Refill> refills) {
-    return rewriter().replay(rig.table(), STREAM, files(), refills, 0, 0).rows();
+    return rewriter().replay(rig.table(), STREAM, files(), refills, List.of(), 0, 0).rows();
   }
 
   private long lockHour(int number) {
