@@ -1,8 +1,9 @@
 package io.varve.timeline;
 
 import io.varve.base.Digests;
+import io.varve.base.ErrorCode;
 import io.varve.base.Since;
-import io.varve.timeline.command.Outcome;
+import io.varve.base.VarveException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commit one at which it is visible, or 0 while it waits for its seal
  * @param repeated how many of its rows lost
- * @param refusal why it will never be sealed
+ * @param failure why it will never be sealed
  */
-public record Receipt(long commit, long repeated, @Since(5) Outcome.@Nullable Refused refusal) {
+public record Receipt(long commit, long repeated, @Since(5) @Nullable Failure failure) {
   public static final Receipt WAITING = new Receipt(0, 0);
 
   /**
@@ -23,13 +24,21 @@ public record Receipt(long commit, long repeated, @Since(5) Outcome.@Nullable Re
    */
   public record Request(String table, long tableId, long readAt, long pushedAt, long ticket) {}
 
+  /** The error for the batch's sender. */
+  @Since(5)
+  public record Failure(ErrorCode code, String message) {}
+
+  public static Receipt failing(VarveException why) {
+    return new Receipt(0, 0, new Failure(why.code(), why.getMessage()));
+  }
+
   public Receipt(long commit, long repeated) {
     this(commit, repeated, null);
   }
 
   public Receipt orThrow() {
-    if (refusal != null) {
-      throw refusal.toException();
+    if (failure != null) {
+      throw new VarveException(failure.code(), failure.message());
     }
     return this;
   }

@@ -1,13 +1,13 @@
 package io.varve.timeline;
 
 import io.varve.base.Since;
-import io.varve.timeline.command.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a unique table's streams stood before an unsealed append, and so where they go back to if
@@ -17,8 +17,18 @@ import java.util.stream.Stream;
  */
 @Since(5)
 public record Rewind(long since, List<Position> positions, List<Counts> counts) {
-  /** Where a partition was to be read next. */
-  public record Position(String topicId, int partition, LogPosition next) {}
+  /**
+   * Where a partition was to be read next, in the parts of a {@code LogPosition}.
+   *
+   * @param epochStart null if that had no trace
+   */
+  public record Position(
+      String topicId,
+      int partition,
+      long offset,
+      int epoch,
+      @Nullable Long epochStart,
+      int print) {}
 
   /** How many records a stream had skipped. */
   public record Counts(String stream, long rejected, long filtered) {}

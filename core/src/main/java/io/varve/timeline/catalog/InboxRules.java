@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
+import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -300,11 +302,11 @@ record InboxRules(State state, FileRules files) {
       return new Receipt(state.commit, 0);
     }
     return memo.outcome() instanceof Outcome.Refused refusal
-        ? new Receipt(0, 0, refusal)
+        ? Receipt.failing(refusal.toException())
         : new Receipt(memo.outcome().expect(Outcome.Done.class).commit(), memo.seq());
   }
 
   private static Receipt expired(String why) {
-    return new Receipt(0, 0, new Outcome.Refused(Outcome.Reason.EXPIRED, why));
+    return Receipt.failing(new VarveException(ErrorCode.UNAVAILABLE, why));
   }
 }

@@ -41,7 +41,7 @@ record TakeBackRules(State state, FileRules files) {
     for (Command.Advance advance : command.advances()) {
       LogPosition next = topicId == null ? null : book.position(topicId, advance.partition());
       if (topicId != null && next != null) {
-        positions.add(new Rewind.Position(topicId, advance.partition(), next));
+        positions.add(pack(topicId, advance.partition(), next));
       }
     }
     TableBook.Rejects skipped = book.rejects(task.stream());
@@ -70,9 +70,28 @@ record TakeBackRules(State state, FileRules files) {
     if (append.read() instanceof Inbox.Read(_, String topicId, Map<Integer, Long> from)) {
       new TreeMap<>(from)
           .forEach((partition, offset) ->
-              positions.add(new Rewind.Position(topicId, partition, LogPosition.at(offset))));
+              positions.add(pack(topicId, partition, LogPosition.at(offset))));
     }
     return new Rewind(Long.MAX_VALUE, positions, List.of());
+  }
+
+  private static Rewind.Position pack(String topicId, int partition, LogPosition next) {
+    LogPosition.Trace trace = next.trace();
+    return new Rewind.Position(
+        topicId,
+        partition,
+        next.offset(),
+        next.epoch(),
+        trace == null ? null : trace.epochStart(),
+        next.print());
+  }
+
+  private static LogPosition unpack(Rewind.Position kept) {
+    Long start = kept.epochStart();
+    return new LogPosition(
+        kept.offset(),
+        kept.epoch(),
+        start == null ? null : new LogPosition.Trace(start, kept.print()));
   }
 
   /** A stream that is created again counts from zero. */
@@ -184,7 +203,7 @@ record TakeBackRules(State state, FileRules files) {
     for (Inbox.Append append : appends.reversed()) {
       Rewind rewind = rewindOf(append);
       for (Rewind.Position then : rewind.positions()) {
-        book = book.withPosition(then.topicId(), then.partition(), then.next());
+        book = book.withPosition(then.topicId(), then.partition(), unpack(then));
       }
       for (Rewind.Counts then : rewind.counts()) {
         var counts =
