@@ -15,7 +15,6 @@ import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.UpgradeMarks;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.meta.log.Witness;
-import io.varve.meta.recovery.Copy;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.rpc.Empty;
@@ -219,7 +218,7 @@ final class Founding {
           .formatted(location);
     }
     String unfinished =
-        Identity.isNowhere(node.objects()) ? null : Copy.whyUnfinished(node.objects());
+        Identity.isNowhere(node.objects()) ? null : UnfinishedCopy.objectionTo(node.objects());
     if (unfinished != null) {
       return location + " " + unfinished;
     }

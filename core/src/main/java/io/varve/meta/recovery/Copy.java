@@ -10,6 +10,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Identity;
 import io.varve.meta.ManyFiles;
+import io.varve.meta.UnfinishedCopy;
 import io.varve.meta.Verify;
 import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
@@ -26,39 +27,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a new cluster from a state and its files. The target holds no cluster until the last step,
  * and a second run goes on where the first one stopped.
  */
-public record Copy(ObjectStore source, ObjectStore target) {
-  /** Says whose files an unfinished copy has, since clusters name theirs alike. */
-  private static final String ORIGIN = "meta/copy-of";
-
-  /** Why nobody may found a cluster on some storage, or null. It would delete the files there. */
-  public static @Nullable String whyUnfinished(ObjectStore storage) {
-    if (!new Witness(storage, Clock.SYSTEM).isBlank()) {
-      return null;
-    }
-    if (storage.has(ORIGIN)) {
-      return "holds an unfinished copy of a cluster. Let `bin/varve restore --to` end, or run it again, and then start the nodes.";
-    }
-    // A cluster that has begun meanwhile leaves a mark before any file.
-    return storage.list(ObjectKeys.PREFIX).isEmpty()
-            || !new Witness(storage, Clock.SYSTEM).isBlank()
-        ? null
-        : "holds a cluster's data/ but no metadata. If it is being moved, start the nodes once all of it is there. For a new cluster, use an empty location.";
-  }
-
+record Copy(ObjectStore source, ObjectStore target) {
   /** Fails unless the target is empty, or holds an unfinished copy of this cluster. */
   void requireRoom() {
     if (!new Witness(target, Clock.SYSTEM).isBlank()) {
       throw holdsACluster();
     }
     boolean room =
-        target.has(ORIGIN)
-            ? Arrays.equals(target.get(ORIGIN), origin())
+        target.has(UnfinishedCopy.ORIGIN)
+            ? Arrays.equals(target.get(UnfinishedCopy.ORIGIN), origin())
             : target.list("meta/").isEmpty() && target.list(ObjectKeys.PREFIX).isEmpty();
     if (!room) {
       throw new VarveException(
@@ -71,7 +53,7 @@ public record Copy(ObjectStore source, ObjectStore target) {
    * @param accepted the faults that the source has
    */
   void make(CatalogImage state, Mark last, List<Verify.Fault> accepted) {
-    target.putIfAbsent(ORIGIN, origin());
+    target.putIfAbsent(UnfinishedCopy.ORIGIN, origin());
     requireRoom();
     List<NeededFile> needed = NeededFile.in(state);
     copyFiles(needed.stream().map(each -> each.file().key()).collect(toSet()));
@@ -93,7 +75,7 @@ public record Copy(ObjectStore source, ObjectStore target) {
     if (opening.make(Mark.NEW_CLUSTER, Mark.NEW_CLUSTER::equals) == null) {
       throw holdsACluster();
     }
-    target.delete(ORIGIN);
+    target.delete(UnfinishedCopy.ORIGIN);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.varve.cluster.metadata.ImageObjects;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Identity;
 import io.varve.meta.Beginnings;
+import io.varve.meta.UnfinishedCopy;
 import io.varve.meta.Verify;
 import io.varve.meta.log.Mark;
 import io.varve.meta.log.OldSeal;
@@ -233,11 +234,11 @@ class RecoveryTest {
     String key = push();
     backUp(dir);
     MemoryObjectStore moved = new MemoryObjectStore();
-    assertThat(Copy.whyUnfinished(moved)).isNull();
+    assertThat(UnfinishedCopy.objectionTo(moved)).isNull();
     moved.put(key, objects.get(key));
 
-    assertThat(Copy.whyUnfinished(moved)).contains("no metadata");
-    assertThat(Copy.whyUnfinished(unfinishedCopy())).contains("restore --to");
+    assertThat(UnfinishedCopy.objectionTo(moved)).contains("no metadata");
+    assertThat(UnfinishedCopy.objectionTo(unfinishedCopy())).contains("restore --to");
   }
 
   private MemoryObjectStore unfinishedCopy() {
