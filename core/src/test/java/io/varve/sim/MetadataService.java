@@ -239,7 +239,7 @@ final class MetadataService {
   List<Outcome> apply(List<Command> commands) {
     host.skewMillis += racingMillis;
     Catalog.Applied applied = catalog.apply(host.wallMillis(), commands);
-    checks.applied(commands, applied, host.wallMillis());
+    checks.applied(commands.stream().map(Command::bare).toList(), applied, host.wallMillis());
     history.add(recoded(applied.delta(), Delta.class));
     Timeline next = applied.timeline().outline();
     if (!Delta.between(outline, next).changesNothing()) {

@@ -2,10 +2,12 @@ package io.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import io.varve.router.scatter.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +42,21 @@ final class SlowStorageTest {
         .zipSatisfy(
             dueCommits,
             (answer, due) -> assertThat(script.await(answer).commit()).isGreaterThanOrEqualTo(due));
+  }
+
+  @Test
+  @KnownBug(id = "N1280", failsWith = "events of over 5 s ago")
+  void anAnswerHasTheEventsOfFiveSecondsAgoOrIsMarked() {
+    Script script = new Script(1, 2);
+    script.commits.open();
+    int burst = 60_000; // The task reads 10,000 records a second.
+    script.cluster.broker.produce(0, Script.HOUR, burst);
+    script.world.run(5_100);
+
+    Answer answer = script.ask(1, Question.EVERYTHING);
+    assertThat(answer.partial() || answer.stale() || answer.rows().rows() == 110 + burst)
+        .as("it has the events of over 5 s ago")
+        .isTrue();
   }
 
   /** Only a store's latest epoch gets new live rows, and only for the origins that it knows. */

@@ -196,6 +196,17 @@ final class Users {
         first.hasIdentity() ? first.clusterBy() : world.oneOf(Table.SORT_ORDERS);
     TableSchema schema =
         Table.schemaFor(world, clusterBy, world.chance(0.5), widened).uniqueBy(first.unique());
+    if (!schema.keepsRowsOf(cluster.table().schema())) {
+      // A router would wait for it. Here the change may come too early, and a later one succeeds.
+      cluster.clientMetadata.settle(
+          new Command.HandOver(world.random.nextLong(), Table.NAME, Table.STREAM),
+          _ -> world.after(world.between(0, 1_000) * World.MILLI, () -> putTable(schema)));
+    } else {
+      putTable(schema);
+    }
+  }
+
+  private void putTable(TableSchema schema) {
     cluster.clientMetadata.settle(
         new Command.PutTable(world.random.nextLong(), Table.NAME, schema),
         _ -> world.count("tables altered"));

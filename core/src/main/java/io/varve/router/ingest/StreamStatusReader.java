@@ -15,14 +15,12 @@ import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
-import io.varve.timeline.TaskCut;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -92,7 +90,10 @@ final class StreamStatusReader {
           List<Task> tasks = view.tasksOf(stream);
           return meta.progress(table, stream)
               .thenCompose(progress -> shown(view, found, progress))
-              .thenCompose(progress -> askWriters(timeline, view, found, tasks, progress));
+              .thenCompose(progress ->
+                  served(new ServedOffsets(view, found, progress))
+                      .thenCompose(
+                          read -> askWriters(timeline, view, found, tasks, progress, read)));
         });
   }
 
@@ -121,7 +122,8 @@ final class StreamStatusReader {
       TableView table,
       StreamView stream,
       List<Task> tasks,
-      StreamProgress progress) {
+      StreamProgress progress,
+      Map<Integer, Long> read) {
     CompletableFuture<List<Partition>> partitions =
         CompletableFuture.completedFuture(new ArrayList<>());
     for (Task task : tasks) {
@@ -130,10 +132,8 @@ final class StreamStatusReader {
           partitions.thenCombine(
               ask(writer, task),
               (all, seen) -> {
-                List<Long> shown = servedCut(table.name(), task).offsets();
-                for (int i = 0; i < shown.size(); i++) {
-                  all.add(
-                      partition(task.partitions().get(i), shown.get(i), progress, seen, writer));
+                for (int number : task.partitions()) {
+                  all.add(partition(number, read, progress, seen, writer));
                 }
                 return all;
               });
@@ -143,19 +143,23 @@ final class StreamStatusReader {
         progress
             .committed()
             .keySet()
-            .forEach(number -> all.add(partition(number, 0, progress, UNKNOWN, null)));
+            .forEach(number -> all.add(partition(number, read, progress, UNKNOWN, null)));
       }
       all.sort(Comparator.comparingInt(Partition::partition));
       return status(table, stream, progress, all);
     });
   }
 
-  private TaskCut servedCut(String name, Task task) {
-    return Optional.ofNullable(serving.get())
-        .map(timeline -> timeline.table(name))
-        .filter(table -> !table.schema().hasIdentity())
-        .map(table -> table.cut(task.id()))
-        .orElseGet(() -> TaskCut.startOf(task));
+  /** Waits a moment for this router's queries to have all that is committed. */
+  private CompletableFuture<Map<Integer, Long>> served(ServedOffsets offsets) {
+    CompletableFuture<?> reached =
+        offsets.haveAllCommitted(serving.get(), meta.feed().current())
+            ? CompletableFuture.completedFuture(true)
+            : observe
+                .apply(offsets.progress().commit())
+                .handle((_, _) -> true)
+                .completeOnTimeout(true, SHOWN_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    return reached.thenApply(_ -> offsets.at(serving.get(), meta.feed().current()));
   }
 
   private CompletableFuture<TaskProgress> ask(@Nullable Node writer, Task task) {
@@ -166,15 +170,19 @@ final class StreamStatusReader {
   }
 
   private static Partition partition(
-      int number, long shown, StreamProgress progress, TaskProgress seen, @Nullable Node writer) {
+      int number,
+      Map<Integer, Long> served,
+      StreamProgress progress,
+      TaskProgress seen,
+      @Nullable Node writer) {
     long committed = Math.max(0, progress.committed().getOrDefault(number, 0L));
-    long read = Math.max(committed, shown);
+    long read = Math.max(0, served.getOrDefault(number, 0L));
     Long end = seen.ends().get(number);
     return new Partition(
         number,
         read,
         committed,
-        end == null ? null : Math.max(end, read),
+        end == null ? null : Math.max(end, Math.max(read, committed)),
         writer == null ? null : writer.name());
   }
 
@@ -186,12 +194,16 @@ final class StreamStatusReader {
     };
   }
 
+  static String state(StreamView stream, @Nullable String problem, StreamProgress progress) {
+    return problem == null && progress.seeksStart() ? STARTING : state(stream, problem);
+  }
+
   private static Status status(
       TableView table, StreamView stream, StreamProgress progress, List<Partition> partitions) {
     String problem = StreamProblems.obstacle(table, stream);
     StreamSpec spec = stream.spec();
     return new Status(
-        state(stream, problem),
+        state(stream, problem, progress),
         problem,
         StreamProblems.warning(table, stream),
         progress.filtered(),

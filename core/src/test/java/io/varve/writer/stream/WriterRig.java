@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 /** Real tasks and the real catalog on virtual time, with one table whose rows have unique ids. */
 public final class WriterRig {
   public static final String TABLE = "events";
-  static final String STREAM = "log";
+  public static final String STREAM = "log";
   public static final long HOUR = Granularity.HOUR.millis();
   static final int ID = 1;
 
@@ -116,7 +116,7 @@ public final class WriterRig {
     return LongStream.range(0, 998).mapToObj(number -> "c" + number);
   }
 
-  WriterRig withStream() {
+  public WriterRig withStream() {
     StreamSpec spec =
         new StreamSpec(
             "topic", Map.of("bootstrap.servers", "none:1"), "json", 1, StreamSpec.StartAt.EARLIEST);
@@ -126,7 +126,7 @@ public final class WriterRig {
   }
 
   /** Fences the running tasks, and hands their partitions to new ones. */
-  void restartWriter() {
+  public void restartWriter() {
     session = meta.done(new Command.OpenSession(request(), "writer-1", Node.WRITER, "h:1", "h:2"));
   }
 
@@ -179,7 +179,7 @@ public final class WriterRig {
   }
 
   /** Adds rows to the topic, with the next ids. */
-  void produce(int partition, long hour, int count) {
+  public void produce(int partition, long hour, int count) {
     for (int i = 0; i < count; i++) {
       topic.add(partition, row(hour, nextId++));
     }
