@@ -50,7 +50,7 @@ final class ExportFile implements AutoCloseable {
   ExportFile(Path path, String tableName, TableSchema table) {
     this.path = path;
     this.draft = Path.of(path + ".part");
-    this.mark = Provenance.markOf(tableName);
+    this.mark = Provenance.markOf(tableName, table);
     String name = path.toString().toLowerCase(Locale.ROOT);
     this.zipped = name.endsWith(".gz");
     this.format = formatOf(name.replaceFirst("\\.gz$", ""));

@@ -3,12 +3,16 @@ package io.varve.input;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
+import io.varve.values.BadValue;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a whole batch of NDJSON or CSV, gzipped or not. One bad row refuses all of it. */
 public final class BatchReader {
@@ -74,10 +78,10 @@ public final class BatchReader {
   }
 
   /** The {@link Batch#digest}, whatever the text holds. */
-  public static long digest(byte[] body) {
+  public static long digest(byte[] body, @Nullable RowKind said) {
     try (BatchStream text = new BatchStream(body)) {
       text.transferTo(OutputStream.nullOutputStream());
-      return text.digest();
+      return digest(text, said);
     } catch (IOException failure) {
       throw damaged(failure);
     }
@@ -110,7 +114,10 @@ public final class BatchReader {
     try (BatchStream text = new BatchStream(body)) {
       if (format == InputFormat.COLUMNS) {
         RowBatch rows = ColumnBatch.read(text.readAllBytes(), schema, window, onGrowth);
-        return new Batch(keep.test(rows) ? rows : RowBatch.empty(schema.types()), text.digest(), 0);
+        return new Batch(
+            keep.test(rows) ? rows : RowBatch.empty(schema.types()),
+            digest(text, provenance.said()),
+            0);
       }
       var buffered = new BufferedInputStream(text);
       var request = new InputLayout.Request(schema, provenance, null, window.replaces());
@@ -119,20 +126,42 @@ public final class BatchReader {
               ? TextInput.ofNdjson(buffered, request)
               : TextInput.ofCsv(buffered, request, Partitions.NONE);
       if (input == null) {
-        return new Batch(RowBatch.empty(schema.types()), text.digest(), 0);
+        return new Batch(RowBatch.empty(schema.types()), digest(text, provenance.said()), 0);
       }
+      LongAdder kept = new LongAdder();
       RowAssembler row =
           new RowAssembler(
               input.layout(),
               window,
               piece -> {
                 onGrowth.accept(piece.heapBytes());
+                kept.add(piece.rows());
                 return keep.test(piece);
               });
       input.read(buffered, 1, row);
-      return new Batch(row.finish(), text.digest(), row.takeFiltered());
+      var batch = new Batch(row.finish(), digest(text, provenance.said()), row.takeFiltered());
+      // A batch of sparse JSON may rightly be dropped whole, and its answer says so.
+      if (batch.filtered() > 0 && (window.replaces() || (input.csv() != null && kept.sum() == 0))) {
+        requireFieldsOfTheFilter(input.layout(), row.namedColumns());
+      }
+      return batch;
     } catch (IOException failure) {
       throw damaged(failure);
+    }
+  }
+
+  /** The same text gives other rows as events than as stored rows, so it is then no repeat. */
+  private static long digest(BatchStream text, @Nullable RowKind said) {
+    return text.digest() + (said == null ? 0 : said.spelling().hashCode());
+  }
+
+  private static void requireFieldsOfTheFilter(InputLayout layout, Set<Integer> named) {
+    for (int column : new TransformInputs(layout.table()).ofWhere().stream().toArray()) {
+      if (!named.contains(column)) {
+        throw VarveException.badInput(
+            "No row has %s, which the table's 'where' reads, and rows would be dropped. Check the names or, if it is meant to be missing, give it as null"
+                .formatted(BadValue.quote(layout.names().get(column))));
+      }
     }
   }
 

@@ -308,7 +308,8 @@ final class HeaderColumns {
             preference == Preference.NAMES ? layout.names().get(column) : miss.meant().shown(),
             column);
       }
-      if (miss.likeness() == Likeness.SAME_WORDS && !miss.meant().isOneKey()) {
+      if (miss.likeness() == Likeness.SAME_WORDS
+          && (preference == Preference.PATHS || !miss.meant().isOneKey())) {
         requireNotFoundByName(miss.written(), miss.meant().place);
       }
     }

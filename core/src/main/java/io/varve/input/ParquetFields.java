@@ -52,7 +52,7 @@ final class ParquetFields {
             || (names.contains(Column.TIME.name())
                 && !table.time().field().equals(Column.TIME.name()));
     String mark = request.mark() != null ? request.mark() : footer.keyValueMetadata().get(MARK);
-    if (mark == null && ofATable && fitsOnlyAsStored(table)) {
+    if (mark == null && ofATable && hasTheColumnsOf(table)) {
       mark = Boolean.toString(true);
     }
     return new InputLayout.Request(
@@ -61,13 +61,14 @@ final class ParquetFields {
   }
 
   /**
-   * It has every stored column and no other, and lacks a field that events need. With no transform,
-   * only names and paths are at stake, and Varve writes names.
+   * Release 0.4.0's exports must load whole, so it is enough that the table stores all their
+   * columns. Another program's file must have exactly the stored columns, and lack a field that
+   * events need.
    */
-  private boolean fitsOnlyAsStored(TableSchema table) {
+  private boolean hasTheColumnsOf(TableSchema table) {
     List<String> stored = table.columns().stream().map(Column::name).toList();
-    if (table.transform() == null) {
-      return isByVarve() && (stored.containsAll(names) || table.fieldNames().containsAll(names));
+    if (isByVarve()) {
+      return stored.containsAll(names) || table.fieldNames().containsAll(names);
     }
     if (!Set.copyOf(names).equals(Set.copyOf(stored))
         && !Set.copyOf(names).equals(Set.copyOf(table.fieldNames()))) {

@@ -1,9 +1,11 @@
 package io.varve.input;
 
+import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.values.BadValue;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ public record Provenance(String table, @Nullable RowKind said) {
 
   private static final String OF_TABLE = "table:";
 
+  /** Of a table with a transform, which its rows have been through. */
+  private static final String OF_TRANSFORMED = "transformed:";
+
   /** The decision. All but {@link #STORED} are read as events, and differ in what they refuse. */
   enum Verdict {
     STORED,
@@ -30,13 +35,19 @@ public record Provenance(String table, @Nullable RowKind said) {
   }
 
   /** The mark of a table's exports. */
-  public static String markOf(String table) {
-    return OF_TABLE + table;
+  public static String markOf(String table, TableSchema schema) {
+    return (schema.transform() == null ? OF_TABLE : OF_TRANSFORMED) + table;
   }
 
   /** The mark of a query's export. That of several tables is blank, and says nothing. */
   public static String markOf(List<String> tables) {
-    return tables.size() == 1 ? markOf(tables.getFirst()) : "";
+    return tables.size() == 1 ? OF_TABLE + tables.getFirst() : "";
+  }
+
+  /** Makes such a mark tell whether its table has a transform. */
+  public static String completed(String mark, Function<String, TableSchema> schemas) {
+    String table = mark.substring(mark.indexOf(':') + 1);
+    return mark.isEmpty() ? mark : markOf(table, schemas.apply(table));
   }
 
   /** {@code mayComeBack} tells whether input of this kind often comes from the table. */
@@ -45,7 +56,8 @@ public record Provenance(String table, @Nullable RowKind said) {
       return said == RowKind.STORED ? Verdict.STORED : Verdict.EVENTS;
     }
     if (mark != null && !mark.isBlank()) {
-      return meansStored(mark) ? Verdict.STORED : Verdict.EVENTS;
+      Verdict otherwise = leavesInDoubt(mark) ? Verdict.UNKNOWN : Verdict.EVENTS;
+      return meansStored(mark) ? Verdict.STORED : otherwise;
     }
     return mayComeBack ? Verdict.UNKNOWN : Verdict.PRESUMED_EVENTS;
   }
@@ -56,19 +68,24 @@ public record Provenance(String table, @Nullable RowKind said) {
       return false;
     }
     if (namesATable(mark)) {
-      return mark.length() == OF_TABLE.length() + table.length() && mark.endsWith(table);
+      return mark.length() == mark.indexOf(':') + 1 + table.length() && mark.endsWith(table);
     }
     return switch (mark.strip().toLowerCase(Locale.ROOT)) {
       case "true", "1" -> true;
       case "false", "0", "" -> false;
       default ->
-          throw BadValue.about(mark, "is not true, false or " + markOf("NAME"))
+          throw BadValue.about(mark, "is not true, false or " + OF_TABLE + "NAME")
               .inColumn(Transform.EXPORT_MARK.name());
     };
   }
 
   static boolean namesATable(@Nullable String mark) {
-    return mark != null && mark.startsWith(OF_TABLE);
+    return mark != null && (mark.startsWith(OF_TABLE) || mark.startsWith(OF_TRANSFORMED));
+  }
+
+  /** Another table's transform may be the same as this one's, and must then not apply twice. */
+  boolean leavesInDoubt(@Nullable String mark) {
+    return said == null && mark != null && mark.startsWith(OF_TRANSFORMED);
   }
 
   /** Ends a complaint about rows that could be meant either way. */

@@ -120,7 +120,9 @@ final class RowTransformer {
 
   /** Whether the row may come from the table. Ask before its folders have added their values. */
   boolean doubts() {
-    if (layout.verdict() == Verdict.EVENTS || layout.holdsStoredRows()) {
+    boolean transformed = layout.provenance().leavesInDoubt(markOfRow());
+    if (layout.holdsStoredRows()
+        || (!transformed && (layout.verdict() == Verdict.EVENTS || row.isPut(mark)))) {
       return false;
     }
     for (int column : onlyInEvents) {
@@ -128,11 +130,15 @@ final class RowTransformer {
         return false;
       }
     }
-    boolean doubted = layout.verdict() == Verdict.UNKNOWN;
+    boolean doubted = transformed || layout.verdict() == Verdict.UNKNOWN;
     for (Step step : steps) {
       doubted |= step.readsUnstored && row.isPut(step.column);
     }
-    return doubted && !row.isPut(mark);
+    return doubted;
+  }
+
+  private @Nullable String markOfRow() {
+    return row.isPut(mark) ? row.stringPut(mark) : layout.fileMark();
   }
 
   /**
@@ -180,7 +186,7 @@ final class RowTransformer {
     if (layout.provenance().said() != null) {
       return;
     }
-    @Nullable String own = row.isPut(mark) ? row.stringPut(mark) : layout.fileMark();
+    String own = markOfRow();
     if (layout.provenance().meansStored(own) != layout.holdsStoredRows()) {
       throw new BadValue(
           "by its %s it is %s: send each kind in a file or a request of its own"
@@ -214,7 +220,8 @@ final class RowTransformer {
   }
 
   private static BadValue mayComeBack(String effect) {
-    return new BadValue(Provenance.askingWhich("it may come from the table, whose " + effect));
+    return new BadValue(
+        Provenance.askingWhich("it may come from the table or one like it, whose " + effect));
   }
 
   /** Whether the row has a field with a derived column's name, and another value in it. */

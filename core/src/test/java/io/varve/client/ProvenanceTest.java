@@ -16,6 +16,7 @@ import io.varve.input.RecordReader;
 import io.varve.input.RowFile;
 import io.varve.input.RowKind;
 import io.varve.input.TimeWindow;
+import io.varve.known.KnownBug;
 import io.varve.output.ParquetEncoder;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -211,7 +212,8 @@ final class ProvenanceTest {
 
   @Test
   void soDoesAJobsExport() throws IOException {
-    assertComesBackWhole(exportOfAQuery(Provenance.markOf(List.of("t"))));
+    assertComesBackWhole(
+        exportOfAQuery(Provenance.completed(Provenance.markOf(List.of("t")), _ -> MASKING)));
   }
 
   @Test
@@ -229,8 +231,60 @@ final class ProvenanceTest {
   }
 
   @Test
-  void parquetThatNamesNoTableIsTakenOnlyWhereItHasOneReading() throws IOException {
-    Path old = exportOfAQuery(null);
+  void andWhatItsJobsExported() throws IOException {
+    assertComesBackWhole(exportOfAQuery(null));
+  }
+
+  @Test
+  @KnownBug(id = "N1362", failsWith = "the other table's rows")
+  void anotherTablesExportByRelease040IsEvents() throws IOException {
+    assertThat(read(exportOfAQuery(null), MASKING, OTHER))
+        .as("the other table's rows")
+        .isEqualTo("5 *ann 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv", "parquet", "query"})
+  void aTwinAsksBeforeItTransformsRowsAgain(String format) throws IOException {
+    for (TableSchema table : List.of(FILTERING, MASKING, COSTING)) {
+      Path file =
+          format.equals("query")
+              ? exportOfAQuery(Provenance.markOf("t", table))
+              : export(table, format);
+      assertThat(read(file, table, OTHER)).contains(ASKS);
+      assertThat(read(file, table, STORED)).isEqualTo(ROWS);
+    }
+  }
+
+  @Test
+  void aPartThatLacksWhatTheFilterReadsIsRefused() {
+    for (String text :
+        List.of("ts,micros,area\n5,2,EU", "{\"ts\":5,\"micros\":2,\"area\":\"EU\"}")) {
+      assertThat(upload(text, COSTING, OWN, REPLACING)).contains("No row has 'region'");
+    }
+    assertThat(upload("ts,micros,area\n5,2,EU", COSTING, OWN, TimeWindow.ANY))
+        .contains("No row has 'region'");
+    assertThat(upload("ts,micros,region\n5,2,", COSTING, OWN, REPLACING)).isEmpty();
+  }
+
+  @Test
+  void theSameTextAsAnotherKindIsNoRepeat() {
+    byte[] body = CSV.getBytes(UTF_8);
+    assertThat(
+            BatchReader.stream(body, InputFormat.CSV, MASKING, STORED, REPLACING, _ -> {}).digest())
+        .isEqualTo(BatchReader.digest(body, RowKind.STORED))
+        .isNotIn(BatchReader.digest(body, RowKind.EVENTS), BatchReader.digest(body, null));
+  }
+
+  @Test
+  void aNameDoesNotStandInForAPathInCapitals() throws SQLException {
+    Path file = write("SELECT 5 AS ts, 1 AS \"NET\", 7 AS \"COST\"", "a.parquet");
+    assertThat(read(file, table("$.net"), OWN)).contains("may hold something else");
+  }
+
+  @Test
+  void parquetThatNamesNoTableIsTakenOnlyWhereItHasOneReading() throws Exception {
+    Path old = write("FROM '" + exportOfAQuery(null) + "'", "copy.parquet");
     assertThat(read(old, COSTING, OWN)).isEqualTo(ROWS);
     assertThat(read(old, PLAIN.transformedBy(Transform.of(List.of(), List.of(), "TRUE")), OWN))
         .isEqualTo(ROWS);
@@ -246,7 +300,9 @@ final class ProvenanceTest {
   @ValueSource(strings = {"json", "csv", "parquet", "query"})
   void anotherTablesExportIsEvents(String format) throws IOException {
     Path file =
-        format.equals("query") ? exportOfAQuery(Provenance.markOf("t")) : export(PLAIN, format);
+        format.equals("query")
+            ? exportOfAQuery(Provenance.markOf("t", PLAIN))
+            : export(PLAIN, format);
     for (TimeWindow window : WINDOWS) {
       assertThat(read(file, "x", MASKING, OTHER, window)).isEqualTo("5 *ann 7");
       assertThat(read(file, "x", MASKING, EVENTS, window)).isEqualTo("5 *ann 7");

@@ -175,7 +175,10 @@ final class TransformTest {
         .isEqualTo("5 null null de 2.50");
     assertThat(replacing(table, InputFormat.CSV, "ts,country,micros\n5,de,")).isEmpty();
     assertThat(
-            replacing(table, InputFormat.NDJSON, "{\"ts\":5,\"spend\":1,\"__varve_export\":false}"))
+            replacing(
+                table,
+                InputFormat.NDJSON,
+                "{\"ts\":5,\"spend\":1,\"micros\":null,\"__varve_export\":false}"))
         .isEmpty();
   }
 

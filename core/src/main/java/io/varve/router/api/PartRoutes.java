@@ -68,7 +68,8 @@ record PartRoutes(
           new WorkerApi.Part(begin.lock(), begin.part(), begin.request(), format, body, rows);
       return begun
           .thenComposeAsync(
-              outcome -> outcome instanceof Outcome.Staged ? compare(body) : workers.stage(part),
+              outcome ->
+                  outcome instanceof Outcome.Staged ? compare(body, rows) : workers.stage(part),
               CatalogLink.SLOW)
           .thenApply(staged ->
               HttpResponse.json(new Stored(begin.part(), staged.rows(), staged.duplicate())))
@@ -76,10 +77,10 @@ record PartRoutes(
     }
 
     /** A part that is stored is not read again, since the table's definition may have changed. */
-    private CompletableFuture<Outcome.Staged> compare(byte[] body) {
+    private CompletableFuture<Outcome.Staged> compare(byte[] body, @Nullable RowKind rows) {
       var repeat =
           new Command.StagePart(
-              begin.lock(), begin.part(), List.of(), false, BatchReader.digest(body), 0);
+              begin.lock(), begin.part(), List.of(), false, BatchReader.digest(body, rows), 0);
       return catalog.metadata().submit(repeat, Outcome.Staged.class);
     }
 

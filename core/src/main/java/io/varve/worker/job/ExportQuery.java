@@ -2,6 +2,7 @@ package io.varve.worker.job;
 
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.WorkerApi;
+import io.varve.input.Provenance;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.function.Functions;
@@ -51,7 +52,7 @@ final class ExportQuery {
     context = runner.context();
     this.runner = runner;
     this.folder = folder;
-    this.mark = mark;
+    this.mark = Provenance.completed(mark, table -> runner.tables().requireTable(table).schema());
     this.query = query;
     this.partitioned = partitioned;
     input = streams() ? entriesRead() : List.of();

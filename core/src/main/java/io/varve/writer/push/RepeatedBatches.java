@@ -23,7 +23,8 @@ record RepeatedBatches(CommandSink metadata, Executor decoders) {
       return CompletableFuture.failedFuture(failure);
     }
     TableView table = timeline.requireTable(append.table());
-    return CompletableFuture.supplyAsync(() -> BatchReader.digest(append.body()), decoders)
+    return CompletableFuture.supplyAsync(
+            () -> BatchReader.digest(append.body(), append.rows()), decoders)
         .thenCompose(hash ->
             Repeats.recall(
                 metadata,
