@@ -27,7 +27,8 @@ Stored rows meet no expression and no filter. Everything else that is known abou
 | Demand `rows` for every replace of a table with a transform | It breaks every scheduled backfill, also those whose files have unstored fields and so cannot be the table's. |
 | Name the table by its cluster and id | An export could then not be restored to a table that was created again, or to another cluster, without `rows`. It would be filtered again in silence, which is the worse mistake. |
 | Refuse 0.4.0's mark `true`, which names no table | Its exports must load, and the manual told users to write that mark. It counts as the user's word. So 0.4.0's export of one table *with a transform* still skips another's, unless `rows` says `events`. |
-| Take all of 0.4.0's Parquet as stored, as it did | That is W54. Such a file is stored only if it has exactly the table's stored columns and lacks a field that its events need. |
+| Refuse 0.4.0's Parquet wherever it could also be events | This was tried first. Tables then [refused their own exports](bugs/N1362-old-exports-name-no-table.md). |
+| Take every other table's export as events | So was this. A twin table [transformed the rows again](bugs/N1363-a-twin-transformed-rows-again.md). |
 | Keep files that mix the two kinds | That needs the decision for each row and step, which caused L29, N1061 and N1063. |
 | Compute a derived column that stored rows lack | An export from before the column was added would not come back as the table had it. |
 | Put the mark's column in every Parquet export | Other programs would see a new column. A plain table's file has it in the footer alone. Text has no footer, so there the column is the price of [N1060](bugs/N1060-export-from-before-the-first-filter.md). |
