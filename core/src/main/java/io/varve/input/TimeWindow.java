@@ -4,6 +4,7 @@ import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 
 /**
  * The event times that a reader accepts.
@@ -11,9 +12,14 @@ import java.time.Instant;
  * @param complaint finishes the sentence that starts with a time outside the interval
  * @param checksUnit whether to refuse a number that looks like a recent time in a coarser unit
  * @param replaces whether the rows take the place of the interval's own
+ * @param closed the parts of the interval that take no rows for now, each with the reason
  */
 public record TimeWindow(
-    Interval interval, String complaint, boolean checksUnit, boolean replaces) {
+    Interval interval,
+    String complaint,
+    boolean checksUnit,
+    boolean replaces,
+    Map<Interval, String> closed) {
   public static final TimeWindow ANY =
       new TimeWindow(Interval.ALL, "is out of range", false, false);
 
@@ -21,14 +27,22 @@ public record TimeWindow(
     this(interval, complaint, true, false);
   }
 
+  private TimeWindow(Interval interval, String complaint, boolean checksUnit, boolean replaces) {
+    this(interval, complaint, checksUnit, replaces, Map.of());
+  }
+
+  public TimeWindow without(Map<Interval, String> parts) {
+    return new TimeWindow(interval, complaint, checksUnit, replaces, parts);
+  }
+
   /** For times that people or their programs spell. */
   public TimeWindow checkingUnit() {
-    return new TimeWindow(interval, complaint, true, replaces);
+    return new TimeWindow(interval, complaint, true, replaces, closed);
   }
 
   /** For times that are known to be milliseconds. */
   TimeWindow trustingUnit() {
-    return new TimeWindow(interval, complaint, false, replaces);
+    return new TimeWindow(interval, complaint, false, replaces, closed);
   }
 
   /** For appends: anything that is not behind the table's retention horizon. */

@@ -140,6 +140,82 @@ class UniqueTablesTest {
     assertThat(totals()).containsExactly(12L, 12L);
   }
 
+  @Test
+  void aLostFileClosesOnlyItsHourUntilItIsBackOrReplaced() throws IOException {
+    push(0, rows(0, 5, 1).replace("\"e", "\"mislaid")).orThrow();
+    Path aside = Files.createDirectory(dir.resolve("aside"));
+    List<Path> lost = mislay(aside);
+    try (KafkaBroker kafka = KafkaBroker.start(dir.resolve(name));
+        var producer = producerFor(kafka)) {
+      kafka.createTopic(name, 1);
+      for (String row :
+          (rows(3, 7, 10).replace("\"e", "\"mislaid") + later(rows(0, 6, 100))).lines().toList()) {
+        assertThat(producer.send(new ProducerRecord<>(name, row))).succeedsWithin(PATIENCE);
+      }
+      varve.putStream(name, "s", kafka.address(), name, 1);
+      Processes.await(
+          "the stream's commits",
+          PATIENCE,
+          () -> varve.stream(name, "s").at("/partitions/0/committed").asLong(0) == 10);
+      assertThat(varve.stream(name, "s").path("rejected").asLong()).isEqualTo(4);
+      String key = lost.getFirst().getFileName().toString();
+      assertThat(varve.status().toString())
+          .contains(name + " refuses", key, "Put that object back");
+      refused(push(1, rows(10, 11, 1)), 503, key);
+      assertThat(repeated(push(1, later(rows(5, 7, 100))))).isEqualTo(1);
+
+      for (Path object : lost) {
+        Files.move(aside.resolve(object.getFileName()), object);
+      }
+      Processes.await("the hour to open", PATIENCE, () -> !isClosed());
+      assertThat(varve.stream(name, "s").path("warning").asString()).contains("replay");
+      varve.send("POST", table + "/streams/s/rejected/replay", "").orThrow();
+      assertThat(totals()).containsExactly(14L, 725L);
+      Processes.await(
+          "the warning to go", PATIENCE, () -> !varve.stream(name, "s").hasNonNull("warning"));
+      varve.send("DELETE", table + "/streams/s", "").orThrow();
+    }
+
+    var _ = mislay(aside);
+    refused(push(2, rows(0, 9, 1).replace("\"e", "\"mislaid")), 503, "missing or damaged");
+    assertThat(isClosed()).isTrue();
+    String lock = lock("");
+    part(lock, 0, rows(0, 3, 1));
+    post(lock + "/commit", "").orThrow();
+    assertThat(repeated(push(2, rows(2, 4, 1)))).isEqualTo(1);
+    assertThat(totals()).containsExactly(11L, 704L);
+  }
+
+  private boolean isClosed() {
+    return varve.status().toString().contains(name + " refuses");
+  }
+
+  /** Takes the objects with mislaid ids from storage and from the store. */
+  private static List<Path> mislay(Path aside) throws IOException {
+    cluster.stop("store-1");
+    Processes.deleteTree(cluster.node("store-1").dataDir());
+    List<Path> lost;
+    try (Stream<Path> objects = Files.list(cluster.objects().resolve("data"))) {
+      lost = objects.filter(object -> holds(object, "mislaid")).toList();
+    }
+    for (Path object : lost) {
+      Files.move(object, aside.resolve(object.getFileName()));
+    }
+    cluster.start("store-1");
+    return lost;
+  }
+
+  private static String later(String rows) {
+    return rows.replace(":18000000", ":18000100");
+  }
+
+  private static KafkaProducer<String, String> producerFor(KafkaBroker kafka) {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", kafka.address()),
+        new StringSerializer(),
+        new StringSerializer());
+  }
+
   private static boolean holds(Path object, String text) {
     try {
       return Files.readString(object, StandardCharsets.ISO_8859_1).contains(text);
@@ -195,11 +271,7 @@ class UniqueTablesTest {
     define(table, "'clusterBy': ['key'], 'unique': ['id']", true).orThrow();
     String withoutSpend = rows(195, 205, 1).replace("spend", "other");
     try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"));
-        var producer =
-            new KafkaProducer<>(
-                Map.of("bootstrap.servers", kafka.address()),
-                new StringSerializer(),
-                new StringSerializer())) {
+        var producer = producerFor(kafka)) {
       kafka.createTopic(name, 2);
       List<String> partitions = List.of(rows(0, 150, 1), withoutSpend + rows(100, 200, 1));
       for (int partition = 0; partition < 2; partition++) {

@@ -11,7 +11,9 @@ import io.varve.rpc.Method;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class LeaderLink {
   private final Set<Call<?, ?>> open = new LinkedHashSet<>();
   private MetaStatus.@Nullable Replica leader;
   private boolean searching;
+  private final Map<String, MetaStatus.Replica> accounts = new TreeMap<>();
 
   LeaderLink(ReplicaAddresses replicas, Loop loop) {
     this.replicas = replicas;
@@ -128,6 +131,7 @@ final class LeaderLink {
   private void consider(MetaStatus.Replica replica) {
     List<Call<?, ?>> astray;
     synchronized (this) {
+      accounts.put(replica.name(), replica);
       if (!replica.leads()
           || (leader != null && MetaStatus.Replica.BY_REIGN.compare(replica, leader) < 0)) {
         return;
@@ -150,6 +154,20 @@ final class LeaderLink {
       }
     }
     search();
+  }
+
+  /** A quorum that is there may be kept from its work, as by object storage. */
+  private synchronized String whyUnanswered(Duration waited, String lastError) {
+    List<MetaStatus.Replica> alive =
+        accounts.values().stream().filter(MetaStatus.Replica::alive).toList();
+    for (MetaStatus.Replica replica : alive) {
+      if (2 * alive.size() > replicas.names().size() && replica.problem() != null) {
+        return "A majority of the metadata replicas runs, but could not serve this within %d s. %s: %s"
+            .formatted(waited.toSeconds(), replica.name(), replica.problem());
+      }
+    }
+    return "No metadata quorum answered within %d s (%s). See /v1/status."
+        .formatted(waited.toSeconds(), lastError);
   }
 
   private synchronized void forget(Call<?, ?> call) {
@@ -197,11 +215,7 @@ final class LeaderLink {
 
     void giveUpIfLate() {
       if (loop.nanos() - startNanos >= retryFor.toNanos()) {
-        fail(
-            new VarveException(
-                ErrorCode.NO_QUORUM,
-                "No metadata quorum answered within %d s (%s). See /v1/status."
-                    .formatted(retryFor.toSeconds(), lastError)));
+        fail(new VarveException(ErrorCode.NO_QUORUM, whyUnanswered(retryFor, lastError)));
       }
     }
 

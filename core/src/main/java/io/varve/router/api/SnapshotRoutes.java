@@ -67,9 +67,10 @@ record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
       return write(put);
     }
     // A repeat answers with the first commit, whatever streams have come to since.
+    // Without a quorum the list would come from object storage, and only delay the refusal.
     return catalog
-        .metadata()
-        .snapshots()
+        .latest()
+        .thenCompose(_ -> catalog.metadata().snapshots())
         .thenCompose(all ->
             all.snapshots().stream().anyMatch(each -> each.name().equals(put.name()))
                 ? write(put)

@@ -29,6 +29,11 @@ record TakeBackRules(State state, FileRules files) {
       new Outcome.Refused(
           Outcome.Reason.EXPIRED, "Object storage lost the batch's file: send it again");
 
+  private static final Outcome.Refused TOO_LARGE =
+      new Outcome.Refused(
+          Outcome.Reason.INVALID,
+          "This batch, or an earlier one of its producer, has too many buckets for its width: split it by time");
+
   /** What a stream's commit is about to change, or null under the rules that kept no record. */
   @Nullable Rewind before(String table, Task task, Command.CommitAppend command) {
     TableView view = state.table(table);
@@ -108,7 +113,8 @@ record TakeBackRules(State state, FileRules files) {
   Outcome discard(Command.DiscardAppend command, StreamRules streams) {
     Predicate<Inbox.Append> lost =
         each -> each.entries().stream().anyMatch(entry -> entry.origin() == command.origin());
-    List<Inbox.Append> undone = takeBack(command.table(), lost, LOST);
+    List<Inbox.Append> undone =
+        takeBack(command.table(), lost, command.tooLarge() ? TOO_LARGE : LOST);
     if (undone.isEmpty()) {
       throw Refusal.conflict("That append has left the inbox");
     }

@@ -10,6 +10,7 @@ import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Carry;
+import io.varve.timeline.Closures;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
@@ -398,10 +399,18 @@ public sealed interface Command {
   record ReportSeal(String table, long append, String problem) implements Command {}
 
   /**
-   * Takes back an append whose file is lost, and those that follow it in its source. {@link
-   * Outcome.Done}.
+   * Takes back an append whose file is lost or whose seal fits no command, and those that follow it
+   * in its source. {@link Outcome.Done}.
    */
-  record DiscardAppend(String table, long origin) implements Command {}
+  record DiscardAppend(
+      String table,
+      long origin,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tooLarge)
+      implements Command {
+    public DiscardAppend(String table, long origin) {
+      this(table, origin, false);
+    }
+  }
 
   /** Swaps some spares for others with the same rows. {@link Outcome.Done}. */
   record MergeSpares(long request, String table, Swap swap) implements Identified {}
@@ -708,4 +717,8 @@ public sealed interface Command {
 
   /** Lets go of the files of the backup at a commit. {@link Outcome.Done}. */
   record DropBackup(long commit) implements Command {}
+
+  /** Closes a unique table's bucket if its file is lost, or else opens it. {@link Outcome.Done}. */
+  @Since(5)
+  record ReportFile(String table, Closures.Closure closure, boolean lost) implements Command {}
 }

@@ -1,5 +1,6 @@
 package io.varve.worker.unique;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.Probe;
 import io.varve.schema.Slots;
@@ -21,6 +22,8 @@ import io.varve.worker.rewrite.Inputs;
 import io.varve.worker.rewrite.Passes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -92,6 +95,15 @@ final class SealTask {
     return buckets.stream().anyMatch(table.inbox()::isHeld);
   }
 
+  TableView table() {
+    return table;
+  }
+
+  List<Entry> probed() {
+    return Bucket.committedOf(
+        buckets.stream().map(table::bucket).filter(Objects::nonNull).toList());
+  }
+
   CompletableFuture<Outcome> run() {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     return new Passes(context, pool, context.fetches(), -1, true)
@@ -112,8 +124,7 @@ final class SealTask {
         return context.settle(new Command.DiscardAppend(table.name(), input.origin()));
       }
     }
-    List<Entry> visible =
-        Bucket.committedOf(buckets.stream().map(table::bucket).filter(Objects::nonNull).toList());
+    List<Entry> visible = probed();
     int sliceRows = Math.ceilDiv(context.capacity().outputRows(schema), SLICES_AN_OUTPUT);
     return new Sieve(context, pool, schema, sliceRows)
         .sift(
@@ -177,7 +188,21 @@ final class SealTask {
             condemn(rows);
           }
           return outcome;
+        })
+        .exceptionallyCompose(failure -> {
+          if (VarveException.of(failure).code() != ErrorCode.TOO_LARGE) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          condemn(rows);
+          return refuseLargestAppend();
         });
+  }
+
+  /** An append is sealed whole, so one whose seal fits no command would stop all that follow it. */
+  private CompletableFuture<Outcome> refuseLargestAppend() {
+    Inbox.Append largest =
+        Collections.max(appends, Comparator.comparingInt(each -> each.entries().size()));
+    return context.settle(new Command.DiscardAppend(table.name(), largest.firstOrigin(), true));
   }
 
   /** They may hold rows that an erasure has hidden since. */
