@@ -199,7 +199,7 @@ class RegistryStreamTest extends OnStreams {
   void protobufIsReadOnceTheRegistryTakesTheLogin() throws Exception {
     FileDescriptorProto users =
         TextFormat.parse(
-            "name: 'ads/user.proto' syntax: 'proto3' message_type {name: 'User' field {name: 'id' number: 1 type: TYPE_INT64}}",
+            "name: 'ads/user.proto' syntax: 'proto2' message_type {name: 'User' field {name: 'id' number: 1 type: TYPE_INT64}}",
             FileDescriptorProto.class);
     FileDescriptorProto clicks =
         TextFormat.parse(

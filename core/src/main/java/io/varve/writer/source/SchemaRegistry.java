@@ -12,6 +12,7 @@ import io.varve.input.ProtobufSchema;
 import io.varve.input.WriterSchema;
 import io.varve.timeline.StreamSpec;
 import io.varve.writer.source.RecordSource.SourceRecord;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -185,7 +186,7 @@ public final class SchemaRegistry {
     String context = contextOf(owner);
     if (owner.equals(context + subject)) {
       home = context;
-    } else if (home == null ? !last && hasSeveralContexts() : !home.equals(context)) {
+    } else if (home == null ? !last : !home.equals(context)) {
       throw new VarveException(
           ErrorCode.NOT_FOUND,
           "the registry has it only outside the context of subject " + subject);
@@ -194,7 +195,11 @@ public final class SchemaRegistry {
   }
 
   private boolean hasSeveralContexts() {
-    JsonNode contexts = bodyOf(send("/contexts"));
+    HttpResponse<byte[]> reply = send("/contexts");
+    if (reply.statusCode() > HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+      throw unusable("/contexts", reply);
+    }
+    JsonNode contexts = bodyOf(reply);
     return contexts.isArray() && contexts.size() > 1;
   }
 

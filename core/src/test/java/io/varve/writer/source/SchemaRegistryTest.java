@@ -31,6 +31,8 @@ class SchemaRegistryTest {
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
+  private Duration lag = Duration.ofMinutes(1);
+
   SchemaRegistryTest() throws IOException {}
 
   @AfterEach
@@ -63,7 +65,7 @@ class SchemaRegistryTest {
             null,
             registry,
             Map.of());
-    return SchemaRegistry.resolverFor(spec, Duration.ofMinutes(1))
+    return SchemaRegistry.resolverFor(spec, lag)
         .apply(
             ids.mapToObj(id -> ByteBuffer.allocate(5).putInt(1, id).array())
                 .map(value -> new SourceRecord(0, 0, 0, value, value.length))
@@ -87,6 +89,7 @@ class SchemaRegistryTest {
 
   @Test
   void aSchemaOfAnotherSubjectIsFoundByItsId() {
+    lag = Duration.ofMillis(300);
     assertThat(resolve(IntStream.of(1), Map.of("/schemas/ids/1", SCHEMA)::get))
         .allMatch(record -> record.schema() != null);
   }
@@ -122,10 +125,10 @@ class SchemaRegistryTest {
     assertThat(asked.getLast()).startsWith("/subjects/user/");
   }
 
-  /** The stream knows of contexts from its first schema, or else from the registry's list. */
+  /** The node lists no other context, as when the schema is its context's first. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void aLaggingNodeGivesNoSchemaOfAnotherContext(boolean listsContexts, boolean fallsBackItself) {
+  void aLaggingNodeGivesNoSchemaOfAnotherContext(boolean first, boolean fallsBackItself) {
     String ours = "{\"subject\": \":.eu:clicks-value\", " + SCHEMA.substring(1);
     String theirs =
         "{\"subject\": \"refunds-value\", \"schemaType\": \"JSON\", " + SCHEMA.substring(1);
@@ -133,10 +136,10 @@ class SchemaRegistryTest {
 
     List<SourceRecord> records =
         resolve(
-            listsContexts ? IntStream.of(2) : IntStream.of(1, 2),
+            first ? IntStream.of(2) : IntStream.of(1, 2),
             path -> {
               if (path.equals("/contexts")) {
-                return listsContexts ? "[\".\", \".eu\"]" : null;
+                return "[\".\"]";
               }
               if (path.equals(lagging) && Collections.frequency(asked, lagging) == 1) {
                 return fallsBackItself ? theirs : null;
