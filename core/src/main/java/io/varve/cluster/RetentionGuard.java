@@ -1,5 +1,9 @@
 package io.varve.cluster;
 
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import io.varve.query.sql.expr.Stages;
+import java.util.concurrent.ConcurrentSkipListSet;
 import io.varve.base.ErrorCode;
 import io.varve.base.Futures;
 import io.varve.base.Interval;
@@ -28,18 +32,21 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * Keeps a job from writing what it works out from another table, where retention has dropped some
  * of the rows that it asks for. A router checks what it can see of a statement, and the worker
  * checks every scan, since retention may move while the job waits.
+ *
+ * <p>A scan that can reach dropped times is refused, unless it has no lower bound and either copies
+ * rows with their own times, or gives values to look up.
  */
 public final class RetentionGuard {
   private final Map<String, Long> retainedFrom = new ConcurrentHashMap<>();
+  private final Set<String> scanned = ConcurrentHashMap.newKeySet();
 
-  /** Each table that was scanned, and whether ever with no lower bound on time. */
-  private final Map<String, Boolean> scannedWhole = new ConcurrentSkipListMap<>();
+  /** The tables with dropped rows in which values are looked up. */
+  private final NavigableSet<String> lookedIn = new ConcurrentSkipListSet<>();
 
-  /** The tables of which a scan with no lower bound gave the rows' times, as a rollup's does. */
-  private final Set<String> timesTaken = ConcurrentHashMap.newKeySet();
+  /** Those of them whose rows are joined, so that a later step could add them up. */
+  private final NavigableSet<String> joined = new ConcurrentSkipListSet<>();
 
-  /** The tables of which a scan with no lower bound may have been aggregated. */
-  private final Set<String> totalled = ConcurrentHashMap.newKeySet();
+  private volatile boolean mayAddUp;
 
   /** Asks metadata about the tables that a job names beside its own. Until then, all passes. */
   public CompletableFuture<?> learn(Metadata metadata, String target, List<String> sources) {
@@ -57,62 +64,99 @@ public final class RetentionGuard {
   }
 
   /**
-   * Fails with {@code CONFLICT} if a query's first stage asks for times that were dropped.
+   * Fails with {@code CONFLICT} if a part of a statement may lack rows that were dropped.
    *
-   * @param lookup whether other rows are to be matched with its rows
+   * @param lookup whether other rows are to be matched with its rows. If not, they go to a union, a
+   *     window or a join, where anything may be made of them.
    */
-  public void check(PlannedQuery scan, boolean lookup) {
-    note(scan, lookup, !lookup);
+  public void check(PlannedQuery part, boolean lookup) {
+    String source = lacking(part);
+    if (source != null) {
+      if (!lookup || !givesOnlyValues(part)) {
+        throw refusal(source);
+      }
+      lookedIn.add(source);
+      if (part.stages().stream().allMatch(stage -> stage.aggregates().isEmpty())) {
+        joined.add(source);
+      }
+    }
+    noteStep(!lookup || !givesNoTotals(part));
   }
 
-  /**
-   * @param passedOn whether its rows go to a union or a window, where anything may be made of them
-   */
-  private void note(PlannedQuery scan, boolean lookup, boolean passedOn) {
-    if (!retainedFrom.isEmpty() && scan.source() instanceof Source.Table(String source)) {
-      Interval range = rangeOf(scan);
-      boolean whole = range.start() == Long.MIN_VALUE;
-      scannedWhole.merge(source, whole, Boolean::logicalOr);
-      if (whole && givesTimes(scan, lookup)) {
-        timesTaken.add(source);
-      }
-      if (whole && (passedOn || givesTotals(scan))) {
-        totalled.add(source);
-      }
-      if (!whole && range.start() < Math.min(keptFrom(source), range.end())) {
-        throw refusal(source);
+  /** The same for the last scan of a REPLACE. */
+  public void checkLast(PlannedQuery scan, TableView target, Interval overwritten) {
+    String source = lacking(scan);
+    if (source != null && !(copiesRows(scan) && claimsNothing(source, target, overwritten))) {
+      throw refusal(source);
+    }
+    noteStep(!givesNoTotals(scan));
+    for (String list : lookedIn) {
+      if (!scanned.contains(target.name()) && !claimsNothing(list, target, overwritten)) {
+        throw refusal(list);
       }
     }
   }
 
-  /**
-   * The same for the last scan of a REPLACE. A scan with no lower bound asks for whatever there is,
-   * which loses something only if it takes the place of older rows, or fills older times that the
-   * statement may name. If it gives no times or totals and the target is read too, it is just a
-   * list to look in.
-   */
-  public void checkLast(PlannedQuery scan, TableView target, Interval overwritten) {
-    note(scan, false, false);
-    boolean readsTarget = scannedWhole.containsKey(target.name());
-    scannedWhole.forEach((source, whole) -> {
-      long end = Math.min(overwritten.end(), keptFrom(source));
-      List<Bucket> older = target.buckets(new Interval(Math.min(overwritten.start(), end), end));
-      boolean hidesRows = older.stream().anyMatch(bucket -> !bucket.committed().isEmpty());
-      boolean namesTimes =
-          overwritten.start() < end
-              && (overwritten.start() != Long.MIN_VALUE || !showsEveryFilter(scan, source));
-      if (timesTaken.contains(source)
-          ? hidesRows || namesTimes
-          : whole && hidesRows && (!readsTarget || totalled.contains(source))) {
-        throw refusal(source);
-      }
-    });
+  private void noteStep(boolean addsUp) {
+    if (addsUp) {
+      mayAddUp = true;
+    }
+    if (mayAddUp && !joined.isEmpty()) {
+      throw refusal(joined.first());
+    }
   }
 
-  /** Whether nothing after a statement's last scan could ask for certain times of a table. */
-  private static boolean showsEveryFilter(PlannedQuery last, String table) {
-    return last.source().equals(new Source.Table(table))
-        && last.stages().stream().skip(1).allMatch(stage -> stage.filter() == null);
+  /**
+   * The table whose dropped times a scan reaches for want of a lower bound, or null. It fails if the
+   * scan names such times.
+   */
+  private @Nullable String lacking(PlannedQuery scan) {
+    if (retainedFrom.isEmpty() || !(scan.source() instanceof Source.Table(String source))) {
+      return null;
+    }
+    scanned.add(source);
+    Interval range = rangeOf(scan);
+    if (range.start() >= Math.min(keptFrom(source), range.end())) {
+      return null;
+    }
+    if (range.start() != Long.MIN_VALUE) {
+      throw refusal(source);
+    }
+    return source;
+  }
+
+  /** Whether a REPLACE neither names a source's dropped times, nor hides rows at those. */
+  private boolean claimsNothing(String source, TableView target, Interval overwritten) {
+    long end = Math.min(overwritten.end(), keptFrom(source));
+    return overwritten.start() >= end
+        || (overwritten.start() == Long.MIN_VALUE
+            && target.buckets(new Interval(Long.MIN_VALUE, end)).stream()
+                .allMatch(bucket -> bucket.committed().isEmpty()));
+  }
+
+  private static boolean copiesRows(PlannedQuery scan) {
+    Select first = scan.stages().getFirst();
+    return scan.stages().size() == 1
+        && Stages.onlyProjects(first)
+        && isTime(first.outputs().getFirst(), scan.input());
+  }
+
+  /** Whether it gives no totals, and time has no say in which values it gives. */
+  private static boolean givesOnlyValues(PlannedQuery part) {
+    Select first = part.stages().getFirst();
+    List<Column> input = part.input();
+    List<Expr> given = first.grouped() ? first.groupBy() : first.outputs();
+    // A join's smaller side gives its keys, and then every column, whether that is needed or not.
+    int unasked = part.stages().size() == 1 && !first.grouped() ? 1 : 0;
+    boolean newestFirst =
+        !first.grouped()
+            && first.order().stream()
+                .limit(1)
+                .anyMatch(key -> key.descending() && isTime(key.expr(), input));
+    return givesNoTotals(part)
+        && given.stream().filter(expr -> readsTime(expr, input)).count() <= unasked
+        && (first.filter() == null || !readsTime(first.filter(), input))
+        && part.stages().stream().skip(newestFirst ? 1 : 0).allMatch(each -> each.order().isEmpty());
   }
 
   private long keptFrom(String source) {
@@ -126,16 +170,16 @@ public final class RetentionGuard {
             .formatted(source, Instant.ofEpochMilli(keptFrom(source))));
   }
 
-  private static boolean givesTotals(PlannedQuery scan) {
+  private static boolean givesNoTotals(PlannedQuery scan) {
     List<Select> stages = scan.stages();
     for (int i = 0; i < stages.size(); i++) {
       for (Aggregate each : stages.get(i).aggregates()) {
         if (!countsNullKeys(each, stages.get(i)) && !(i == 0 && picksNewest(each, scan.input()))) {
-          return true;
+          return false;
         }
       }
     }
-    return false;
+    return true;
   }
 
   /** That is how IN learns whether its list has a null. */
@@ -159,15 +203,11 @@ public final class RetentionGuard {
           case LATEST -> order == null ? null : order.expr();
           default -> null;
         };
-    return by instanceof Expr.ColumnRef && readsTime(by, input);
+    return by != null && isTime(by, input);
   }
 
-  private static boolean givesTimes(PlannedQuery scan, boolean lookup) {
-    Select first = scan.stages().getFirst();
-    List<Expr> given = first.grouped() ? first.groupBy() : first.outputs();
-    // A join's smaller side gives its keys, and then every column, whether that is needed or not.
-    int unasked = lookup && !first.grouped() ? 1 : 0;
-    return given.stream().filter(expr -> readsTime(expr, scan.input())).count() > unasked;
+  private static boolean isTime(Expr expr, List<Column> input) {
+    return expr instanceof Expr.ColumnRef && readsTime(expr, input);
   }
 
   private static boolean readsTime(Expr expr, List<Column> input) {

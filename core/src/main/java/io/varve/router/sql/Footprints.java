@@ -50,10 +50,7 @@ final class Footprints {
     Select stage = plan.query().stages().getFirst();
     return plan.query().source().equals(new Source.Table(plan.target()))
         && !plan.readsTargetElsewhere()
-        && !stage.grouped()
-        && !Stages.repeatsRows(stage)
-        && stage.offset() == 0
-        && stage.limit() == Select.NO_LIMIT;
+        && Stages.mapsEachRow(stage);
   }
 
   private static void collect(Expr expr, List<Integer> indexes, Set<Integer> columns) {

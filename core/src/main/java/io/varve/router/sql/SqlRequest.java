@@ -40,8 +40,7 @@ record SqlRequest(
     @Nullable String requestId,
     @JsonAnySetter Map<String, @Nullable Object> others) {
 
-  /** {@code type} is an SQL type. */
-  @JsonIgnoreProperties(ignoreUnknown = true)
+  /** {@code type} is an SQL type. Any other field is refused, since a missing value is null. */
   record Parameter(@Nullable String type, @Nullable Object value) {
     Value toValue(String zone) {
       if (value == null) {

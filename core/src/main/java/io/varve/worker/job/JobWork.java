@@ -111,8 +111,8 @@ final class JobWork {
               tables -> {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 var folder = new ExportFolder(lake, request, lock, context.session().id());
-                return ExportQuery.plan(
-                    request, folder, Provenance.markOf(sources()), runnerOn(tables));
+var runner = new SubqueryRunner(context, tables, () -> cancelled, (_, _) -> ranParts = true);
+return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);
               },
               context.jobs().executor());
     }
@@ -161,7 +161,7 @@ final class JobWork {
     if (query == null) {
       return null;
     }
-    retention.checkLast(query.scan(), tables.requireTable(spec.table()), spec.interval());
+    retention.check(query.scan(), false);
     return new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
   }
 
@@ -174,7 +174,7 @@ final class JobWork {
   }
 
   /**
-   * Whether another worker would make the same {@link #source}. It would run subqueries again, and
+   * Whether another worker would make the same {@link #source} or {@link #export}. It would run subqueries again, and
    * a sketch, a sum of doubles or a limit without an order may then give something else.
    */
   boolean isRepeatable() {

@@ -52,6 +52,9 @@ final class PartitionedSource implements JobSource {
   /** A region is fetched in halves only if those need little more than it does. */
   private static final double MAX_REFETCHING = 1.5;
 
+  /** A job that would have to read its input more often than this is left to another attempt. */
+  private static final int MAX_ROUNDS = 256;
+
   private final WorkerContext context;
   private final WorkerPool pool;
   private final TableSchema source;
@@ -147,7 +150,7 @@ final class PartitionedSource implements JobSource {
         return WorkerPool.inTurn(halves, half -> rewrite(half, sink));
       }
     }
-    return shuffle(region, sink);
+    return shuffleFrom(0, region, sink);
   }
 
   private CompletableFuture<?> rewrite(
@@ -185,13 +188,28 @@ final class PartitionedSource implements JobSource {
     }
   }
 
-  /** Reads a region that is too large to fetch at once, once for each round that the disk needs. */
-  private CompletableFuture<?> shuffle(Region region, Rewriter.Sink sink) {
+  /**
+   * Reads a region that is too large to fetch at once, once for each round that the disk needs. Each
+   * round takes as many partitions as there is room for when it begins.
+   */
+  private CompletableFuture<?> shuffleFrom(int partition, Region region, Rewriter.Sink sink) {
+    int end = Spill.Range.ALL.to();
+    if (partition == end) {
+      return CompletableFuture.completedFuture(null);
+    }
     long bytes = region.entries().stream().mapToLong(each -> each.stored().file().length()).sum();
-    long rounds = Math.ceilDiv(bytes, Math.max(1, context.scratch().spillBytes()));
-    return WorkerPool.inTurn(
-        Spill.Range.ALL.parts(rounds),
-        round -> shuffle(region, round, sink, spill -> passes.run(region.piece(), spill::add)));
+    long room = context.scratch().spillBytes();
+    if (room < Math.ceilDiv(bytes, MAX_ROUNDS)) {
+      return CompletableFuture.failedFuture(
+          new VarveException(
+              ErrorCode.UNAVAILABLE,
+              "The worker must put %,d bytes aside to group them, and its disk has room for only %,d at a time"
+                  .formatted(bytes, room)));
+    }
+    int size = Math.ceilDiv(end, (int) Math.ceilDiv(bytes, room));
+    var round = new Spill.Range(partition, Math.min(end, partition + size));
+    return shuffle(region, round, sink, spill -> passes.run(region.piece(), spill::add))
+        .thenCompose(_ -> shuffleFrom(round.to(), region, sink));
   }
 
   private CompletableFuture<?> shuffle(

@@ -137,6 +137,35 @@ final class RetainedSourceTest extends ApiSetting {
         101, "SELECT * FROM (SELECT __time, SUM(n) AS n, s FROM RAW GROUP BY 1, 3) WHERE SINCE");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT CURRENT_DATE AS __time, SUM(n) AS n, s FROM RAW WHERE YEAR(__time) > 2000 GROUP BY s",
+        "SELECT CURRENT_DATE AS __time, SUM(n) AS n, s FROM RAW WHERE __time < 9000000000000 GROUP BY s",
+        "SELECT MIN(__time) AS __time, SUM(n) AS n, s FROM RAW GROUP BY s",
+        "SELECT FLOOR(__time TO YEAR) AS __time, SUM(n) AS n, s FROM RAW GROUP BY 1, s",
+        "SELECT CURRENT_DATE AS __time, n, s FROM RAW",
+        "SELECT __time, SUM(n) OVER (PARTITION BY __time) AS n, s FROM RAW",
+        "SELECT CURRENT_DATE AS __time, (SELECT SUM(n) FROM RAW) AS n, NULL AS s"
+      })
+  void aFirstTotalIsRefusedOrWholeHoweverItIsSpelled(String select) throws Exception {
+    run("DELETE FROM " + name + " WHERE n > 0");
+    assertRefusedOrSumsTo(101, select);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT SUM(n) FROM RAW",
+        "SELECT n FROM RAW ORDER BY __time LIMIT 1",
+        "SELECT SUM(r.n) FROM OWN o JOIN RAW r ON o.n = r.n"
+      })
+  void anUpdateIsGuardedAsAReplaceIs(String value) throws Exception {
+    String sql = "UPDATE OWN SET n = (" + value + ") WHERE n > 0";
+    assertThat(run(sql.replace("OWN", name).replace("RAW", raw)).path("error").asString(""))
+        .contains("acceptLoss");
+  }
+
   @Test
   void aFirstCopyOfWhateverIsKeptGoesAhead() throws Exception {
     run("DELETE FROM " + name + " WHERE n > 0");

@@ -31,6 +31,20 @@ final class StrictWritesTest extends ApiSetting {
   }
 
   @Test
+  void aParameterWithAMisspelledFieldIsNotTakenForNull() throws IOException {
+    String body = "{'query': '%s', 'parameters': [{'type': 'BIGINT', 'Value': 2}]}";
+    assertRefused(400, "Value", "POST /v1/sql", body.formatted("SELECT ?"));
+    assertRefused(
+        400, "Value", "POST /v1/sql/task", body.formatted("UPDATE " + name + " SET n = n * ? WHERE n > 0"));
+  }
+
+  @Test
+  void aDefinitionWithAnUnquotedDateIsRefused() throws IOException {
+    String definition = "{" + TIME + "," + COLUMNS + ", 'where': '__time >= 2026-11-01'}";
+    assertRefused(400, "needs quotes", "PUT " + table, definition);
+  }
+
+  @Test
   void anEmptyObjectIsNoBody() throws IOException {
     ok("DELETE " + table, "{}");
   }

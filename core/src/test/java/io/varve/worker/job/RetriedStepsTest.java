@@ -1,5 +1,7 @@
 package io.varve.worker.job;
 
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
 import static io.varve.segment.SampleRows.bag;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,14 +114,8 @@ class RetriedStepsTest {
       Rig rig = new Rig(scratch.resolve("with" + bytes));
       rig.queryBytes = bytes;
       rig.append(3000, 0, 1);
-      String query =
-          "SELECT t AS __time, 1 AS \"key\", 'x' AS text, CAST(NULL AS DOUBLE) AS \"real\", TRUE AS flag, a AS amount, n AS wide, 'y' AS unset FROM (%s)"
-              .formatted(select);
-      long job =
-          rig.submit(
-              Rig.hours(0, 2),
-              "REPLACE INTO t OVERWRITE WHERE __time >= TIMESTAMP '1970-01-01 00:00:00' AND __time < TIMESTAMP '1970-01-01 02:00:00' "
-                  + query);
+      String query = asRowsOfTheTable(select);
+      long job = submit(rig, query);
       rig.startWorker();
       assertThat(rig.await(job).state()).as("%s", rig.await(job)).isEqualTo(Job.State.SUCCEEDED);
       RowBatch rows = RowBatch.concat(rig.appended);
@@ -127,6 +123,28 @@ class RetriedStepsTest {
           .as("the same rows in %d bytes", bytes)
           .isTrue();
     }
+  }
+
+  @Test
+  void aGroupingOnAFullDiskFailsSoonAndSaysWhy() {
+    Rig rig = new Rig(scratch);
+    rig.diskBytes = 0;
+    IntStream.range(0, 20).forEach(_ -> rig.append(500, 0, 1));
+    String select = "SELECT MIN(__time) AS t, amount AS a, COUNT(*) AS n FROM t GROUP BY 2";
+    long job = submit(rig, asRowsOfTheTable(select));
+    rig.startWorker();
+    assertThat(rig.await(job).error()).contains("has room for only 0");
+  }
+
+  private static String asRowsOfTheTable(String select) {
+    return "SELECT t AS __time, 1 AS \"key\", 'x' AS text, CAST(NULL AS DOUBLE) AS \"real\", TRUE AS flag, a AS amount, n AS wide, 'y' AS unset FROM (%s)"
+        .formatted(select);
+  }
+
+  private static long submit(Rig rig, String query) {
+    return rig.submit(
+        Rig.hours(0, 2),
+        "REPLACE INTO t OVERWRITE WHERE __time >= TIMESTAMP '1970-01-01 00:00:00' AND __time < TIMESTAMP '1970-01-01 02:00:00' " + query);
   }
 
   private static PlannedQuery plan(String sql, RowBatch rows) {

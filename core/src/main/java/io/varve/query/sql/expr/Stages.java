@@ -1,5 +1,7 @@
 package io.varve.query.sql.expr;
 
+import java.util.stream.Stream;
+import io.varve.query.function.Functions;
 import io.varve.query.exec.kernel.Repeater;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
@@ -99,12 +101,27 @@ public final class Stages {
         Select.NO_LIMIT);
   }
 
-  /** Whether it may give several rows for one, as UNNEST does. */
-  public static boolean repeatsRows(Select stage) {
-    return stage.filter() != null
-        && Exprs.contains(
-            stage.filter(),
-            part -> part instanceof Expr.Call call && call.name().equals(Repeater.POSITION));
+  /** Whether it does nothing but filter rows, compute columns and sort. */
+  public static boolean onlyProjects(Select stage) {
+    return stage.equals(
+        new Select(
+            stage.filter(), List.of(), List.of(), null, stage.outputs(), stage.order(), 0, Select.NO_LIMIT));
+  }
+
+  /** Whether it also gives at most one row for each. Only scalar functions are known to. */
+  public static boolean mapsEachRow(Select stage) {
+    return onlyProjects(stage)
+        && Stream.concat(Stream.ofNullable(stage.filter()), stage.outputs().stream())
+            .allMatch(Stages::isScalar);
+  }
+
+  private static boolean isScalar(Expr expr) {
+    boolean known =
+        switch (expr) {
+          case Expr.Call call -> !Functions.overloads(call.name()).isEmpty();
+          case Expr.ColumnRef _, Expr.Literal _, Expr.Param _, Expr.Arithmetic _, Expr.Condition _, Expr.Case _, Expr.Coalesce _, Expr.Cast _, Expr.TimeFloor _ -> true;
+        };
+    return known && expr.children().stream().allMatch(Stages::isScalar);
   }
 
   /** The input's columns that a stage reads. */
