@@ -30,11 +30,11 @@ public final class HttpRoutes {
       Access access,
       Function<HttpRequest, Handler> opener) {
 
-    /** A write that ignored {@code ?dryRun} or a misspelled {@code ?producer} would do harm. */
+    /** To ignore {@code ?dryRun}, {@code ?snapshot} or a misspelled {@code ?producer} would mislead. Open pages and probes give no data, and browsers and monitors add to their URLs. */
     void checkQuery(Set<String> given) {
-      if (access.includes(Access.WRITE) && !queryNames.containsAll(given)) {
+      if (access != Access.OPEN && !queryNames.containsAll(given)) {
         throw VarveException.badInput(
-            "This write does not honour the URL parameters %s. It takes %s"
+            "This request does not honour the URL parameters %s. It takes %s"
                 .formatted(
                     new TreeSet<>(given)
                         .stream().filter(name -> !queryNames.contains(name)).toList(),
@@ -71,7 +71,7 @@ public final class HttpRoutes {
   }
 
   /**
-   * Serves a pattern such as {@code /v1/tables/{table}}, with or without a trailing slash. A write
+   * Serves a pattern such as {@code /v1/tables/{table}}, with or without a trailing slash. A route
    * names the URL parameters that it takes, as in {@code /append?producer&seq}, and refuses others.
    * The handler runs on an I/O thread and must not block. It may throw or fail its future.
    */

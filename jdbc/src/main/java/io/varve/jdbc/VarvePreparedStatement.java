@@ -1,5 +1,11 @@
 package io.varve.jdbc;
 
+import org.apache.calcite.avatica.AvaticaSite;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLDataException;
+import java.util.function.Supplier;
+import java.util.UUID;
+import java.util.Map;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -21,8 +27,23 @@ import org.apache.calcite.avatica.Meta;
 import org.apache.calcite.avatica.remote.TypedValue;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each time as an instant, each number as it was written, and each null with its type. */
+/** Sends each time as an instant, each number as it was written, and each null with its type. It refuses every setter and class that it does not list. */
 final class VarvePreparedStatement extends AvaticaPreparedStatement {
+  private static final Map<Class<?>, Integer> TYPES =
+      Map.ofEntries(
+Map.entry(Boolean.class, Types.BOOLEAN),
+Map.entry(Byte.class, Types.BIGINT),
+Map.entry(Short.class, Types.BIGINT),
+Map.entry(Integer.class, Types.BIGINT),
+Map.entry(Long.class, Types.BIGINT),
+Map.entry(Float.class, Types.DOUBLE),
+Map.entry(Double.class, Types.DOUBLE),
+Map.entry(BigInteger.class, Types.DECIMAL),
+Map.entry(BigDecimal.class, Types.DECIMAL),
+Map.entry(Character.class, Types.VARCHAR),
+Map.entry(String.class, Types.VARCHAR),
+Map.entry(UUID.class, Types.VARCHAR));
+
   private final VarveConnection owner;
 
   VarvePreparedStatement(
@@ -37,10 +58,79 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
     this.owner = owner;
   }
 
+  /** All of Avatica's setters begin here, and many would then do nothing. */
+  @Override
+  protected AvaticaSite getSite(int index) throws SQLException {
+    cleared(index);
+    throw unsupported("A value of this kind");
+  }
+
+  /** A setter that fails must not leave the parameter's last value in force. */
+  private AvaticaSite cleared(int index) throws SQLException {
+    AvaticaSite site = super.getSite(index);
+    slots[index - 1] = null;
+    return site;
+  }
+
+  private static SQLException unsupported(String what) {
+    return new SQLFeatureNotSupportedException(
+        what + " cannot be bound: give a string, a number, a boolean, a date or a timestamp", "0A000");
+  }
+
+  @Override
+  public void setBoolean(int index, boolean value) throws SQLException {
+    cleared(index).setBoolean(value);
+  }
+
+  @Override
+  public void setByte(int index, byte value) throws SQLException {
+    cleared(index).setByte(value);
+  }
+
+  @Override
+  public void setShort(int index, short value) throws SQLException {
+    cleared(index).setShort(value);
+  }
+
+  @Override
+  public void setInt(int index, int value) throws SQLException {
+    cleared(index).setInt(value);
+  }
+
+  @Override
+  public void setLong(int index, long value) throws SQLException {
+    cleared(index).setLong(value);
+  }
+
+  @Override
+  public void setFloat(int index, float value) throws SQLException {
+    cleared(index).setFloat(value);
+  }
+
+  @Override
+  public void setDouble(int index, double value) throws SQLException {
+    cleared(index).setDouble(value);
+  }
+
+  @Override
+  public void setBigDecimal(int index, @Nullable BigDecimal value) throws SQLException {
+    cleared(index).setBigDecimal(value);
+  }
+
+  @Override
+  public void setString(int index, @Nullable String value) throws SQLException {
+    cleared(index).setString(value);
+  }
+
+  @Override
+  public void setNString(int index, @Nullable String value) throws SQLException {
+    cleared(index).setString(value);
+  }
+
   /** The protocol drops the type of a null, so the type's name travels as the value. */
   @Override
   public void setNull(int index, int type) throws SQLException {
-    super.setNull(index, type);
+    cleared(index).setNull(type);
     JDBCType known =
         switch (type) {
           case Types.TINYINT, Types.SMALLINT, Types.INTEGER, Types.BIGINT -> JDBCType.BIGINT;
@@ -83,15 +173,30 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
 
   @Override
   public void setObject(int index, @Nullable Object value) throws SQLException {
+    cleared(index);
     LocalDate day = dayOf(value);
     Instant time = instantOf(value);
-    if (day != null) {
+    if (value == null) {
+      setNull(index, Types.NULL);
+    } else if (day != null) {
       setDay(index, day);
     } else if (time != null) {
       setInstant(index, time);
     } else {
-      super.setObject(index, value instanceof BigInteger whole ? new BigDecimal(whole) : value);
+      setObject(index, value, typeOf(value));
     }
+  }
+
+  private static int typeOf(Object value) throws SQLException {
+    Integer type = TYPES.get(value.getClass());
+    if (type == null) {
+      throw unsupported("A " + value.getClass().getName());
+    }
+    return type;
+  }
+
+  private static String text(Object value) throws SQLException {
+    return typeOf(value) == Types.DECIMAL ? Numbers.decimal(value).toPlainString() : value.toString();
   }
 
   @Override
@@ -100,6 +205,7 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
       setNull(index, type);
       return;
     }
+    cleared(index);
     switch (type) {
       case Types.DATE -> setDay(index, LocalDate.ofInstant(requireTime(value), owner.zone()));
       case Types.TIMESTAMP, Types.TIMESTAMP_WITH_TIMEZONE -> setInstant(index, requireTime(value));
@@ -108,13 +214,18 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
       case Types.INTEGER -> setLong(index, Numbers.whole(value, Integer.SIZE));
       case Types.SMALLINT -> setLong(index, Numbers.whole(value, Short.SIZE));
       case Types.TINYINT -> setLong(index, Numbers.whole(value, Byte.SIZE));
-      default -> super.setObject(index, value, type);
+      case Types.REAL, Types.FLOAT, Types.DOUBLE -> setDouble(index, Numbers.real(value));
+      case Types.BIT, Types.BOOLEAN -> setBoolean(index, Numbers.truth(value));
+      case Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR, Types.NCHAR, Types.NVARCHAR, Types.LONGNVARCHAR -> setString(index, text(value));
+      case Types.JAVA_OBJECT, Types.OTHER -> setObject(index, value);
+      default -> throw unsupported("A value of the JDBC type " + type);
     }
   }
 
   @Override
   public void setObject(int index, @Nullable Object value, int type, int scale)
       throws SQLException {
+    cleared(index);
     if (value != null && (type == Types.DECIMAL || type == Types.NUMERIC)) {
       setBigDecimal(index, Numbers.decimal(value).setScale(scale, RoundingMode.HALF_UP));
     } else {
@@ -123,16 +234,25 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
   }
 
   private void setInstant(int index, @Nullable Instant time) throws SQLException {
-    setNull(index, Types.TIMESTAMP);
-    if (time != null) {
-      slots[index - 1] = TypedValue.ofSerial(Rep.JAVA_SQL_TIMESTAMP, time.toEpochMilli());
+    if (time == null) {
+      setNull(index, Types.TIMESTAMP);
+    } else {
+      setSerial(index, Rep.JAVA_SQL_TIMESTAMP, time::toEpochMilli);
     }
   }
 
   /** A date is not its midnight: it moves by days of the calendar. */
   private void setDay(int index, LocalDate day) throws SQLException {
-    setNull(index, Types.DATE);
-    slots[index - 1] = TypedValue.ofSerial(Rep.JAVA_SQL_DATE, Math.toIntExact(day.toEpochDay()));
+    setSerial(index, Rep.JAVA_SQL_DATE, () -> Math.toIntExact(day.toEpochDay()));
+  }
+
+  private void setSerial(int index, Rep type, Supplier<Number> time) throws SQLException {
+    cleared(index);
+    try {
+      slots[index - 1] = TypedValue.ofSerial(type, time.get());
+    } catch (ArithmeticException e) {
+      throw new SQLDataException("The time is too far from 1970", "22008", e);
+    }
   }
 
   private Instant requireTime(Object value) throws SQLException {

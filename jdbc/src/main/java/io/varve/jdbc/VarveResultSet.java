@@ -1,5 +1,6 @@
 package io.varve.jdbc;
 
+import java.math.RoundingMode;
 import java.math.BigDecimal;
 import java.sql.Date;
 import java.sql.ResultSetMetaData;
@@ -47,12 +48,20 @@ final class VarveResultSet extends AvaticaResultSet {
           Date.class, time -> Date.valueOf(time.toLocalDate()),
           String.class, TEXT::format);
 
-  private static final Map<Class<?>, Function<BigDecimal, Object>> NUMBERS =
+  private static final Map<Class<?>, Conversion> NUMBERS =
       Map.of(
-          BigDecimal.class, number -> number,
-          Long.class, BigDecimal::longValueExact,
-          Integer.class, BigDecimal::intValueExact,
-          Double.class, BigDecimal::doubleValue);
+          BigDecimal.class, Numbers::decimal,
+          Long.class, value -> Numbers.whole(value, Long.SIZE),
+          Integer.class, value -> (int) Numbers.whole(value, Integer.SIZE),
+          Short.class, value -> (short) Numbers.whole(value, Short.SIZE),
+          Byte.class, value -> (byte) Numbers.whole(value, Byte.SIZE),
+          Double.class, Numbers::real,
+          Float.class, Numbers::shortReal,
+          Boolean.class, Numbers::truth);
+
+  private interface Conversion {
+    Object of(Object value) throws SQLException;
+  }
 
   private final ZoneId zone;
   private long rowsLeft;
@@ -100,25 +109,22 @@ final class VarveResultSet extends AvaticaResultSet {
   }
 
   private static Object convert(Object value, Class<?> type) throws SQLException {
-    Function<BigDecimal, Object> form = NUMBERS.get(type);
-    try {
-      if (form != null && value instanceof Number) {
-        return form.apply(Numbers.decimal(value));
-      }
-    } catch (ArithmeticException e) {
-      throw new SQLException(value + " does not fit a " + type.getName(), "22003", e);
+    Conversion form = NUMBERS.get(type);
+    if (form == null) {
+      throw new SQLException("The column cannot be read as a " + type.getName(), "22018");
     }
-    throw new SQLException("The column cannot be read as a " + type.getName(), "22018");
+    return form.of(value);
   }
 
   @Override
   public @Nullable Object getObject(int column) throws SQLException {
-    return isTime(column) ? getObject(column, Timestamp.class) : super.getObject(column);
+    return isTime(column) ? getObject(column, Timestamp.class) : cell(column);
   }
 
   @Override
   public @Nullable String getString(int column) throws SQLException {
-    return isTime(column) ? getObject(column, String.class) : super.getString(column);
+    Object value = isTime(column) ? getObject(column, String.class) : cell(column);
+    return value instanceof BigDecimal number ? number.toPlainString() : value == null ? null : value.toString();
   }
 
   /** An instant is the same in every calendar. */
@@ -144,8 +150,17 @@ final class VarveResultSet extends AvaticaResultSet {
         : super.getTime(column, calendar);
   }
 
+  /** A time is its milliseconds. */
+  private @Nullable Object cell(int column) throws SQLException {
+    if (!isTime(column)) {
+      return Numbers.received(super.getObject(column));
+    }
+    long millis = super.getLong(column);
+    return wasNull() ? null : millis;
+  }
+
   private long whole(int column, int bits) throws SQLException {
-    Object value = isTime(column) ? (Object) super.getLong(column) : super.getObject(column);
+    Object value = cell(column);
     if (value instanceof Long number && bits == Long.SIZE) {
       return number;
     }
@@ -154,13 +169,70 @@ final class VarveResultSet extends AvaticaResultSet {
 
   @Override
   public @Nullable BigDecimal getBigDecimal(int column) throws SQLException {
-    BigDecimal value = super.getBigDecimal(column);
+    Object value = cell(column);
     return value == null ? null : Numbers.decimal(value);
   }
 
   @Override
   public @Nullable BigDecimal getBigDecimal(String label) throws SQLException {
     return getBigDecimal(findColumn(label));
+  }
+
+  @Override
+  public boolean getBoolean(int column) throws SQLException {
+    Object value = cell(column);
+    return value != null && Numbers.truth(value);
+  }
+
+  @Override
+  public boolean getBoolean(String label) throws SQLException {
+    return getBoolean(findColumn(label));
+  }
+
+  @Override
+  public double getDouble(int column) throws SQLException {
+    Object value = cell(column);
+    return value == null ? 0 : Numbers.real(value);
+  }
+
+  @Override
+  public double getDouble(String label) throws SQLException {
+    return getDouble(findColumn(label));
+  }
+
+  @Override
+  public float getFloat(int column) throws SQLException {
+    Object value = cell(column);
+    return value == null ? 0 : Numbers.shortReal(value);
+  }
+
+  @Override
+  public float getFloat(String label) throws SQLException {
+    return getFloat(findColumn(label));
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Programs may still call it.
+  public @Nullable BigDecimal getBigDecimal(int column, int scale) throws SQLException {
+    BigDecimal value = getBigDecimal(column);
+    return value == null ? null : value.setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Programs may still call it.
+  public @Nullable BigDecimal getBigDecimal(String label, int scale) throws SQLException {
+    return getBigDecimal(findColumn(label), scale);
+  }
+
+  /** The map is for types that users define, and there are none. */
+  @Override
+  public @Nullable Object getObject(int column, Map<String, Class<?>> unused) throws SQLException {
+    return getObject(column);
+  }
+
+  @Override
+  public @Nullable Object getObject(String label, Map<String, Class<?>> unused) throws SQLException {
+    return getObject(label);
   }
 
   @Override

@@ -1,5 +1,17 @@
 package io.varve.bench.sql;
 
+import java.util.UUID;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.io.InputStream;
+import java.time.DayOfWeek;
+import java.io.StringReader;
+import java.io.Reader;
+import java.sql.JDBCType;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -194,6 +206,137 @@ class JdbcDriverTest extends OnEventsCluster {
       assertThat(row.getObject(4)).isEqualTo("a");
       assertThat(connection.getMetaData().getDatabaseProductName()).isEqualTo("Varve");
     }
+  }
+
+  @Test
+  void everySetterBindsItsValueOrThrowsAndKeepsNoOldOne() throws Exception {
+    Map<Class<?>, Object> sevens =
+        Map.of(
+            boolean.class, true,
+            byte.class, (byte) 7,
+            short.class, (short) 7,
+            int.class, 7,
+            long.class, 7L,
+            float.class, 7f,
+            double.class, 7d,
+            BigDecimal.class, BigDecimal.valueOf(7),
+            String.class, "7",
+            Reader.class, new StringReader("7"));
+    int bound = 0;
+    try (Connection connection = connect("UTC");
+        PreparedStatement echo = connection.prepareStatement("SELECT ?")) {
+      for (Method setter : PreparedStatement.class.getDeclaredMethods()) {
+        if (setter.getName().startsWith("set")) {
+          Object[] arguments = Stream.of(setter.getParameterTypes()).map(sevens::get).toArray();
+          arguments[0] = 1;
+          echo.setString(1, "old");
+          if (!(outcome(setter, echo, arguments) instanceof SQLException)) {
+            boolean isNull = arguments[1] == null || setter.getName().equals("setNull");
+            assertThat(echoed(echo)).as("%s", setter).matches(isNull ? "null" : "7|7.0|true");
+            bound++;
+          } else if (!setter.isDefault()) {
+            assertThatThrownBy(echo::executeQuery, "%s", setter).isInstanceOf(SQLException.class);
+          }
+        }
+      }
+    }
+    assertThat(bound).isEqualTo(19);
+  }
+
+  @Test
+  void anObjectIsBoundAsItselfOrRefusedUnderEveryType() throws Exception {
+    UUID id = new UUID(1, 2);
+    Map<Object, String> spellings =
+        Map.of(
+            id, id.toString(),
+            5, "5|5.0|true",
+            0.5, "0.5|0|true",
+            1L << 32, "4294967296|4.294967296E9|true",
+            "x", "x",
+            Timestamp.from(Instant.parse("2027-01-04T15:00:00Z")), "2027-01-05 00:00:00.000",
+            Instant.MAX, "",
+            Double.NaN, "",
+            DayOfWeek.MONDAY, "",
+            new StringBuilder("DOUBLE"), "");
+    try (Connection connection = connect("Asia/Tokyo");
+        PreparedStatement echo = connection.prepareStatement("SELECT ?")) {
+      for (Map.Entry<Object, String> value : spellings.entrySet()) {
+        for (JDBCType type : JDBCType.values()) {
+          try {
+            echo.setObject(1, value.getKey(), type.getVendorTypeNumber());
+            assertThat(echoed(echo)).as("%s as %s", value, type).matches(value.getValue());
+          } catch (SQLException refused) {
+            assertThat(type != JDBCType.JAVA_OBJECT || value.getValue().isEmpty()).as("%s", refused).isTrue();
+          }
+        }
+      }
+    }
+  }
+
+  /** Each row gives a value, and all that getters may make of it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          0.5; 0|0.50?|true
+          4294967296; 4294967296(.00)?|4.294967(3|296)E9|true
+          POWER(2, 60); 1152921504606846976|1.15292150*(4606847)?E\\+?18|1152921504606847000.00|true
+          1e300; 1.0E\\+?300|10{300}.00|true
+          POWER(10, 400); Infinity
+          ROUND(1.0 / 0, 2); Infinity
+          TRUE; true|1(.00?)?
+          'yes'; yes
+          CAST(NULL AS TIMESTAMP); null|false|0|0.0
+          """)
+  void everyGetterGivesTheValueOrThrows(String value, String spellings) throws Exception {
+    try (Connection connection = connect("UTC")) {
+      ResultSet row = firstRow(connection, "SELECT " + value + " AS v");
+      for (Method getter : ResultSet.class.getDeclaredMethods()) {
+        Class<?>[] types = getter.getParameterTypes();
+        if (getter.getName().startsWith("get") && types.length > 0) {
+          Map<Class<?>, Object> others = Map.of(int.class, 2, Class.class, Long.class);
+          Object[] arguments = Stream.of(types).map(others::get).toArray();
+          arguments[0] = types[0] == int.class ? (Object) 1 : "v";
+          Object got = outcome(getter, row, arguments);
+          if (!(got instanceof SQLException)) {
+            assertThat(spelled(got)).as("%s", getter).matches(spellings);
+          }
+        }
+      }
+      assertThat(String.valueOf(row.getString(1))).matches(spellings);
+    }
+  }
+
+  private static String spelled(Object value) throws IOException {
+    return switch (value) {
+      case Reader text -> text.readAllAsString();
+      case InputStream bytes -> spelled(bytes.readAllBytes());
+      case byte[] bytes -> new String(bytes, StandardCharsets.UTF_8);
+      case null, default -> String.valueOf(value);
+    };
+  }
+
+  /** What a method returns, or the SQLException that it throws. */
+  private static Object outcome(Method method, Object target, Object[] arguments) throws IllegalAccessException {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException failure) {
+      assertThat(failure.getCause()).as("%s", method).isInstanceOf(SQLException.class);
+      return failure.getCause();
+    }
+  }
+
+  private static String echoed(PreparedStatement echo) throws SQLException {
+    ResultSet row = echo.executeQuery();
+    assertThat(row.next()).isTrue();
+    return String.valueOf(row.getString(1));
+  }
+
+  @Test
+  void aMisspelledRefuseStaleIsNamed() {
+    assertThatThrownBy(() -> connect("UTC;refusestale=true")).hasMessageContaining("did you mean 'refuseStale'");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.varve.bench.sql;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -347,6 +348,22 @@ class JdbcTest extends OnEventsCluster {
             connection.prepareStatement("SELECT id FROM events LIMIT 10")) {
       statement.setMaxRows(2);
       assertThat(rows(statement.executeQuery())).hasSize(2);
+    }
+  }
+
+  @Test
+  void aTimeInARepeatedHourIsExactOrRefused() throws SQLException {
+    long first = Instant.parse("2027-11-07T05:30:00Z").toEpochMilli();
+    try (Connection connection = connect()) {
+      assertThatThrownBy(() -> cell(connection, "SELECT MILLIS_TO_TIMESTAMP(?)", first))
+          .hasMessageContaining("io.varve.jdbc.Driver");
+    }
+  }
+
+  @Test
+  void anObjectOfAnUnknownClassIsNotTakenForNull() throws SQLException {
+    try (Connection connection = connect()) {
+      assertThatThrownBy(() -> cell(connection, "SELECT ?", new UUID(1, 2))).hasMessageContaining("not supported");
     }
   }
 

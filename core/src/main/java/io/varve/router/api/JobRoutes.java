@@ -26,7 +26,7 @@ record JobRoutes(CatalogLink catalog) {
 
   void addTo(HttpRoutes routes) {
     routes.add("POST", "/v1/tables/{table}/compact", Access.WRITE, this::compact);
-    routes.add("GET", "/v1/jobs", Access.READ, this::list);
+    routes.add("GET", "/v1/jobs?table&state&before&limit", Access.READ, this::list);
     routes.add("GET", "/v1/jobs/{id}", Access.TENANT, this::show);
     routes.addWithoutBody("DELETE", "/v1/jobs/{id}", Access.TENANT, this::cancel);
   }

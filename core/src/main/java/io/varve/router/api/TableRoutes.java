@@ -23,7 +23,7 @@ record TableRoutes(CatalogLink catalog) {
 
   void addTo(HttpRoutes routes) {
     routes.add("GET", "/v1/tables", Access.TENANT, this::list);
-    routes.add("GET", "/v1/tables/{table}", Access.TENANT, this::get);
+    routes.add("GET", "/v1/tables/{table}?snapshot", Access.TENANT, this::get);
     routes.add("PUT", "/v1/tables/{table}", Access.ADMIN, this::put);
     routes.addWithoutBody(
         "DELETE", "/v1/tables/{table}", Access.ADMIN, request -> drop(request.path("table")));

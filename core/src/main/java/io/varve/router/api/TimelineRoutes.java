@@ -55,7 +55,7 @@ record TimelineRoutes(CatalogLink catalog, Identity identity) {
   }
 
   void addTo(HttpRoutes routes) {
-    routes.add("GET", "/v1/tables/{table}/timeline", Access.READ, this::get);
+    routes.add("GET", "/v1/tables/{table}/timeline?interval", Access.READ, this::get);
   }
 
   private CompletableFuture<HttpResponse> get(HttpRequest request) {

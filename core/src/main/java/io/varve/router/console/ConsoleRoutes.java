@@ -40,7 +40,7 @@ public final class ConsoleRoutes {
         "/console/{file}",
         Access.OPEN,
         request -> completedFuture(Assets.get(request.path("file"))));
-    routes.add("GET", "/console/timeline/{table}", Access.READ, console::picture);
+    routes.add("GET", "/console/timeline/{table}?until&focus", Access.READ, console::picture);
   }
 
   private CompletableFuture<HttpResponse> picture(HttpRequest request) {

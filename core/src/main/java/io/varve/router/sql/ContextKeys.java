@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import io.varve.base.VarveException;
 import java.util.Arrays;
 import java.util.Locale;
@@ -26,6 +28,9 @@ final class ContextKeys {
           "snapshot",
           "fastPaths");
 
+  static final Set<String> OF_CONNECTION =
+      Stream.concat(OF_QUERY.stream(), Stream.of(JdbcMeta.REFUSE_STALE)).collect(Collectors.toUnmodifiableSet());
+
   static final Set<String> OF_WRITE =
       Set.of(
           "sqlTimeZone",
@@ -48,8 +53,16 @@ final class ContextKeys {
   private ContextKeys() {}
 
   static void checkQuery(Set<String> keys) {
+    refuseSlips(keys, OF_QUERY);
+  }
+
+  static void checkConnection(Set<String> keys) {
+    refuseSlips(keys, OF_CONNECTION);
+  }
+
+  private static void refuseSlips(Set<String> keys, Set<String> known) {
     for (String key : keys) {
-      String meant = OF_QUERY.contains(key) || DRUIDS.contains(key) ? null : meant(key, OF_QUERY);
+      String meant = known.contains(key) || DRUIDS.contains(key) ? null : meant(key, known);
       if (meant != null) {
         throw VarveException.badInput(
             "Unknown context key '%s': did you mean '%s'?".formatted(key, meant));

@@ -86,14 +86,13 @@ final class JdbcConnections {
    * that share a connection may each reopen it, so it keeps its statements.
    */
   void open(String id, Map<String, String> properties, Stage first) {
-    ContextKeys.checkQuery(properties.keySet());
+    ContextKeys.checkConnection(properties.keySet());
     Map<String, String> settings = new HashMap<>(properties);
     settings
         .entrySet()
         .removeIf(it ->
             it.getValue() == null
-                || (!ContextKeys.OF_QUERY.contains(it.getKey())
-                    && !it.getKey().equals(JdbcMeta.REFUSE_STALE)));
+                || !ContextKeys.OF_CONNECTION.contains(it.getKey()));
     settings.forEach(JdbcConnections::requireShort);
     requireShort("id", id);
     QueryContext context = new QueryContext(settings);

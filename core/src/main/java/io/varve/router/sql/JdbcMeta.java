@@ -162,14 +162,14 @@ final class JdbcMeta extends MetaImpl {
     QueryMetrics.Sample sample = metrics.start();
     try {
       ZoneId days = Times.zone(context.zone());
-      ZoneId zone = dialect.wireZone(days);
+      var clock = new WallClock(dialect.wireZone(days));
       List<Value> parameters =
-          values.stream().map(value -> JdbcTypes.parameter(value, zone, days)).toList();
+          values.stream().map(value -> JdbcTypes.parameter(value, clock, days)).toList();
       SqlResult result = answer(query(sql, parameters, context), context, sample);
       sample.answered(result);
       int rows = result.rows().rows();
       return new JdbcResult(
-          result, maxRows > 0 ? (int) Math.min(maxRows, rows) : rows, zone, grant.tenant());
+          result, maxRows > 0 ? (int) Math.min(maxRows, rows) : rows, clock, grant.tenant());
     } catch (RuntimeException e) {
       sample.failed(VarveException.of(e));
       throw e;

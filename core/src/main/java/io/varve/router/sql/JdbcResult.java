@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tenant the filters under which it was made
  */
-record JdbcResult(SqlResult result, int rows, ZoneId zone, @Nullable Tenant tenant) {
+record JdbcResult(SqlResult result, int rows, WallClock clock, @Nullable Tenant tenant) {
   private static final int MAX_FRAME_ROWS = 5000;
 
   /** A frame ends with the row that passes this. */
@@ -95,7 +95,7 @@ record JdbcResult(SqlResult result, int rows, ZoneId zone, @Nullable Tenant tena
       value = Rational.ofText(wide).shown(decimal.scale());
     }
     return switch (value) {
-      case Long millis when time -> JdbcTypes.toWallClock(millis, zone);
+      case Long millis when time -> clock.reading(millis);
       case Long units when decimal != null -> decimal.valueOf(units);
       case Double real when real.isInfinite() -> real > 0 ? INFINITY : INFINITY.negate();
       case null, default -> value;

@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import java.time.LocalDate;
+import java.util.Set;
 import io.varve.base.ErrorCode;
 import io.varve.base.Texts;
 import io.varve.base.VarveException;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * Converts to and from Avatica's types. It sends a time as a wall-clock reading in milliseconds.
  */
 final class JdbcTypes {
+  /** Varve's driver sends a null as the name of its type. Avatica's sends a UUID in that form. */
+  private static final Set<String> NULL_TYPES = Set.of("BIGINT", "DOUBLE", "DECIMAL", "BOOLEAN", "TIMESTAMP");
+
   private JdbcTypes() {}
 
   static Meta.Signature signature(String sql, List<Column> columns, int parameters) {
@@ -88,8 +93,8 @@ final class JdbcTypes {
                 .build());
   }
 
-  /** A time is a reading on the clock of {@code zone}, and a date a day of {@code days}. */
-  static Value parameter(@Nullable TypedValue typed, ZoneId zone, ZoneId days) {
+  /** A time is a reading on the {@code clock}, and a date a day of {@code days}. */
+  static Value parameter(@Nullable TypedValue typed, WallClock clock, ZoneId days) {
     if (typed == null) {
       throw VarveException.badInput("A parameter of the statement was not set");
     }
@@ -97,12 +102,11 @@ final class JdbcTypes {
       case null -> Value.nullOf(ColumnType.STRING);
       case Boolean flag -> Value.ofBoolean(flag);
       case Number number ->
-          number(number, typed.type, typed.type == Rep.JAVA_SQL_DATE ? days : zone);
+          number(number, typed.type, clock, days);
       case String text when typed.type == Rep.STRING || typed.type == Rep.CHARACTER ->
           Value.ofString(requireWhole(text));
-      // Varve's driver sends a null as the name of its type.
-      case String type when typed.type == Rep.OBJECT ->
-          new SqlRequest.Parameter(type, null).toValue(zone.getId());
+      case String type when typed.type == Rep.OBJECT && NULL_TYPES.contains(type) ->
+          new SqlRequest.Parameter(type, null).toValue(days.getId());
       default -> throw unsupported(typed.type);
     };
   }
@@ -115,11 +119,11 @@ final class JdbcTypes {
     return text;
   }
 
-  private static Value number(Number number, Rep type, ZoneId zone) {
+  private static Value number(Number number, Rep type, WallClock clock, ZoneId days) {
     return switch (type) {
-      case JAVA_SQL_TIMESTAMP, JAVA_UTIL_DATE -> fromWallClock(number.longValue(), zone);
+      case JAVA_SQL_TIMESTAMP, JAVA_UTIL_DATE -> Value.ofTimestamp(clock.instant(number.longValue()));
       case JAVA_SQL_DATE ->
-          Value.ofDate(fromWallClock(Duration.ofDays(number.intValue()).toMillis(), zone).bits());
+          Value.ofDate(LocalDate.ofEpochDay(number.intValue()).atStartOfDay(days).toInstant().toEpochMilli());
       case JAVA_SQL_TIME -> throw unsupported(type);
       case FLOAT, DOUBLE, PRIMITIVE_FLOAT, PRIMITIVE_DOUBLE -> Value.ofDouble(number.doubleValue());
       default ->
@@ -135,20 +139,6 @@ final class JdbcTypes {
       throw VarveException.badInput("A DECIMAL parameter has too many digits");
     }
     return value;
-  }
-
-  static long toWallClock(long millis, ZoneId zone) {
-    return millis
-        + 1000L * zone.getRules().getOffset(Instant.ofEpochMilli(millis)).getTotalSeconds();
-  }
-
-  private static Value fromWallClock(long reading, ZoneId zone) {
-    return Value.ofTimestamp(
-        Instant.ofEpochMilli(reading)
-            .atZone(ZoneOffset.UTC)
-            .withZoneSameLocal(zone)
-            .toInstant()
-            .toEpochMilli());
   }
 
   private static VarveException unsupported(Rep type) {

@@ -26,6 +26,7 @@ class SlipsTest {
         "till IS DISTINCT FROM 2026-11-01",
         "__time >= CAST(2026-11-01 AS DATE)",
         "__time >= COALESCE(till, 2026-11-01)",
+        "__time >= TIME_PARSE(2027-01-03)",
         "CURRENT_DATE > 2026-11-01"
       })
   void aDateWithoutQuotesIsRefused(String filter) {
@@ -65,6 +66,11 @@ class SlipsTest {
         "DELETE FROM t WHERE __time NOT IN (20261101)",
         "DELETE FROM t WHERE __time >= CAST(20261101 AS DATE)",
         "DELETE FROM t WHERE __time >= COALESCE(till, 20261101)",
+        "DELETE FROM t WHERE __time >= TIME_FLOOR(1798999200, 'P1D')",
+        "DELETE FROM t WHERE __time >= DATE_TRUNC('day', 20270103)",
+        "DELETE FROM t WHERE __time >= 20270102 + INTERVAL '1' DAY",
+        "DELETE FROM t WHERE __time >= 1798999200 - INTERVAL '1' HOUR",
+        "DELETE FROM t WHERE __time >= (SELECT 2027-01-03)",
         "UPDATE t SET till = 20261101",
         "REPLACE INTO t OVERWRITE ALL SELECT * FROM t WHERE __time < 20261101"
       })
@@ -80,6 +86,7 @@ class SlipsTest {
         "__time >= 0",
         "__time >= MILLIS_TO_TIMESTAMP(2014)",
         "__time >= '2001-11-01'",
+        "__time >= MILLIS_TO_TIMESTAMP(2014) + INTERVAL '1' HOUR",
         "n < 2026-11-01",
         "(n > 0) = TRUE",
         "(n > 0) = (n > 1)"

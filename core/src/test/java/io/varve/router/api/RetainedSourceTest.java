@@ -146,7 +146,7 @@ final class RetainedSourceTest extends ApiSetting {
         "SELECT FLOOR(__time TO YEAR) AS __time, SUM(n) AS n, s FROM RAW GROUP BY 1, s",
         "SELECT CURRENT_DATE AS __time, n, s FROM RAW",
         "SELECT __time, SUM(n) OVER (PARTITION BY __time) AS n, s FROM RAW",
-        "SELECT CURRENT_DATE AS __time, (SELECT SUM(n) FROM RAW) AS n, NULL AS s"
+        "SELECT CURRENT_DATE AS __time, (SELECT SUM(n) FROM RAW) AS n, MAX(s) AS s FROM OWN"
       })
   void aFirstTotalIsRefusedOrWholeHoweverItIsSpelled(String select) throws Exception {
     run("DELETE FROM " + name + " WHERE n > 0");

@@ -44,6 +44,25 @@ final class StrictWritesTest extends ApiSetting {
     assertRefused(400, "needs quotes", "PUT " + table, definition);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "POST /v1/sql",
+        "POST /druid/v2/sql",
+        "POST /v1/exports",
+        "POST /v1/jdbc",
+        "DELETE /v1/sql/1",
+        "DELETE /v1/jobs/1",
+        "GET /v1/tables",
+        "GET /v1/tables/#/timeline",
+        "GET /v1/tables/#/history",
+        "GET /v1/jobs"
+      })
+  void otherRequestsRefuseAParameterThatTheyWouldIgnoreToo(String request) throws IOException {
+    String body = request.startsWith("POST") ? "{'query': 'SELECT 1'}" : "";
+    assertRefused(400, "[snapshot]", request.replace("#", name) + "?snapshot=october", body);
+  }
+
   @Test
   void anEmptyObjectIsNoBody() throws IOException {
     ok("DELETE " + table, "{}");

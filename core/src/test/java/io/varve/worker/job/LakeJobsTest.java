@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +74,21 @@ final class LakeJobsTest {
         .extracting(piece -> piece.job().kind())
         .contains(JobSpec.Kind.EXPORT, JobSpec.Kind.BACKFILL);
     assertThat(folder.drafts()).isEmpty();
+  }
+
+  @Test
+  void anExportRunsItsSubqueriesOnOneWorker() {
+    fill();
+    long job = export("SELECT * FROM t WHERE amount > (SELECT APPROX_QUANTILE(amount, 0.5) FROM t)", null);
+    // It is planned on a thread of its own, which virtual time does not wait for.
+    while (!rig.timeline().job(job).finished()) {
+      rig.loop.run(10);
+      LockSupport.parkNanos(100_000);
+    }
+    succeeds(job);
+
+    assertThat(folder.parquet(SCHEMA)).hasSizeGreaterThan(1);
+    assertThat(rig.sharedPieces).isEmpty();
   }
 
   @Test

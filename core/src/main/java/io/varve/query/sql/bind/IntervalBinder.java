@@ -119,7 +119,7 @@ record IntervalBinder(ExprBinder exprs) {
     Expr length = whole(amount);
     return amount.months()
         ? Exprs.call("TIME_SHIFT", TIMESTAMP, time, Exprs.of("P1M"), length, Exprs.of(zone))
-        : coercion.cast(coercion.arithmetic(Op.ADD, coercion.cast(time, LONG), length), TIMESTAMP);
+        : coercion.timeOf(coercion.arithmetic(Op.ADD, coercion.cast(time, LONG), length));
   }
 
   /** As doubles, 1.15 hours are a hair short of their last millisecond. */

@@ -265,9 +265,6 @@ record OperatorBinder(ExprBinder exprs) {
         return Labels.decimal(given, Decimal.ofScale(0));
       }
     }
-    if (type == ColumnType.TIMESTAMP) {
-      new Slips(exprs.coercion()).checkAsTime(given);
-    }
     Expr value = exprs.coercion().cast(given, type);
     return name.equals("DATE") ? new TimeBinder(exprs).day(value) : value;
   }

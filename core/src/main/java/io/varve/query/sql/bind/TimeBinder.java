@@ -1,5 +1,6 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.expr.Slips;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
@@ -52,7 +53,7 @@ record TimeBinder(ExprBinder exprs) {
     Operands in = new Operands(exprs, name, operands);
     IntervalBinder intervals = new IntervalBinder(exprs);
     return switch (name) {
-      case "MILLIS_TO_TIMESTAMP" -> exprs.coercion().cast(in.count(1, 1).as(0, LONG), TIMESTAMP);
+      case "MILLIS_TO_TIMESTAMP" -> exprs.coercion().timeOf(in.count(1, 1).as(0, LONG));
       case "TIMESTAMP_TO_MILLIS" -> exprs.coercion().cast(in.count(1, 1).time(0), LONG);
       case "TIME_FLOOR" -> toPeriod(in.count(2, 4), false);
       case "TIME_CEIL" -> toPeriod(in.count(2, 4), true);
@@ -148,10 +149,13 @@ record TimeBinder(ExprBinder exprs) {
 
   private Expr parse(Operands in) {
     String pattern = in.optional(1, STRING, "pattern").text();
+    Expr text = in.as(0, STRING);
+    if (text instanceof Expr.Cast(Expr number, _)) {
+      new Slips(exprs.coercion()).checkForDate(number);
+    }
     return pattern == null
-        ? Exprs.call("$PARSE_TIME", TIMESTAMP, in.as(0, STRING), Exprs.of(in.zone(2)))
-        : checked(
-            "TIME_PARSE", TIMESTAMP, in.as(0, STRING), Exprs.of(pattern), Exprs.of(in.zone(2)));
+        ? Exprs.call("$PARSE_TIME", TIMESTAMP, text, Exprs.of(in.zone(2)))
+        : checked("TIME_PARSE", TIMESTAMP, text, Exprs.of(pattern), Exprs.of(in.zone(2)));
   }
 
   private Expr format(Operands in) {

@@ -47,9 +47,6 @@ public final class AssignmentCast {
     if ((from != to && !relabels) || Decimals.scaleOf(value) > 0) {
       throw needsCast(value, column);
     }
-    if (to == ColumnType.TIMESTAMP) {
-      new Slips(coercion).checkAsTime(value);
-    }
     Expr fitted = coercion.cast(value, to);
     boolean isTime = column.name().equals(Column.TIME.name());
     // Other columns of times allow more years than __time, which comes first.

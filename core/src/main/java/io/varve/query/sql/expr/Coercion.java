@@ -36,6 +36,18 @@ public record Coercion(String zone, Literals literals, Use use) {
 
   /** The result has no label. */
   public Expr cast(Expr labelled, ColumnType type) {
+    if (type == TIMESTAMP) {
+      new Slips(this).checkAsTime(labelled);
+    }
+    return converted(labelled, type);
+  }
+
+  /** The time of a number that is known to be epoch milliseconds. */
+  public Expr timeOf(Expr millis) {
+    return converted(cast(millis, LONG), TIMESTAMP);
+  }
+
+  private Expr converted(Expr labelled, ColumnType type) {
     if (Exprs.isNull(labelled)) {
       return new Expr.Literal(Value.nullOf(type));
     }
@@ -48,9 +60,6 @@ public record Coercion(String zone, Literals literals, Use use) {
     ColumnType from = operand.type();
     if (from == type) {
       return operand;
-    }
-    if (type == TIMESTAMP) {
-      new Slips(this).checkForDate(operand);
     }
     if (from == STRING && type == TIMESTAMP) {
       String function = Exprs.isOwnConstant(operand) ? "$TIMESTAMP" : "$TIMESTAMP_OR_NULL";
@@ -155,9 +164,6 @@ public record Coercion(String zone, Literals literals, Use use) {
     }
     if (type == DOUBLE) {
       return Exprs.map(typed, this::losslessDouble);
-    }
-    if (type == TIMESTAMP) {
-      typed.forEach(new Slips(this)::checkAsTime);
     }
     boolean dates = all(typed, Labels::isDate);
     return Exprs.map(typed, value -> dates ? Labels.date(cast(value, type)) : cast(value, type));

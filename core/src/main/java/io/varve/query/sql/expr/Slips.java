@@ -20,7 +20,7 @@ public record Slips(Coercion coercion) {
   /** No difference or quotient of a date's three numbers is larger. */
   private static final double MOST_OF_A_DATE = 9999;
 
-  /** For a value that is compared with a time, or stored as one. */
+  /** For a value that is compared with a time, or cast to one. */
   public void checkAsTime(Expr value) {
     checkForDate(value);
     if (coercion.use() == Coercion.Use.WRITE
@@ -33,8 +33,8 @@ public record Slips(Coercion coercion) {
     }
   }
 
-  /** For any value that becomes a time: 2026-11-01 is 2014, and 11/01/2026 is 0. */
-  void checkForDate(Expr value) {
+  /** Also for one that is parsed as a time: 2026-11-01 is 2014, and 11/01/2026 is 0. */
+  public void checkForDate(Expr value) {
     if (coercion.use() != Coercion.Use.STORED_DEFINITION
         && value instanceof Expr.Arithmetic(var op, Expr.Arithmetic first, Expr.Param _, _)
         && (op == Expr.Arithmetic.Op.SUBTRACT || op == Expr.Arithmetic.Op.DIVIDE)
@@ -60,7 +60,7 @@ public record Slips(Coercion coercion) {
   private boolean isGivenNumber(Expr value) {
     ColumnType type = Labels.typeOf(value);
     return (type == ColumnType.LONG || type == ColumnType.DOUBLE)
-        && Exprs.isOwnConstant(value)
+        && Exprs.isConstant(value)
         && !coercion.literals().isNull(value);
   }
 
