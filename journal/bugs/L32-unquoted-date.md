@@ -10,6 +10,7 @@
 A write also refuses every constant but 0 and those whose size, as milliseconds, lies from 1980 to 2286. That lists what is likely, so it also catches microseconds and `20261101120000`.
 `MILLIS_TO_TIMESTAMP` says that another number is meant. A table's new definition is checked as a write is. A stored one is not, since it must go on taking rows.
 
+The first fix checked in four places, and a tester got past it with `TIME_FLOOR(1798999200, ...)`. The check now sits in the cast itself.
 Refusing the form in the lexer was rejected: `1000/10/2` is honest arithmetic where no time is near.
 
 **Test.** `SlipsTest`.

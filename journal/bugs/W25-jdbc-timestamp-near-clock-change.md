@@ -23,3 +23,7 @@ every JVM it must refuse a midnight at each change, and so every daily report of
 **Tests.** `JdbcTest.timesAreExactInAJvmOfTheirZone`, which needed no change to the router. `timesAreExactInAJvmOfAnotherZone` is expected to fail.
 
 **What mends it** is [Varve's own driver](../jdbc-driver.md), which the manual now names. `JdbcDriverTest.everyTimeAroundAChangeOfClocksComesBack` shows it. Avatica's driver keeps the fault, and its marked test.
+
+**A later attempt** refuses what is wrong in every set-up: a result in the first pass of a repeated hour, and a parameter in either pass. The message names Varve's driver
+(`JdbcTest.aTimeInARepeatedHourIsExactOrRefused`). Refusing more on connections with `timeZone` gains nothing: wherever that setting reaches the router, it is already refused as a slip for `sqlTimeZone`.
+What remains is a JVM in another zone, and `timeZone` in the URL at Druid's path. No request shows either.

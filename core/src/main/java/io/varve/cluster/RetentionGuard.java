@@ -1,9 +1,5 @@
 package io.varve.cluster;
 
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import io.varve.query.sql.expr.Stages;
-import java.util.concurrent.ConcurrentSkipListSet;
 import io.varve.base.ErrorCode;
 import io.varve.base.Futures;
 import io.varve.base.Interval;
@@ -15,18 +11,20 @@ import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
+import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
-import io.varve.timeline.Bucket;
 import io.varve.timeline.TableView;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a job from writing what it works out from another table, where retention has dropped some
@@ -107,8 +105,8 @@ public final class RetentionGuard {
   }
 
   /**
-   * The table whose dropped times a scan reaches for want of a lower bound, or null. It fails if the
-   * scan names such times.
+   * The table whose dropped times a scan reaches for want of a lower bound, or null. It fails if
+   * the scan names such times.
    */
   private @Nullable String lacking(PlannedQuery scan) {
     if (retainedFrom.isEmpty() || !(scan.source() instanceof Source.Table(String source))) {
@@ -156,7 +154,9 @@ public final class RetentionGuard {
     return givesNoTotals(part)
         && given.stream().filter(expr -> readsTime(expr, input)).count() <= unasked
         && (first.filter() == null || !readsTime(first.filter(), input))
-        && part.stages().stream().skip(newestFirst ? 1 : 0).allMatch(each -> each.order().isEmpty());
+        && part.stages().stream()
+            .skip(newestFirst ? 1 : 0)
+            .allMatch(each -> each.order().isEmpty());
   }
 
   private long keptFrom(String source) {

@@ -30,7 +30,10 @@ public final class HttpRoutes {
       Access access,
       Function<HttpRequest, Handler> opener) {
 
-    /** To ignore {@code ?dryRun}, {@code ?snapshot} or a misspelled {@code ?producer} would mislead. Open pages and probes give no data, and browsers and monitors add to their URLs. */
+    /**
+     * To ignore {@code ?dryRun}, {@code ?snapshot} or a misspelled {@code ?producer} would mislead.
+     * Open pages and probes give no data, and browsers and monitors add to their URLs.
+     */
     void checkQuery(Set<String> given) {
       if (access != Access.OPEN && !queryNames.containsAll(given)) {
         throw VarveException.badInput(

@@ -1,10 +1,10 @@
 package io.varve.jdbc;
 
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a number by its digits, and fails where Avatica would wrap it around. */
 final class Numbers {
@@ -27,7 +27,9 @@ final class Numbers {
   /** A fraction is cut off, as JDBC's drivers do. */
   static long whole(Object value, int bits) throws SQLException {
     BigDecimal exact =
-        value instanceof Double real && Double.isFinite(real) ? new BigDecimal(real) : decimal(value);
+        value instanceof Double real && Double.isFinite(real)
+            ? new BigDecimal(real)
+            : decimal(value);
     // An exponent of millions would take minutes to spell out.
     long digits = exact.signum() == 0 ? 0 : (long) exact.precision() - exact.scale();
     BigInteger number = digits <= 0 || digits > bits ? BigInteger.ZERO : exact.toBigInteger();
@@ -59,7 +61,9 @@ final class Numbers {
   /** A number is true unless it is zero. */
   static boolean truth(Object value) throws SQLException {
     String text = value.toString().strip();
-    return text.matches("(?i)true|false") ? Boolean.parseBoolean(text) : decimal(value).signum() != 0;
+    return text.matches("(?i)true|false")
+        ? Boolean.parseBoolean(text)
+        : decimal(value).signum() != 0;
   }
 
   /** A cell as it was sent, or the infinity that it stands for. */

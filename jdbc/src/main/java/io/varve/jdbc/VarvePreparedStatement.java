@@ -1,17 +1,13 @@
 package io.varve.jdbc;
 
-import org.apache.calcite.avatica.AvaticaSite;
-import java.sql.SQLFeatureNotSupportedException;
-import java.sql.SQLDataException;
-import java.util.function.Supplier;
-import java.util.UUID;
-import java.util.Map;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.sql.Date;
 import java.sql.JDBCType;
+import java.sql.SQLDataException;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Time;
 import java.sql.Timestamp;
 import java.sql.Types;
@@ -21,28 +17,35 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.Calendar;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
 import org.apache.calcite.avatica.AvaticaPreparedStatement;
+import org.apache.calcite.avatica.AvaticaSite;
 import org.apache.calcite.avatica.ColumnMetaData.Rep;
 import org.apache.calcite.avatica.Meta;
 import org.apache.calcite.avatica.remote.TypedValue;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each time as an instant, each number as it was written, and each null with its type. It refuses every setter and class that it does not list. */
+/**
+ * Sends each time as an instant, each number as it was written, and each null with its type. It
+ * refuses every setter and class that it does not list.
+ */
 final class VarvePreparedStatement extends AvaticaPreparedStatement {
   private static final Map<Class<?>, Integer> TYPES =
       Map.ofEntries(
-Map.entry(Boolean.class, Types.BOOLEAN),
-Map.entry(Byte.class, Types.BIGINT),
-Map.entry(Short.class, Types.BIGINT),
-Map.entry(Integer.class, Types.BIGINT),
-Map.entry(Long.class, Types.BIGINT),
-Map.entry(Float.class, Types.DOUBLE),
-Map.entry(Double.class, Types.DOUBLE),
-Map.entry(BigInteger.class, Types.DECIMAL),
-Map.entry(BigDecimal.class, Types.DECIMAL),
-Map.entry(Character.class, Types.VARCHAR),
-Map.entry(String.class, Types.VARCHAR),
-Map.entry(UUID.class, Types.VARCHAR));
+          Map.entry(Boolean.class, Types.BOOLEAN),
+          Map.entry(Byte.class, Types.BIGINT),
+          Map.entry(Short.class, Types.BIGINT),
+          Map.entry(Integer.class, Types.BIGINT),
+          Map.entry(Long.class, Types.BIGINT),
+          Map.entry(Float.class, Types.DOUBLE),
+          Map.entry(Double.class, Types.DOUBLE),
+          Map.entry(BigInteger.class, Types.DECIMAL),
+          Map.entry(BigDecimal.class, Types.DECIMAL),
+          Map.entry(Character.class, Types.VARCHAR),
+          Map.entry(String.class, Types.VARCHAR),
+          Map.entry(UUID.class, Types.VARCHAR));
 
   private final VarveConnection owner;
 
@@ -74,7 +77,8 @@ Map.entry(UUID.class, Types.VARCHAR));
 
   private static SQLException unsupported(String what) {
     return new SQLFeatureNotSupportedException(
-        what + " cannot be bound: give a string, a number, a boolean, a date or a timestamp", "0A000");
+        what + " cannot be bound: give a string, a number, a boolean, a date or a timestamp",
+        "0A000");
   }
 
   @Override
@@ -196,7 +200,9 @@ Map.entry(UUID.class, Types.VARCHAR));
   }
 
   private static String text(Object value) throws SQLException {
-    return typeOf(value) == Types.DECIMAL ? Numbers.decimal(value).toPlainString() : value.toString();
+    return typeOf(value) == Types.DECIMAL
+        ? Numbers.decimal(value).toPlainString()
+        : value.toString();
   }
 
   @Override
@@ -216,7 +222,13 @@ Map.entry(UUID.class, Types.VARCHAR));
       case Types.TINYINT -> setLong(index, Numbers.whole(value, Byte.SIZE));
       case Types.REAL, Types.FLOAT, Types.DOUBLE -> setDouble(index, Numbers.real(value));
       case Types.BIT, Types.BOOLEAN -> setBoolean(index, Numbers.truth(value));
-      case Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR, Types.NCHAR, Types.NVARCHAR, Types.LONGNVARCHAR -> setString(index, text(value));
+      case Types.CHAR,
+          Types.VARCHAR,
+          Types.LONGVARCHAR,
+          Types.NCHAR,
+          Types.NVARCHAR,
+          Types.LONGNVARCHAR ->
+          setString(index, text(value));
       case Types.JAVA_OBJECT, Types.OTHER -> setObject(index, value);
       default -> throw unsupported("A value of the JDBC type " + type);
     }

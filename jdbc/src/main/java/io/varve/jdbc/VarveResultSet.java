@@ -1,7 +1,7 @@
 package io.varve.jdbc;
 
-import java.math.RoundingMode;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.sql.Date;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -50,14 +50,22 @@ final class VarveResultSet extends AvaticaResultSet {
 
   private static final Map<Class<?>, Conversion> NUMBERS =
       Map.of(
-          BigDecimal.class, Numbers::decimal,
-          Long.class, value -> Numbers.whole(value, Long.SIZE),
-          Integer.class, value -> (int) Numbers.whole(value, Integer.SIZE),
-          Short.class, value -> (short) Numbers.whole(value, Short.SIZE),
-          Byte.class, value -> (byte) Numbers.whole(value, Byte.SIZE),
-          Double.class, Numbers::real,
-          Float.class, Numbers::shortReal,
-          Boolean.class, Numbers::truth);
+          BigDecimal.class,
+          Numbers::decimal,
+          Long.class,
+          value -> Numbers.whole(value, Long.SIZE),
+          Integer.class,
+          value -> (int) Numbers.whole(value, Integer.SIZE),
+          Short.class,
+          value -> (short) Numbers.whole(value, Short.SIZE),
+          Byte.class,
+          value -> (byte) Numbers.whole(value, Byte.SIZE),
+          Double.class,
+          Numbers::real,
+          Float.class,
+          Numbers::shortReal,
+          Boolean.class,
+          Numbers::truth);
 
   private interface Conversion {
     Object of(Object value) throws SQLException;
@@ -124,7 +132,9 @@ final class VarveResultSet extends AvaticaResultSet {
   @Override
   public @Nullable String getString(int column) throws SQLException {
     Object value = isTime(column) ? getObject(column, String.class) : cell(column);
-    return value instanceof BigDecimal number ? number.toPlainString() : value == null ? null : value.toString();
+    return value instanceof BigDecimal number
+        ? number.toPlainString()
+        : value == null ? null : value.toString();
   }
 
   /** An instant is the same in every calendar. */
@@ -231,7 +241,8 @@ final class VarveResultSet extends AvaticaResultSet {
   }
 
   @Override
-  public @Nullable Object getObject(String label, Map<String, Class<?>> unused) throws SQLException {
+  public @Nullable Object getObject(String label, Map<String, Class<?>> unused)
+      throws SQLException {
     return getObject(label);
   }
 

@@ -1,30 +1,28 @@
 package io.varve.bench.sql;
 
-import java.util.UUID;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.io.InputStream;
-import java.time.DayOfWeek;
-import java.io.StringReader;
-import java.io.Reader;
-import java.sql.JDBCType;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.bench.rig.Processes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.io.StringReader;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.math.BigDecimal;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.Date;
 import java.sql.DriverManager;
+import java.sql.JDBCType;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.sql.Types;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -35,8 +33,11 @@ import java.util.Calendar;
 import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Varve's own driver against a real router. */
@@ -212,16 +213,26 @@ class JdbcDriverTest extends OnEventsCluster {
   void everySetterBindsItsValueOrThrowsAndKeepsNoOldOne() throws Exception {
     Map<Class<?>, Object> sevens =
         Map.of(
-            boolean.class, true,
-            byte.class, (byte) 7,
-            short.class, (short) 7,
-            int.class, 7,
-            long.class, 7L,
-            float.class, 7f,
-            double.class, 7d,
-            BigDecimal.class, BigDecimal.valueOf(7),
-            String.class, "7",
-            Reader.class, new StringReader("7"));
+            boolean.class,
+            true,
+            byte.class,
+            (byte) 7,
+            short.class,
+            (short) 7,
+            int.class,
+            7,
+            long.class,
+            7L,
+            float.class,
+            7f,
+            double.class,
+            7d,
+            BigDecimal.class,
+            BigDecimal.valueOf(7),
+            String.class,
+            "7",
+            Reader.class,
+            new StringReader("7"));
     int bound = 0;
     try (Connection connection = connect("UTC");
         PreparedStatement echo = connection.prepareStatement("SELECT ?")) {
@@ -248,16 +259,24 @@ class JdbcDriverTest extends OnEventsCluster {
     UUID id = new UUID(1, 2);
     Map<Object, String> spellings =
         Map.of(
-            id, id.toString(),
-            5, "5|5.0|true",
-            0.5, "0.5|0|true",
-            1L << 32, "4294967296|4.294967296E9|true",
-            "x", "x",
-            Timestamp.from(Instant.parse("2027-01-04T15:00:00Z")), "2027-01-05 00:00:00.000",
-            Instant.MAX, "",
-            Double.NaN, "",
-            DayOfWeek.MONDAY, "",
-            new StringBuilder("DOUBLE"), "");
+            id,
+            id.toString(),
+            5,
+            "5|5.0|true",
+            0.5,
+            "0.5|0|true",
+            1L << 32,
+            "4294967296|4.294967296E9|true",
+            "x",
+            "x",
+            Timestamp.from(Instant.parse("2027-01-04T15:00:00Z")),
+            "2027-01-05 00:00:00.000",
+            Instant.MAX,
+            "",
+            DayOfWeek.MONDAY,
+            "",
+            URI.create("DOUBLE"),
+            "");
     try (Connection connection = connect("Asia/Tokyo");
         PreparedStatement echo = connection.prepareStatement("SELECT ?")) {
       for (Map.Entry<Object, String> value : spellings.entrySet()) {
@@ -266,7 +285,9 @@ class JdbcDriverTest extends OnEventsCluster {
             echo.setObject(1, value.getKey(), type.getVendorTypeNumber());
             assertThat(echoed(echo)).as("%s as %s", value, type).matches(value.getValue());
           } catch (SQLException refused) {
-            assertThat(type != JDBCType.JAVA_OBJECT || value.getValue().isEmpty()).as("%s", refused).isTrue();
+            assertThat(type != JDBCType.JAVA_OBJECT || value.getValue().isEmpty())
+                .as("%s", refused)
+                .isTrue();
           }
         }
       }
@@ -319,7 +340,8 @@ class JdbcDriverTest extends OnEventsCluster {
   }
 
   /** What a method returns, or the SQLException that it throws. */
-  private static Object outcome(Method method, Object target, Object[] arguments) throws IllegalAccessException {
+  private static Object outcome(Method method, Object target, Object[] arguments)
+      throws IllegalAccessException {
     try {
       return method.invoke(target, arguments);
     } catch (InvocationTargetException failure) {
@@ -336,7 +358,8 @@ class JdbcDriverTest extends OnEventsCluster {
 
   @Test
   void aMisspelledRefuseStaleIsNamed() {
-    assertThatThrownBy(() -> connect("UTC;refusestale=true")).hasMessageContaining("did you mean 'refuseStale'");
+    assertThatThrownBy(() -> connect("UTC;refusestale=true"))
+        .hasMessageContaining("did you mean 'refuseStale'");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.varve.bench.sql;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.calcite.avatica.AvaticaConnection;
 import org.junit.jupiter.api.Test;
@@ -363,7 +363,8 @@ class JdbcTest extends OnEventsCluster {
   @Test
   void anObjectOfAnUnknownClassIsNotTakenForNull() throws SQLException {
     try (Connection connection = connect()) {
-      assertThatThrownBy(() -> cell(connection, "SELECT ?", new UUID(1, 2))).hasMessageContaining("not supported");
+      assertThatThrownBy(() -> cell(connection, "SELECT ?", new UUID(1, 2)))
+          .hasMessageContaining("not supported");
     }
   }
 

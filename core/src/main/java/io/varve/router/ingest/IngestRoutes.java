@@ -64,6 +64,9 @@ public final class IngestRoutes {
     routes.addWithoutBody("DELETE", STREAM + "/rejected?through", Access.ADMIN, rejected::discard);
     routes.add("POST", STREAM + "/reset", Access.ADMIN, streams::reset);
     routes.add(
-        "GET", STREAM + "/rejected?limit&skip", Access.READ, new RejectedListing(meta, node.objects())::get);
+        "GET",
+        STREAM + "/rejected?limit&skip",
+        Access.READ,
+        new RejectedListing(meta, node.objects())::get);
   }
 }

@@ -1,12 +1,12 @@
 package io.varve.router.sql;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.varve.base.VarveException;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,8 @@ final class ContextKeys {
           "fastPaths");
 
   static final Set<String> OF_CONNECTION =
-      Stream.concat(OF_QUERY.stream(), Stream.of(JdbcMeta.REFUSE_STALE)).collect(Collectors.toUnmodifiableSet());
+      Stream.concat(OF_QUERY.stream(), Stream.of(JdbcMeta.REFUSE_STALE))
+          .collect(Collectors.toUnmodifiableSet());
 
   static final Set<String> OF_WRITE =
       Set.of(

@@ -90,9 +90,7 @@ final class JdbcConnections {
     Map<String, String> settings = new HashMap<>(properties);
     settings
         .entrySet()
-        .removeIf(it ->
-            it.getValue() == null
-                || !ContextKeys.OF_CONNECTION.contains(it.getKey()));
+        .removeIf(it -> it.getValue() == null || !ContextKeys.OF_CONNECTION.contains(it.getKey()));
     settings.forEach(JdbcConnections::requireShort);
     requireShort("id", id);
     QueryContext context = new QueryContext(settings);

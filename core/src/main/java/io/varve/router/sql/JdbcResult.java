@@ -10,7 +10,6 @@ import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.segment.column.Vector;
 import java.math.BigDecimal;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.avatica.Meta.Frame;

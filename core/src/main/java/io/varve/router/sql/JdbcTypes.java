@@ -1,7 +1,5 @@
 package io.varve.router.sql;
 
-import java.time.LocalDate;
-import java.util.Set;
 import io.varve.base.ErrorCode;
 import io.varve.base.Texts;
 import io.varve.base.VarveException;
@@ -14,11 +12,10 @@ import io.varve.schema.Decimal;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Types;
-import java.time.Duration;
-import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.avatica.AvaticaParameter;
 import org.apache.calcite.avatica.ColumnMetaData;
@@ -33,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class JdbcTypes {
   /** Varve's driver sends a null as the name of its type. Avatica's sends a UUID in that form. */
-  private static final Set<String> NULL_TYPES = Set.of("BIGINT", "DOUBLE", "DECIMAL", "BOOLEAN", "TIMESTAMP");
+  private static final Set<String> NULL_TYPES =
+      Set.of("BIGINT", "DOUBLE", "DECIMAL", "BOOLEAN", "TIMESTAMP");
 
   private JdbcTypes() {}
 
@@ -101,8 +99,7 @@ final class JdbcTypes {
     return switch (typed.value) {
       case null -> Value.nullOf(ColumnType.STRING);
       case Boolean flag -> Value.ofBoolean(flag);
-      case Number number ->
-          number(number, typed.type, clock, days);
+      case Number number -> number(number, typed.type, clock, days);
       case String text when typed.type == Rep.STRING || typed.type == Rep.CHARACTER ->
           Value.ofString(requireWhole(text));
       case String type when typed.type == Rep.OBJECT && NULL_TYPES.contains(type) ->
@@ -121,9 +118,14 @@ final class JdbcTypes {
 
   private static Value number(Number number, Rep type, WallClock clock, ZoneId days) {
     return switch (type) {
-      case JAVA_SQL_TIMESTAMP, JAVA_UTIL_DATE -> Value.ofTimestamp(clock.instant(number.longValue()));
+      case JAVA_SQL_TIMESTAMP, JAVA_UTIL_DATE ->
+          Value.ofTimestamp(clock.instant(number.longValue()));
       case JAVA_SQL_DATE ->
-          Value.ofDate(LocalDate.ofEpochDay(number.intValue()).atStartOfDay(days).toInstant().toEpochMilli());
+          Value.ofDate(
+              LocalDate.ofEpochDay(number.intValue())
+                  .atStartOfDay(days)
+                  .toInstant()
+                  .toEpochMilli());
       case JAVA_SQL_TIME -> throw unsupported(type);
       case FLOAT, DOUBLE, PRIMITIVE_FLOAT, PRIMITIVE_DOUBLE -> Value.ofDouble(number.doubleValue());
       default ->

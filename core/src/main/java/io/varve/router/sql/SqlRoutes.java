@@ -59,7 +59,10 @@ public final class SqlRoutes {
     routes.add("POST", "/v1/sql", Access.TENANT, http -> queries.query(http, ErrorStyle.VARVE));
     // Druid's console marks its first query so, and expects nothing of the mark.
     routes.add(
-        "POST", "/druid/v2/sql?capabilities", Access.TENANT, http -> queries.query(http, ErrorStyle.DRUID));
+        "POST",
+        "/druid/v2/sql?capabilities",
+        Access.TENANT,
+        http -> queries.query(http, ErrorStyle.DRUID));
     routes.shedWith("/v1/sql", unread(ErrorStyle.VARVE, metrics));
     routes.shedWith("/druid/v2/sql", unread(ErrorStyle.DRUID, metrics));
     routes.add("DELETE", "/v1/sql/{id}", Access.TENANT, queries::cancel);

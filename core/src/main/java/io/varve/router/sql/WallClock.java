@@ -2,13 +2,11 @@ package io.varve.router.sql;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.zone.ZoneOffsetTransition;
 
 /**
  * The clock on which JDBC's times travel, as readings in milliseconds. It refuses those that would

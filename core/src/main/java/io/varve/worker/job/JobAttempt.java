@@ -145,7 +145,9 @@ final class JobAttempt {
     }
     return work.export()
         .thenCompose(query ->
-            claimed.thenComposeAsync(timeline -> export(query, timeline, work.isRepeatable() ? helpers : List.of()), context.loop()));
+            claimed.thenComposeAsync(
+                timeline -> export(query, timeline, work.isRepeatable() ? helpers : List.of()),
+                context.loop()));
   }
 
   private CompletableFuture<?> export(ExportQuery query, Timeline timeline, List<Node> helpers) {

@@ -111,8 +111,9 @@ final class JobWork {
               tables -> {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 var folder = new ExportFolder(lake, request, lock, context.session().id());
-var runner = new SubqueryRunner(context, tables, () -> cancelled, (_, _) -> ranParts = true);
-return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);
+                var runner =
+                    new SubqueryRunner(context, tables, () -> cancelled, (_, _) -> ranParts = true);
+                return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);
               },
               context.jobs().executor());
     }
@@ -174,8 +175,9 @@ return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);
   }
 
   /**
-   * Whether another worker would make the same {@link #source} or {@link #export}. It would run subqueries again, and
-   * a sketch, a sum of doubles or a limit without an order may then give something else.
+   * Whether another worker would make the same {@link #source} or {@link #export}. It would run
+   * subqueries again, and a sketch, a sum of doubles or a limit without an order may then give
+   * something else.
    */
   boolean isRepeatable() {
     return !ranParts;

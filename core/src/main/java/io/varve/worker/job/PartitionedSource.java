@@ -189,8 +189,8 @@ final class PartitionedSource implements JobSource {
   }
 
   /**
-   * Reads a region that is too large to fetch at once, once for each round that the disk needs. Each
-   * round takes as many partitions as there is room for when it begins.
+   * Reads a region that is too large to fetch at once, once for each round that the disk needs.
+   * Each round takes as many partitions as there is room for when it begins.
    */
   private CompletableFuture<?> shuffleFrom(int partition, Region region, Rewriter.Sink sink) {
     int end = Spill.Range.ALL.to();

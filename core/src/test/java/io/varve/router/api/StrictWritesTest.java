@@ -35,7 +35,10 @@ final class StrictWritesTest extends ApiSetting {
     String body = "{'query': '%s', 'parameters': [{'type': 'BIGINT', 'Value': 2}]}";
     assertRefused(400, "Value", "POST /v1/sql", body.formatted("SELECT ?"));
     assertRefused(
-        400, "Value", "POST /v1/sql/task", body.formatted("UPDATE " + name + " SET n = n * ? WHERE n > 0"));
+        400,
+        "Value",
+        "POST /v1/sql/task",
+        body.formatted("UPDATE " + name + " SET n = n * ? WHERE n > 0"));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +79,8 @@ final class LakeJobsTest {
   @Test
   void anExportRunsItsSubqueriesOnOneWorker() {
     fill();
-    long job = export("SELECT * FROM t WHERE amount > (SELECT APPROX_QUANTILE(amount, 0.5) FROM t)", null);
+    long job =
+        export("SELECT * FROM t WHERE amount > (SELECT APPROX_QUANTILE(amount, 0.5) FROM t)", null);
     // It is planned on a thread of its own, which virtual time does not wait for.
     while (!rig.timeline().job(job).finished()) {
       rig.loop.run(10);

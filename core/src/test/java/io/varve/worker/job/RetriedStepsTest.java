@@ -1,7 +1,5 @@
 package io.varve.worker.job;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
 import static io.varve.segment.SampleRows.bag;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +26,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,7 +144,8 @@ class RetriedStepsTest {
   private static long submit(Rig rig, String query) {
     return rig.submit(
         Rig.hours(0, 2),
-        "REPLACE INTO t OVERWRITE WHERE __time >= TIMESTAMP '1970-01-01 00:00:00' AND __time < TIMESTAMP '1970-01-01 02:00:00' " + query);
+        "REPLACE INTO t OVERWRITE WHERE __time >= TIMESTAMP '1970-01-01 00:00:00' AND __time < TIMESTAMP '1970-01-01 02:00:00' "
+            + query);
   }
 
   private static PlannedQuery plan(String sql, RowBatch rows) {

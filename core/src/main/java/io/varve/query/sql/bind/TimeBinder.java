@@ -1,6 +1,5 @@
 package io.varve.query.sql.bind;
 
-import io.varve.query.sql.expr.Slips;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
@@ -13,6 +12,7 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Constants;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.schema.ColumnType;
 import java.util.List;

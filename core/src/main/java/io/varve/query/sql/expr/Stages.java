@@ -1,8 +1,6 @@
 package io.varve.query.sql.expr;
 
-import java.util.stream.Stream;
 import io.varve.query.function.Functions;
-import io.varve.query.exec.kernel.Repeater;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -13,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and rewrites whole stages. */
@@ -105,7 +104,14 @@ public final class Stages {
   public static boolean onlyProjects(Select stage) {
     return stage.equals(
         new Select(
-            stage.filter(), List.of(), List.of(), null, stage.outputs(), stage.order(), 0, Select.NO_LIMIT));
+            stage.filter(),
+            List.of(),
+            List.of(),
+            null,
+            stage.outputs(),
+            stage.order(),
+            0,
+            Select.NO_LIMIT));
   }
 
   /** Whether it also gives at most one row for each. Only scalar functions are known to. */
@@ -119,7 +125,16 @@ public final class Stages {
     boolean known =
         switch (expr) {
           case Expr.Call call -> !Functions.overloads(call.name()).isEmpty();
-          case Expr.ColumnRef _, Expr.Literal _, Expr.Param _, Expr.Arithmetic _, Expr.Condition _, Expr.Case _, Expr.Coalesce _, Expr.Cast _, Expr.TimeFloor _ -> true;
+          case Expr.ColumnRef _,
+              Expr.Literal _,
+              Expr.Param _,
+              Expr.Arithmetic _,
+              Expr.Condition _,
+              Expr.Case _,
+              Expr.Coalesce _,
+              Expr.Cast _,
+              Expr.TimeFloor _ ->
+              true;
         };
     return known && expr.children().stream().allMatch(Stages::isScalar);
   }
