@@ -14,10 +14,10 @@ No option was timed. They differ in what can go wrong.
 | --- | --- | --- |
 | Newly rejected records | They enter their book at once, hidden, and are dropped with the append. | Holding their file in the inbox needs a second set of rules for backups, drops and erasures, and appends without rows. |
 | Replayed records | They leave their book at the seal. | Putting them back fails once the file of the rest has been merged or discarded. Two commands, rows first, need no new rule, but a writer that dies between them leaves records that are both rows and listed. |
-| A reset | It takes the unsealed appends back, and then sets the offset. | Keeping the rows and forgetting only their offsets survives a lost file. But after a reset forwards, a lock gets the new offset, and rows from before it are sealed later and carried. |
+| A reset | The unsealed rows stay, but their loss no longer moves that partition. Users get the lower of their first offset and the reset's. | If their offsets are simply forgotten, a lock gets the new offset after a reset forwards, and rows from before it are sealed later and carried. Taking them back lost data, as told below. |
 | Commits without rows | They join the latest append of any of the table's streams. | A record for each grows without bound while seals stand still. One sequence for each topic goes wrong when a stream's name moves to another topic, since offsets belong to topics and rejected records to names. |
 
-The price is that a reset or a lost file makes the table's other streams read their last second again.
+The price is that a lost file makes the table's other streams read their last second again.
 
 ## The simulation
 
@@ -26,6 +26,8 @@ It had never lost a file or reset a stream. Seeds from 7 × 2^48 now do both, an
 
 ## Wrong turns
 
+- At first a reset took the unsealed appends back, since that is exact and they were never acknowledged. An independent tester, which was a model, lost 200 of 230 rows that way: no store ran, Kafka's retention passed the rows,
+  and the stream's error asked for a reset. The inbox had their only copy. We had thought of this, and judged it too rare. The simulation's Kafka forgets nothing, so it could not object.
 - The first version of the replay checked its inputs with the method that also lets go of their files. The records stayed listed, and their objects were deleted a minute later.
   A test that compares the needed files with storage caught it. The simulation had not, and now checks those files too.
 - The simulation's ledger first took an erasure's discarded records for lost ones. An erasure also counts unsealed records, which may be read again, so the check allows a range.

@@ -6,8 +6,9 @@
 
 **Cause.** An append in the inbox remembered where it began. Positions were worked out from that, also when a reset had come since.
 
-**Fix.** A reset first takes back the unsealed appends of its partitions. [The design](../taking-appends-back.md) says why they cannot stay.
+**Fix.** A reset marks those beginnings as outranked. A loss never returns to them, and they can only lower the position that users get.
+[The first fix](../taking-appends-back.md#wrong-turns) dropped the unsealed rows, which lost those that Kafka no longer had.
 
-**Tests.** `InboxRulesTest.aResetOutranksUnsealedRows`, and `SimulationTest.everyPromiseHoldsWhileUnsealedRowsAreLostResetAndReplayed`.
+**Tests.** `InboxRulesTest.aResetOutranksUnsealedRows`, `aResetKeepsUnsealedRowsThatKafkaMayHaveNoMore`, and `SimulationTest.everyPromiseHoldsWhileUnsealedRowsAreLostResetAndReplayed`.
 
-**Cost.** Such a reset restarts all the table's tasks. The fix needs version 5 of the rules.
+**Cost.** A reset forwards shows in `committed` only once the rows before it are sealed. The fix needs version 5 of the rules.

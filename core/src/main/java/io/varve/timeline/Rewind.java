@@ -21,6 +21,7 @@ public record Rewind(long since, List<Position> positions, List<Counts> counts) 
    * Where a partition was to be read next, in the parts of a {@code LogPosition}.
    *
    * @param epochStart null if that had no trace
+   * @param outranked whether the partition has been reset since, and so never goes back here
    */
   public record Position(
       String topicId,
@@ -28,7 +29,15 @@ public record Rewind(long since, List<Position> positions, List<Counts> counts) 
       long offset,
       int epoch,
       @Nullable Long epochStart,
-      int print) {}
+      int print,
+      boolean outranked) {
+    private Position outrankedIfIn(String topic, Set<Integer> partitions) {
+      boolean reset = topicId.equals(topic) && partitions.contains(partition);
+      return reset
+          ? new Position(topicId, partition, offset, epoch, epochStart, print, true)
+          : this;
+    }
+  }
 
   /** How many records a stream had skipped. */
   public record Counts(String stream, long rejected, long filtered) {}
@@ -37,7 +46,10 @@ public record Rewind(long since, List<Position> positions, List<Counts> counts) 
   public Rewind and(Rewind later) {
     return new Rewind(
         Math.min(since, later.since),
-        firstOfEach(positions, later.positions, each -> List.of(each.topicId, each.partition)),
+        firstOfEach(
+            positions,
+            later.positions,
+            each -> each.outranked ? each : List.of(each.topicId, each.partition)),
         firstOfEach(counts, later.counts, Counts::stream));
   }
 
@@ -48,9 +60,11 @@ public record Rewind(long since, List<Position> positions, List<Counts> counts) 
     return List.copyOf(first.values());
   }
 
-  public boolean movesAny(String topicId, Set<Integer> partitions) {
-    return positions.stream()
-        .anyMatch(each -> each.topicId.equals(topicId) && partitions.contains(each.partition));
+  public Rewind afterResetOf(String topicId, Set<Integer> partitions) {
+    return new Rewind(
+        since,
+        positions.stream().map(each -> each.outrankedIfIn(topicId, partitions)).toList(),
+        counts);
   }
 
   public Rewind withoutCountsOf(String stream) {

@@ -232,11 +232,8 @@ final class BrokenRulesTest {
         "timeline/catalog/TakeBackRules",
         "dropSince(name, firstCommitOf(undone))",
         "dropSince(name, Long.MAX_VALUE)"),
-    SETBACK_A_RESET_LEAVES_THE_INBOX(
-        Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
-        "timeline/catalog/TakeBackRules",
-        "rewindOf(each).movesAny(topicId, partitions)",
-        "false"),
+    SETBACK_A_LOSS_UNDOES_A_RESET(
+        Promise.NO_ROW_COUNTS_TWICE, "timeline/catalog/TakeBackRules", "!then.outranked()", "true"),
     UNIQUE_ONE_ROUND_IS_ENOUGH(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/catalog/CarryRules",

@@ -41,6 +41,9 @@ final class Repeats {
     /** The reset since which another copy stands for its record. */
     long succeededAt = Row.NEVER;
 
+    /** A reset that came while it was unsealed. If it is then lost, it is not read again. */
+    long outrankedAt = Row.NEVER;
+
     Copy(Row row, int source, long position, long revision) {
       this.row = row;
       this.source = source;
@@ -110,7 +113,7 @@ final class Repeats {
 
   void append(long commit, int source, long from, long to) {
     for (Copy copy : sentBy(source, from, to)) {
-      if (copy.pushedAt != Row.NEVER) {
+      if (copy.pushedAt != Row.NEVER || copy.skippedAt != Row.NEVER) {
         world.broken(Promise.NO_ROW_COUNTS_TWICE, copy.row + " is committed again at " + commit);
       }
       copy.pushedAt = commit;
@@ -124,7 +127,7 @@ final class Repeats {
 
   void seal(long commit, long through) {
     world.count("seals");
-    reads.sealed(through);
+
     while (!inbox.isEmpty() && inbox.getFirst().pushedAt <= through) {
       seal(commit, inbox.removeFirst());
     }
@@ -174,6 +177,7 @@ final class Repeats {
     for (Copy copy : inbox.stream().filter(chosen).toList()) {
       inbox.remove(copy);
       copy.pushedAt = Row.NEVER;
+      copy.skippedAt = copy.outrankedAt;
       if (copy.source == Row.REPLAYED) {
         copies.remove(copy);
       }
@@ -182,17 +186,20 @@ final class Repeats {
 
   /** Every record from a new offset on is due once more, and none before it. */
   void reset(long commit, Map<Integer, Long> offsets) {
-    long since = reads.firstUnsealedOf(offsets.keySet());
-    world.count(since == Row.NEVER ? "resets" : "resets beside unsealed rows");
-    readAgain(since);
+
     for (Copy copy : List.copyOf(copies)) {
       Long offset = offsets.get(copy.source);
       if (offset == null || copy.succeededAt != Row.NEVER) {
         continue;
       }
-      if (copy.position < offset && copy.settledAt() == Row.NEVER) {
+      if (inbox.contains(copy)) {
+        world.count("resets beside unsealed rows");
+        copy.outrankedAt = commit;
+      }
+      boolean due = copy.pushedAt == Row.NEVER && copy.skippedAt == Row.NEVER;
+      if (copy.position < offset && due) {
         copy.skippedAt = commit;
-      } else if (copy.position >= offset && copy.settledAt() != Row.NEVER) {
+      } else if (copy.position >= offset && !due) {
         copy.succeededAt = commit;
         copies.add(new Copy(copy.row, copy.source, copy.position, copy.revision));
         copies.getLast().dueAt = commit;
@@ -292,8 +299,8 @@ final class Repeats {
     for (Copy copy : copies) {
       if (copy.source < Row.REPLAYED
           && copy.dueAt < lock
-          && lock < copy.succeededAt
-          && (copy.position < nextOfSource.applyAsLong(copy.source)) != (copy.settledAt() < lock)) {
+          && lock < Math.min(copy.succeededAt, copy.skippedAt)
+          && (copy.position < nextOfSource.applyAsLong(copy.source)) != (copy.sealedAt < lock)) {
         world.broken(
             Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
             "The positions of lock " + lock + " misplace " + copy.row);

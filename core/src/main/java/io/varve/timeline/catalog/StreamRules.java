@@ -187,9 +187,7 @@ final class StreamRules {
       throw Refusal.conflict(
           "Stream " + name + " is not reading a topic: reset it without naming partitions");
     }
-    if (new TakeBackRules(state, files).makeWayForReset(table, topicId, offsets.keySet())) {
-      replaceTasks(table);
-    }
+    new TakeBackRules(state, files).noteReset(table, topicId, offsets.keySet());
     new TreeMap<>(offsets)
         .forEach((partition, offset) -> {
           if (partition < 0

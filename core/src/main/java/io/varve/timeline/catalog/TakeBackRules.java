@@ -88,7 +88,8 @@ record TakeBackRules(State state, FileRules files) {
         next.offset(),
         next.epoch(),
         trace == null ? null : trace.epochStart(),
-        next.print());
+        next.print(),
+        false);
   }
 
   private static LogPosition unpack(Rewind.Position kept) {
@@ -124,10 +125,15 @@ record TakeBackRules(State state, FileRules files) {
     return state.done();
   }
 
-  /** A reset outranks every earlier append. Says whether the table's tasks must start again. */
-  boolean makeWayForReset(String table, String topicId, Set<Integer> partitions) {
-    return state.rules.since(Rules.V5)
-        && !takeBack(table, each -> rewindOf(each).movesAny(topicId, partitions), LOST).isEmpty();
+  /** A reset outranks every earlier append. Their rows stay, since Kafka may have them no more. */
+  void noteReset(String name, String topicId, Set<Integer> partitions) {
+    for (Inbox.Append append : state.table(name).inbox().appends()) {
+      if (append.read() != null && state.rules.since(Rules.V5)) {
+        TableView table = state.table(name);
+        Rewind rewind = rewindOf(append).afterResetOf(topicId, partitions);
+        state.put(table.with(table.inbox().with(append.with(rewind))));
+      }
+    }
   }
 
   /**
@@ -191,7 +197,27 @@ record TakeBackRules(State state, FileRules files) {
 
   /** The positions and counts that users are told of, which leave out what is not sealed. */
   static TableBook sealedBook(State state, String table) {
-    return bookBefore(state, table, state.table(table).inbox().appends());
+    List<Inbox.Append> unsealed = state.table(table).inbox().appends();
+    TableBook book = bookBefore(state, table, unsealed);
+    for (Inbox.Append append : unsealed) {
+      for (Rewind.Position start : rewindOf(append).positions()) {
+        book = start.outranked() ? notPast(start, book) : book;
+      }
+    }
+    return book;
+  }
+
+  /** A reset forwards shows only once the rows that it has passed are sealed. */
+  private static TableBook notPast(Rewind.Position start, TableBook book) {
+    TableBook.Offset now = requireNonNull(book.offset(start.topicId(), start.partition()));
+    if (now.committed() <= start.offset()) {
+      return book;
+    }
+    // An end of the log that no writer has found yet must still show as that.
+    return now.reached() == null
+        ? book.withPosition(start.topicId(), start.partition(), unpack(start))
+        : book.with(
+            new TableBook.Offset(now.partition(), now.next(), start.offset(), null, null, null));
   }
 
   /** The files that users are told of. So no merge or replay takes the others. */
@@ -209,7 +235,9 @@ record TakeBackRules(State state, FileRules files) {
     for (Inbox.Append append : appends.reversed()) {
       Rewind rewind = rewindOf(append);
       for (Rewind.Position then : rewind.positions()) {
-        book = book.withPosition(then.topicId(), then.partition(), unpack(then));
+        if (!then.outranked()) {
+          book = book.withPosition(then.topicId(), then.partition(), unpack(then));
+        }
       }
       for (Rewind.Counts then : rewind.counts()) {
         var counts =

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the simulation leaves out for unique tables: drops, restores, lost files and retention. */
@@ -258,25 +259,43 @@ final class InboxRulesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 5, 20, 500})
-  void aResetOutranksUnsealedRows(long offset) {
+  @CsvSource({"0, 0", "5, 5", "20, 13", "500, 13"})
+  void aResetOutranksUnsealedRows(long offset, long sealedBelow) {
+    resetBesideUnsealedRows(offset);
+
+    assertThat(world.offsets()).containsEntry(0, sealedBelow);
+    assertThat(positionOfALock()).containsEntry(0, sealedBelow);
+    commitWithABadRecord(new FakeWriter(world, 0));
+    commitRowsAndABadRecord();
+
+    loseTheFirstAppend();
+    assertThat(world.offsets()).containsEntry(0, offset);
+    assertThat(new FakeWriter(world, 0).readOffset()).isEqualTo(offset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, Command.ResetStream.EARLIEST, Command.ResetStream.LATEST})
+  void aResetKeepsUnsealedRowsThatKafkaMayHaveNoMore(long offset) {
+    resetBesideUnsealedRows(offset);
+
+    assertThat(positionOfALock()).containsEntry(0, 13L);
+    world.done(sealOfAll());
+    assertThat(world.rows()).hasSize(20);
+    assertThat(world.offsets()).containsEntry(0, offset);
+  }
+
+  /** Offsets 0 to 12 are sealed, and 13 to 25 wait. */
+  private void resetBesideUnsealedRows(long offset) {
     startStream(1);
     commitRowsAndABadRecord();
     world.done(sealOfAll());
     commitRowsAndABadRecord();
-    Command.Seal late = sealOfAll();
-    var discard =
-        new Command.DiscardAppend(TABLE, world.table().inbox().appends().getFirst().firstOrigin());
-
     world.done(new Command.ResetStream(world.request(), TABLE, World.STREAM, Map.of(0, offset)));
+  }
 
-    assertThat(world.offsets()).containsEntry(0, offset);
+  private @Nullable Map<Integer, Long> positionOfALock() {
     long lock = world.lock(World.THE_HOUR);
-    assertThat(requireNonNull(world.catalog.image().positionsAt(lock)).streams())
-        .containsEntry(World.STREAM, Map.of(0, offset));
-    world.refuses(late, Reason.CONFLICT);
-    world.refuses(discard, Reason.CONFLICT);
-    assertThat(new FakeWriter(world, 0).readOffset()).isEqualTo(offset);
+    return requireNonNull(world.catalog.image().positionsAt(lock)).streams().get(World.STREAM);
   }
 
   @Test
