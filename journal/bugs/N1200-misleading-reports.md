@@ -9,3 +9,5 @@
 | N1231 | `up --set` on a running cluster said only that it was up. The lake's first example then got 403. | It names what running nodes keep until they restart. | `ClusterFolderTest` |
 
 The tests call methods that the fixes added, so they were not seen to fail. Each symptom had been seen on real processes.
+
+N1204's first fix took a router for granted. A replica that needed over 10 s to start, in a test's cluster without one, then failed CI on a busy machine.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import io.varve.base.NoteFile;
 import io.varve.bench.rig.Processes;
+import io.varve.cluster.FileCheck;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Identity;
 import io.varve.cluster.node.NodeConfig;
@@ -14,8 +15,10 @@ import io.varve.cluster.node.NodeServer;
 import io.varve.cluster.node.Role;
 import io.varve.cluster.node.Secrets;
 import io.varve.meta.MetaNode;
+import io.varve.segment.EncodedSegment;
+import io.varve.segment.SegmentWriter;
+import io.varve.segment.column.RowBatchBuilder;
 import io.varve.timeline.ObjectKeys;
-import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
 import java.nio.file.Files;
@@ -324,12 +327,18 @@ class RestoreTest extends OnReplicas {
     assertThat(aside).doesNotExist();
   }
 
-  /** A restore looks for the files. */
+  /** They are real segments, since a restore checks their contents. */
   private void pushFiles(int batches) {
+    RowBatchBuilder rows = new RowBatchBuilder(MetaUser.SCHEMA.types());
+    for (long time = 0; time < MetaUser.ROWS_A_SEGMENT; time++) {
+      rows.putLong(0, time);
+      rows.endRow();
+    }
+    EncodedSegment segment = SegmentWriter.write(MetaUser.SCHEMA, rows.build());
     for (int i = 0; i < batches; i++) {
-      StoredSegment segment = router.segment(0);
-      cluster.objects().put(segment.file().key(), new byte[(int) segment.file().length()]);
-      producer.push(segment);
+      String key = router.meta().session().nextObjectKey();
+      cluster.objects().put(key, segment.bytes());
+      producer.push(FileCheck.placed(key, 0, segment));
     }
   }
 

@@ -190,7 +190,7 @@ public final class Launcher {
   /** Waits until at most {@code allowed} of the nodes have not arrived, and returns those. */
   private List<Member> await(List<Member> nodes, int allowed, Predicate<Member> arrived) {
     List<Member> behind = new ArrayList<>(nodes);
-    var problems = new StartProblems(this::problem, System.nanoTime());
+    var problems = new StartProblems(() -> StartProblems.of(file()), System.nanoTime());
     BooleanSupplier done =
         () -> {
           problems
@@ -210,11 +210,6 @@ public final class Launcher {
                   START_LIMIT.toSeconds(), behind.stream().map(Member::name).toList(), logs()));
     }
     return behind;
-  }
-
-  private Optional<String> problem() {
-    ClusterFile cluster = file();
-    return new HealthProbe(cluster).problem(cluster.nodes(Role.ROUTER).getFirst());
   }
 
   private void checkRunning(Member node) {

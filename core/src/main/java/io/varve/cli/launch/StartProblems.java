@@ -1,5 +1,6 @@
 package io.varve.cli.launch;
 
+import io.varve.cluster.node.Role;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -16,6 +17,13 @@ final class StartProblems {
   StartProblems(Supplier<Optional<String>> status, long nowNanos) {
     this.status = status;
     this.askedNanos = nowNanos;
+  }
+
+  /** What the first router says is wrong, if there is one and it answers. */
+  static Optional<String> of(ClusterFile cluster) {
+    return cluster.nodes(Role.ROUTER).stream()
+        .findFirst()
+        .flatMap(router -> new HealthProbe(cluster).problem(router));
   }
 
   /** The cluster's problem, if it is time to ask and the problem has changed. */
