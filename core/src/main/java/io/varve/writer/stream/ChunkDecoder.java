@@ -59,16 +59,7 @@ final class ChunkDecoder {
    * @return null if the rows grow far larger than the records, which must then come in fewer at a
    *     time. One alone is always decoded.
    */
-  @Nullable DecodedRecords decodeIfSmall(List<SourceRecord> records, long nowMillis) {
-    return decode(records, nowMillis, SPARE_BYTES);
-  }
-
-  DecodedRecords decode(List<SourceRecord> records, long nowMillis) {
-    return Objects.requireNonNull(decode(records, nowMillis, Long.MAX_VALUE / 2));
-  }
-
-  private @Nullable DecodedRecords decode(
-      List<SourceRecord> records, long nowMillis, long spareBytes) {
+  @Nullable DecodedRecords decode(List<SourceRecord> records, long nowMillis) {
     int count = Math.clamp(records.size() / MIN_SLICE_RECORDS, 1, threads);
     while (readers.size() < count) {
       readers.add(new RecordReader(schema));
@@ -81,7 +72,7 @@ final class ChunkDecoder {
           records.subList(records.size() * nth / count, records.size() * (nth + 1) / count);
       parsing.add(
           CompletableFuture.supplyAsync(
-              () -> parse(own, reader, spareBytes), nth == count - 1 ? Runnable::run : helpers));
+              () -> parse(own, reader), nth == count - 1 ? Runnable::run : helpers));
     }
     List<Slice> slices =
         parsing.stream().map(CompletableFuture::join).flatMap(Optional::stream).toList();
@@ -111,8 +102,8 @@ final class ChunkDecoder {
         .orElse(null);
   }
 
-  private Optional<Slice> parse(List<SourceRecord> records, RecordReader reader, long spareBytes) {
-    long room = spareBytes + (long) CELL_BYTES * schema.columns().size() * records.size();
+  private Optional<Slice> parse(List<SourceRecord> records, RecordReader reader) {
+    long room = SPARE_BYTES + (long) CELL_BYTES * schema.columns().size() * records.size();
     for (SourceRecord record : records) {
       room += (long) GROWTH * record.value().length;
     }

@@ -55,6 +55,9 @@ final class RejectRewriter {
   /** Bounds the rows of one step, which short records in a wide table would not. */
   private static final int MAX_CELLS = 4 * StreamTask.MAX_CHUNK_CELLS;
 
+  /** So does this, where derived or JSON values are far larger than their records. */
+  private static final long MAX_HELD_BYTES = 2 * GROUP_BYTES;
+
   private static final String MAY_BE_THERE =
       "It can be read now, but its time has been or is being replaced with rows from elsewhere. If those include it, discard it. If not, replay with ?ignoreReplaces=true";
 
@@ -149,16 +152,18 @@ final class RejectRewriter {
     List<RowBatch> taken = new ArrayList<>(List.of(RowBatch.empty(schema.types())));
     List<RejectedRecord> left = new ArrayList<>();
     int done = 0;
+    long heldBytes = 0;
     long filtered = 0;
     int maxBuckets = StreamTask.maxBuckets(schema);
     int step = StreamTask.MAX_CHUNK_CELLS / width;
     Set<Long> buckets = new HashSet<>();
     while (done < records.size()
         && (long) (done - left.size()) * width < MAX_CELLS
+        && heldBytes < MAX_HELD_BYTES
         && buckets.size() < maxBuckets) {
       List<RejectedRecord> some = records.subList(done, Math.min(records.size(), done + step));
       DecodedRecords chunk = decoder.decode(schemas.resolve(some), nowMillis);
-      if (chunk.rows().buckets().length > maxBuckets) {
+      if (chunk == null || chunk.rows().buckets().length > maxBuckets) {
         step = some.size() / 2;
         continue;
       }
@@ -172,6 +177,7 @@ final class RejectRewriter {
       }
       Arrays.stream(chunk.rows().buckets()).forEach(buckets::add);
       taken.add(chunk.rows().rows());
+      heldBytes += chunk.rows().rows().heapBytes();
       filtered += chunk.filtered();
       left.addAll(asFirstRejected(chunk.rejects(), some));
       done += some.size();

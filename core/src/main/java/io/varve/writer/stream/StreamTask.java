@@ -278,7 +278,7 @@ public final class StreamTask {
     }
     long cells = (long) records.records().size() * schema.columns().size();
     DecodedRecords chunk =
-        cells > MAX_CHUNK_CELLS ? null : decoder.decodeIfSmall(records.records(), readingMillis());
+        cells > MAX_CHUNK_CELLS ? null : decoder.decode(records.records(), readingMillis());
     // An heir first reads what it owes.
     if (chunk != null && (lookingAhead || (caughtUp && decoder.objection() != null))) {
       lookAhead();

@@ -1,13 +1,19 @@
 package io.varve.writer.stream;
 
+import static io.varve.writer.stream.WriterRig.STREAM;
 import static io.varve.writer.stream.WriterRig.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.cluster.metadata.CommandSink;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Transform;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.writer.env.WriterEnv;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -51,5 +57,43 @@ final class GrowingRecordsTest {
 
     assertThat(rig.committed()).isEqualTo(IDS);
     assertThat(rig.meta.applied(Command.CommitAppend.class)).hasSizeGreaterThan(6);
+  }
+
+  @Test
+  void soDoesAReplay() {
+    define("1 / (id - id) = 0");
+    rig.withStream();
+    produce();
+    rig.meta.done(new Command.DeleteStream(rig.request(), TABLE, STREAM));
+    define(null);
+    rig.withStream();
+    WriterEnv env = rig.env();
+    CommandSink atOnce =
+        command -> {
+          CompletableFuture<Outcome> outcome = rig.meta.submit(command);
+          rig.loop.run(100);
+          return outcome;
+        };
+    var rewriter =
+        new RejectRewriter(
+            new WriterEnv(env.background(), env.objects(), atOnce, env.objectKeys(), env.metrics()),
+            new StreamKeys(List.of()),
+            rig::request);
+
+    while (!rig.progress().rejectedFiles().isEmpty()) {
+      assertThat(
+              rewriter
+                  .replay(
+                      rig.table(),
+                      STREAM,
+                      rig.progress().rejectedFiles(),
+                      List.of(),
+                      List.of(),
+                      0,
+                      0)
+                  .rows())
+          .isBetween(1L, RECORDS / 2L);
+    }
+    assertThat(rig.committed()).isEqualTo(IDS);
   }
 }
