@@ -9,6 +9,7 @@
 - `FileKind` lists what is safe: a format's ending or none, and a few markers. A backfill of an interval refuses any other name.
 - Every manifest is opened, and binds all files at and below its folder. Another program's `manifest.json` has other keys, and binds nothing.
 - A running export's drafts count, and so does `_temporary/` above a partition.
+- `load` and `backfill` refuse a draft such as `10.csv.part` also when it is named, as a shell's `*` does.
 
 | Option | Verdict |
 | --- | --- |
@@ -19,4 +20,4 @@
 
 **What cannot be seen.** A writer that writes text under its final name, or that has not begun a file yet, leaves no sign.
 
-**Test.** `DataFilesTest`. **Cost.** A folder with other files beside its rows must be tidied before it can replace an interval. A request makes one more listing of uploads, and one for each level of partitions.
+**Tests.** `DataFilesTest` and `RerunsTest.aShellsPatternDoesNotBringInTheDraftOfAnExport`. **Cost.** A folder with other files beside its rows must be tidied before it can replace an interval. A request makes one more listing of uploads, and one for each level of partitions.

@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -70,9 +71,10 @@ public record Backfill(
     for (Path path : named) {
       if (Files.isDirectory(path)) {
         Path folder = Disk.at(path, path::toRealPath);
+        Path base = withItsPartitions(path, folder);
         List<Path> found =
             DataFiles.in(place -> LakeFolder.local(Path.of(place)), folder.toString()).stream()
-                .map(file -> folder.resolve(file.name()))
+                .map(file -> base.resolve(file.name()))
                 .toList();
         files.addAll(found);
         partitioned.addAll(found);
@@ -81,6 +83,17 @@ public record Backfill(
       }
     }
     return new Backfill(api, table, files, partitioned, kind, allowed, parallel, output);
+  }
+
+  /** A folder's real path, unless a link on the way to it is named like a partition. */
+  private static Path withItsPartitions(Path named, Path real) {
+    for (Path step = named.toAbsolutePath(); step != null; step = step.getParent()) {
+      if (Files.isSymbolicLink(step) && String.valueOf(step.getFileName()).contains("=")) {
+        Path plain = named.toAbsolutePath().normalize();
+        return Files.exists(plain) && Disk.at(plain, plain::toRealPath).equals(real) ? plain : real;
+      }
+    }
+    return real;
   }
 
   /** Replaces exactly the rows of the export that wrote this lock file. */
@@ -93,8 +106,8 @@ public record Backfill(
     FileBatches batches = batchesFor(lock.interval());
     var _ = check(batches);
     try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
-      if (!isOf(lock, log)) {
-        begin(lock, batches, log);
+      if (!isOf(lock.toString(), log)) {
+        begin(lock.toString(), batches, log);
       }
       if (lock.isHeld(api)) {
         replace(lock, batches, log);
@@ -109,29 +122,45 @@ public record Backfill(
     FileBatches batches = batchesFor(interval);
     long rows = check(batches);
     TableNow now = TableNow.of(api, table);
-    Path lockFile =
-        Disk.stateFile("backfill", now.cluster(), table, interval, FileBatches.realPaths(files));
-    String contents = "%d %d %d".formatted(now.id(), rows, FileBatches.size(files));
-    try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"));
-        SentLog done = SentLog.open(Path.of(lockFile + ".done"))) {
+    List<Path> paths = FileBatches.realPaths(files);
+    List<String> digests = paths.parallelStream().map(file -> Disk.digest(file, "")).toList();
+    String bytes = Disk.digestOf(digests.stream().sorted().toList());
+    // A lock is right only for the files, and the wait for streams, that it was taken for.
+    String run = bytes + " " + Disk.digestOf(paths, digests, consent.ignoreStreams());
+    Function<Object, Path> stateOf = subject -> Disk.stateFile("backfill", now.cluster(), table, interval, subject);
+    var earlier =
+        new EarlierBackfills(
+            Path.of(stateOf.apply(bytes) + ".done"),
+            Long.toString(now.id()),
+            Path.of(stateOf.apply(paths) + ".done"),
+            rows + " " + FileBatches.size(files));
+    Path lockFile = stateOf.apply(paths.stream().sorted().toList());
+    try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
       Lock lock = Lock.resume(api, lockFile, table, interval);
-      if (lock == null) {
+      if (lock == null && Files.exists(lockFile)) {
         // A run may have been killed just after its commit.
-        if (Files.exists(lockFile) && Lock.isCommit(Lock.read(lockFile).end(api))) {
-          noteDone(done, contents, storedRows(Lock.read(lockFile), rows));
+        Lock ended = Lock.read(lockFile);
+        if (isOf(ended + " " + bytes, log) && Lock.isCommit(ended.end(api))) {
+          earlier.note(storedRows(ended, rows));
+        }
+      }
+      if (lock == null || !isOf(lock + " " + run, log)) {
+        if (lock != null) {
+          output.note("An interrupted backfill had other files or options, so this is a new one.");
+          Lock.release(api, lock.id());
         }
         lock = Lock.take(api, table, interval, LEASE, !consent.ignoreStreams());
+        begin(lock + " " + run, batches, log);
         lock.write(lockFile, false);
-        begin(lock, batches, log);
       }
       try {
         if (!consent.overwrite()) {
           guards(lock).requireNoRows();
         }
-        if (!consent.again() && contents.equals(done.title())) {
-          guards(lock).requireUnchanged(done.batches() == 0 ? rows : Long.parseLong(done.line(0)));
+        if (!consent.again()) {
+          earlier.rowsLeft(rows).ifPresent(guards(lock)::requireUnchanged);
         }
-        noteDone(done, contents, replace(lock, batches, log));
+        earlier.note(replace(lock, batches, log));
       } catch (VarveException failure) {
         if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus() && lock.isHeld(api)) {
           Lock.release(api, lock.id());
@@ -141,12 +170,6 @@ public record Backfill(
     }
     Disk.delete(lockFile);
     Disk.delete(Path.of(lockFile + ".sent"));
-  }
-
-  private static void noteDone(SentLog done, String contents, long storedRows) {
-    done.restart(contents);
-    var _ = done.admit(0, Long.toString(storedRows));
-    done.sync();
   }
 
   /**
@@ -168,12 +191,12 @@ public record Backfill(
   }
 
   /** The title ends with the table's width, on which the parts depend, except up to 0.2.0. */
-  private static void begin(Lock lock, FileBatches batches, SentLog log) {
-    log.restart(lock + " " + batches.width());
+  private static void begin(String upload, FileBatches batches, SentLog log) {
+    log.restart(upload + " " + batches.width());
   }
 
-  private static boolean isOf(Lock lock, SentLog log) {
-    return String.valueOf(log.title()).startsWith(lock.toString());
+  private static boolean isOf(String upload, SentLog log) {
+    return String.valueOf(log.title()).startsWith(upload);
   }
 
   private static int widthAtFirst(FileBatches batches, SentLog log) {

@@ -58,7 +58,11 @@ final class Disk {
     Path folder =
         Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", home + "/.local/state"), "varve");
     return at(folder, () -> Files.createDirectories(folder))
-        .resolve(kind + "-" + digest(Arrays.toString(subject).getBytes(UTF_8)));
+        .resolve(kind + "-" + digestOf(subject));
+  }
+
+  static String digestOf(Object... subject) {
+    return digest(Arrays.toString(subject).getBytes(UTF_8));
   }
 
   static List<Path> list(Path folder) {

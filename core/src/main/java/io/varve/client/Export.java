@@ -44,12 +44,10 @@ public final class Export {
   public void locked(Interval interval, Path path, Duration lease) {
     Path lockFile = Path.of(path + ".lock");
     try (ExportFile file = new ExportFile(path, table, schema)) {
-      Lock lock = Lock.resume(api, lockFile, table, interval);
-      if (lock == null) {
-        lock = Lock.take(api, table, interval, lease, false);
-        lock.write(lockFile, true);
-        Disk.delete(Path.of(lockFile + ".sent"));
-      }
+      endEarlierLock(lockFile, interval);
+      Lock lock = Lock.take(api, table, interval, lease, false);
+      lock.write(lockFile, true);
+      Disk.delete(Path.of(lockFile + ".sent"));
       output.note("Holding lock " + lock.id() + ". To give it up: varve unlock " + lock.id());
       long rows = new Copy(new TableQueries(api, table, lock.context()), file).of(interval, true);
       file.publish();
@@ -57,6 +55,21 @@ public final class Export {
       output.result("Exported " + Output.rows(rows) + " to " + path);
       output.note("To put them back: varve backfill " + table + " FIXED_FILE --lock " + lockFile);
     }
+  }
+
+  /** It lacks the rows that came since. Once its export has finished, someone may be using it. */
+  private void endEarlierLock(Path lockFile, Interval interval) {
+    Lock earlier = Lock.resume(api, lockFile, table, interval);
+    if (earlier == null) {
+      return;
+    }
+    if (!Lock.isOfUnfinishedExport(lockFile)) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "An earlier export to this file has finished, and still holds its lock. Backfill its rows with --lock %s, or first run: varve unlock %d"
+              .formatted(lockFile, earlier.id()));
+    }
+    Lock.release(api, earlier.id());
   }
 
   /** Exports without a lock, and fails if a replace could have mixed two versions into the file. */

@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import java.util.regex.Pattern;
 import io.varve.base.Interval;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
@@ -34,6 +35,9 @@ final class FileBatches {
 
   /** Reading a slice takes up to about this much heap. */
   private static final long HEAP_A_READER = 80 << 20;
+
+  /** A shell's {@code *} names it along with the finished files. */
+  private static final Pattern EXPORTS_DRAFT = Pattern.compile("(?i)\\.(csv|json|jsonl|ndjson|parquet|gz)\\.part$");
 
   /** Several files at a time hide the wait for each one's answer, when they are small. */
   private static final int MAX_FILES_AT_A_TIME = 4;
@@ -79,6 +83,10 @@ final class FileBatches {
       if (Files.exists(file) && !Files.isRegularFile(file)) {
         throw VarveException.badInput(
             file + ": it is a folder or a pipe: name the files themselves");
+      }
+      if (EXPORTS_DRAFT.matcher(file.toString()).find()) {
+        throw VarveException.badInput(
+            file + ": its name shows an export or a download that did not finish. If it is whole, rename it");
       }
       if (!real.add(Disk.at(file, file::toRealPath))) {
         throw VarveException.badInput(file + ": it is named twice");

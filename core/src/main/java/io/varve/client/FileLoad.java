@@ -1,5 +1,7 @@
 package io.varve.client;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.varve.schema.Column;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -72,7 +74,6 @@ final class FileLoad {
   private final String ofTheseBytes;
   private final InFlight<Boolean> sending;
   private final long[] nextSeqs = new long[LANES];
-  private final List<Numbered> held = new ArrayList<>();
   private boolean marked;
   private int count;
   private long rows;
@@ -126,6 +127,9 @@ final class FileLoad {
     if (wasContinued()) {
       return skip();
     }
+    if (resumedAt > 1) {
+      requireUnchanged();
+    }
     job.batches().read(file, job.files(), width, this::offer);
     if (count < log.batches()) {
       throw changed();
@@ -133,6 +137,32 @@ final class FileLoad {
     sending.finish();
     markContinued(FINISHED);
     return loaded();
+  }
+
+  /** Ends a reading of the file. */
+  private static final class Enough extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /**
+   * Nothing is sent until every batch that an earlier run may have sent has proved unchanged. After
+   * a restore the table may lack them all, so they are read twice instead of held.
+   */
+  private void requireUnchanged() {
+    AtomicInteger index = new AtomicInteger();
+    try {
+      job.batches().read(file, job.files(), width, batch -> {
+        if (!log.admit(index.get(), batch.digest())) {
+          throw changed();
+        }
+        if (index.incrementAndGet() == resumedAt) {
+          throw new Enough();
+        }
+      });
+    } catch (Enough _) {
+      return;
+    }
+    throw changed();
   }
 
   /** The attempt's bytes are all in the table, but in lanes that this path cannot go on with. */
@@ -200,41 +230,46 @@ final class FileLoad {
     return batch;
   }
 
-  /** Nothing is sent until every batch that an earlier run may have sent has proved unchanged. */
   private void offer(Batch batch) {
     var next = new Numbered(count++, measure(batch));
     if (isInTable(next.index())) {
       // With batches skipped between them, the window would no longer keep a lane in order.
       sending.finish();
       pass(next);
+      admit(next);
     } else {
-      if (next.index() == 0) {
-        requireNew(batch.firstRows());
-      }
-      sending.makeRoom();
-      held.add(next);
+      add(next);
     }
-    if (!log.admit(next.index(), batch.digest())) {
+    if (next.index() == 0) {
+      // A table without the first batch must have no other.
+      sending.finish();
+      batch.firstRows().marks().forEach(this::mark);
+      FirstLines.of(file).marks().forEach(this::mark);
+    }
+  }
+
+  private void add(Numbered next) {
+    if (next.index() == 0) {
+      requireNew(next.batch().firstRows());
+    }
+    sending.makeRoom();
+    admit(next);
+    if (!marked) {
+      markContinued(BEGUN);
+      marked = true;
+    }
+    sending.start(() -> send(next));
+  }
+
+  private void admit(Numbered next) {
+    if (!log.admit(next.index(), next.batch().digest())) {
       throw changed();
     }
-    if (count >= log.batches() && !held.isEmpty()) {
-      if (!marked) {
-        markContinued(BEGUN);
-        marked = true;
-      }
-      held.forEach(each -> sending.start(() -> send(each)));
-      if (next.index() == 0 || next.index() < resumedAt) {
-        // A table without the first batch must have no other, and held ones may share a lane.
-        sending.finish();
-      }
-      held.clear();
-    }
-    if (next.index() == 0 && held.isEmpty()) {
-      for (String mark : batch.firstRows().marks()) {
-        if (nextSeq(job, markerOf(mark)) == 0) {
-          job.api().postRows(path(job, markerOf(mark), 0), job.batches().emptyBody());
-        }
-      }
+  }
+
+  private void mark(String start) {
+    if (nextSeq(job, markerOf(start)) == 0) {
+      job.api().postRows(path(job, markerOf(start), 0), job.batches().emptyBody());
     }
   }
 
@@ -250,6 +285,20 @@ final class FileLoad {
       for (Map.Entry<Integer, Object> value : values.entrySet()) {
         filter = filter.andEquals(job.batches().column(value.getKey()), value.getValue());
       }
+      return hasRow(filter);
+    }
+
+    @Override
+    public boolean hasRowWithNullsOr(Map<Integer, Object> values) {
+      Filter filter = new Filter("TRUE", List.of());
+      for (Map.Entry<Integer, Object> value : values.entrySet()) {
+        Column column = job.batches().column(value.getKey());
+        filter = value.getKey() == 0 ? filter.andEquals(column, value.getValue()) : filter.andNullOrEquals(column, value.getValue());
+      }
+      return hasRow(filter);
+    }
+
+    private boolean hasRow(Filter filter) {
       long commit = TableNow.of(job.api(), job.table()).commit();
       return new TableQueries(job.api(), job.table(), TableNow.atLeast(commit)).count(filter) > 0;
     }
@@ -267,7 +316,7 @@ final class FileLoad {
       throw repeats("it begins with the same rows as " + rival.file() + ", so they would");
     }
     var loads = new Loads();
-    boolean known = first.repeatsRowsOf(loads);
+    boolean known = first.repeatsRowsOf(loads) || FirstLines.of(file).repeatsLinesOf(loads, first) || first.repeatsNarrowerRowsOf(loads);
     if ((known || (job.label().isEmpty() && rival == null && first.mayRepeatUnmarkedRowsOf(loads)))
         // Another command may have begun with these very bytes meanwhile.
         && nextSeq(job, lane(producer, 0)) == 0) {

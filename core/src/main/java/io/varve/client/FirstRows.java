@@ -13,38 +13,44 @@ import java.util.TreeMap;
  * added at its end.
  *
  * @param digests of its first row, its first two and so on, as far as it has them
- * @param first the values of the first row, by column and without nulls
- * @param last the same of the last of those rows
+ * @param rows the values of those rows, by column and without nulls
  */
-record FirstRows(List<String> digests, Map<Integer, Object> first, Map<Integer, Object> last) {
+record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
   /** Files that agree in this many share their origin. */
-  private static final int ENOUGH = 64;
+  static final int ENOUGH = 64;
 
-  /** Nulls leave no trace, so that a column added to the table changes nothing. */
-  static FirstRows of(RowBatch rows) {
-    List<String> digests = new ArrayList<>();
-    Map<Integer, Object> last = new TreeMap<>();
-    Map<Integer, Object> first = new TreeMap<>();
-    String chain = "";
-    for (int row = 0; row < Math.min(ENOUGH, rows.rows()); row++) {
-      StringBuilder text = new StringBuilder(chain);
-      last.clear();
-      for (int column = 0; column < rows.width(); column++) {
-        Object cell = rows.value(column, row);
+  /** Nulls leave no trace, so that an added column changes nothing unless the file fills it. */
+  static FirstRows of(RowBatch batch) {
+    List<Map<Integer, Object>> rows = new ArrayList<>();
+    for (int row = 0; row < Math.min(ENOUGH, batch.rows()); row++) {
+      Map<Integer, Object> values = new TreeMap<>();
+      for (int column = 0; column < batch.width(); column++) {
+        Object cell = batch.value(column, row);
         if (cell != null) {
-          last.put(column, cell);
-          String value = String.valueOf(cell);
-          text.append(' ').append(column).append(' ').append(value.length()).append(' ');
-          text.append(value);
+          values.put(column, cell);
         }
       }
-      if (row == 0) {
-        first.putAll(last);
-      }
-      chain = Disk.digest(text.toString().getBytes(UTF_8));
-      digests.add(chain);
+      rows.add(values);
     }
-    return new FirstRows(digests, first, last);
+    return of(rows);
+  }
+
+  static FirstRows of(List<Map<Integer, Object>> rows) {
+    List<String> digests = new ArrayList<>();
+    for (Map<Integer, Object> row : rows) {
+      StringBuilder text = new StringBuilder(digests.isEmpty() ? "" : digests.getLast());
+      row.forEach((column, cell) -> {
+        String value = String.valueOf(cell);
+        text.append(' ').append(column).append(' ').append(value.length()).append(' ').append(value);
+      });
+      digests.add(Disk.digest(text.toString().getBytes(UTF_8)));
+    }
+    return new FirstRows(digests, rows);
+  }
+
+  /** What the file gave before the table had a column, and those after it. */
+  private FirstRows before(int column) {
+    return of(rows.stream().<Map<Integer, Object>>map(row -> new TreeMap<>(row).headMap(column)).toList());
   }
 
   /** What a table tells of the files that it was given. */
@@ -52,6 +58,9 @@ record FirstRows(List<String> digests, Map<Integer, Object> first, Map<Integer, 
     boolean isMarked(String mark);
 
     boolean hasRowWith(Map<Integer, Object> values);
+
+    /** Each of the columns has its value there, or is null. */
+    boolean hasRowWithNullsOr(Map<Integer, Object> values);
   }
 
   /** What a load leaves, in this order. The second spares most files every further question. */
@@ -63,17 +72,33 @@ record FirstRows(List<String> digests, Map<Integer, Object> first, Map<Integer, 
     return "opening " + digests.getFirst();
   }
 
+  boolean opensAFileOf(Table table) {
+    return table.isMarked(opening());
+  }
+
   /**
    * Whether the table has rows, and was given a file that {@link #overlaps} this one. A longer file
    * left no mark where this one ends, so the row itself is looked for.
    */
   boolean repeatsRowsOf(Table table) {
-    if (!table.isMarked(opening())) {
+    if (!opensAFileOf(table)) {
       return false;
     }
     return digests.reversed().stream().anyMatch(table::isMarked)
         ? table.hasRowWith(Map.of())
-        : digests.size() < ENOUGH && table.hasRowWith(last);
+        : digests.size() < ENOUGH && table.hasRowWith(rows.getLast());
+  }
+
+  /**
+   * The same, from before some columns were added. Releases up to 0.4.0 left no marks of {@link
+   * FirstLines}, and a Parquet file has none. One query spares most files a question for each column.
+   */
+  boolean repeatsNarrowerRowsOf(Table table) {
+    return table.hasRowWithNullsOr(rows.getFirst())
+        && rows.stream()
+            .flatMap(row -> row.keySet().stream())
+            .distinct()
+            .anyMatch(column -> column > 0 && before(column).repeatsRowsOf(table));
   }
 
   /**
@@ -81,7 +106,7 @@ record FirstRows(List<String> digests, Map<Integer, Object> first, Map<Integer, 
    * days, and 0.3.0 left none. That file may have had just this row, so no other is asked for.
    */
   boolean mayRepeatUnmarkedRowsOf(Table table) {
-    return !table.isMarked(opening()) && table.hasRowWith(first);
+    return !opensAFileOf(table) && table.hasRowWith(rows.getFirst());
   }
 
   /** Whether one file begins with the other's rows, as far as the digests go. */

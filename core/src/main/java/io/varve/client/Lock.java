@@ -50,16 +50,31 @@ public record Lock(long id, String table, Interval interval) {
     }
   }
 
+  /** A lock file's contents. */
+  private record Saved(Lock lock, boolean unfinished) {}
+
   static Lock read(Path file) {
-    return read(file, false);
+    return load(file).lock();
+  }
+
+  static boolean isOfUnfinishedExport(Path file) {
+    return load(file).unfinished();
   }
 
   /** Until its export has finished, any file beside a lock holds the rows of an earlier time. */
   static Lock readOfFinishedExport(Path file) {
-    return read(file, true);
+    Saved saved = load(file);
+    if (saved.unfinished()) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "The export that wrote "
+              + file
+              + " did not finish, so your files may lack rows. Run it again");
+    }
+    return saved.lock();
   }
 
-  private static Lock read(Path file, boolean finished) {
+  private static Saved load(Path file) {
     byte[] bytes =
         Disk.at(
             file,
@@ -68,27 +83,17 @@ public record Lock(long id, String table, Interval interval) {
                 return in.readNBytes(1 << 10);
               }
             });
-    Lock read;
-    boolean unfinished;
     try {
       Json lock = Json.parse(bytes);
-      unfinished = "true".equals(lock.get("unfinished").textOrNull());
-      read =
+      return new Saved(
           new Lock(
               lock.get("id").number(),
               lock.get("table").text(),
-              new Interval(lock.get("start").number(), lock.get("end").number()));
+              new Interval(lock.get("start").number(), lock.get("end").number())),
+          "true".equals(lock.get("unfinished").textOrNull()));
     } catch (VarveException | NumberFormatException _) {
       throw VarveException.badInput(file + " is not the .lock file of an export");
     }
-    if (finished && unfinished) {
-      throw new VarveException(
-          ErrorCode.CONFLICT,
-          "The export that wrote "
-              + file
-              + " did not finish, so your files may lack rows. Run it again");
-    }
-    return read;
   }
 
   /** The lock in the file, if it is still held on just these rows. */

@@ -48,6 +48,16 @@ class FirstRowsTest {
     assertThat(file(40, 40, 0).repeatsRowsOf(emptied)).isFalse();
   }
 
+  @Test
+  void marksOfRowsOutlastAnAddedColumnThatTheFileFills() {
+    Table table = new Table(file(2, 2, 0).marks(), 2);
+    List<Map<Integer, Object>> grown = List.of(Map.of(0, 0L), Map.of(0, 1L, 1, "x"), Map.of(0, 2L));
+    List<Map<Integer, Object>> other = List.of(Map.of(0, 0L), Map.of(0, 7L, 1, "x"));
+
+    assertThat(FirstRows.of(grown).repeatsNarrowerRowsOf(table)).isTrue();
+    assertThat(FirstRows.of(other).repeatsNarrowerRowsOf(table)).isFalse();
+  }
+
   private record Table(List<String> marks, long rows) implements FirstRows.Table {
     @Override
     public boolean isMarked(String mark) {
@@ -57,6 +67,11 @@ class FirstRowsTest {
     @Override
     public boolean hasRowWith(Map<Integer, Object> values) {
       return (Long) values.getOrDefault(0, 0L) < rows;
+    }
+
+    @Override
+    public boolean hasRowWithNullsOr(Map<Integer, Object> values) {
+      return hasRowWith(values);
     }
   }
 }

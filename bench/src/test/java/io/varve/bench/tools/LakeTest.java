@@ -40,6 +40,17 @@ final class LakeTest extends OnToolsCluster {
   }
 
   @Test
+  void aLinkThatIsNamedLikeAPartitionGivesItsValue() throws Exception {
+    createTable("linked", "millis");
+    Files.createSymbolicLink(dir.resolve("name=DE"), Files.createDirectory(dir.resolve("plain")));
+    ids("plain/a.csv", 1);
+
+    varve("backfill", "linked", "name=DE", "--interval=" + INTERVAL).succeeded();
+
+    assertThat(row("SELECT name FROM linked")).isEqualTo("DE");
+  }
+
+  @Test
   void rowsAreLoadedExportedCorrectedAndPutBackBesideLaterAppends() throws Exception {
     createTable("trip", "millis");
     write("source", ", PER_THREAD_OUTPUT");

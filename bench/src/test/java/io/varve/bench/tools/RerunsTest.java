@@ -1,5 +1,9 @@
 package io.varve.bench.tools;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
@@ -152,6 +156,22 @@ final class RerunsTest extends OnToolsCluster {
         .contains("the same rows");
   }
 
+  @Test
+  void soIsOneThatTheTableNowReadsInAnotherWay() throws Exception {
+    String table =
+        """
+        {"time": {"field": "ts", "format": "millis"}, "columns": [
+          {"name": "id", "type": "long"}, {"name": "later", "type": "long", "expr": "id + %d"}]}
+        """;
+    client.putTable("redefined", table.formatted(1));
+    ids("log", 100);
+    varve("load", "redefined", "log").succeeded();
+    client.putTable("redefined", table.formatted(2));
+    ids("log.1", 110);
+
+    assertThat(varve("load", "redefined", "log.1").failed()).contains("the same rows");
+  }
+
   /** An append leaves no marks, and nor does a load of 0.3.0, or one of over 7 days ago. */
   @Test
   void soIsOneWhoseLoadLeftNoMarks() throws Exception {
@@ -218,6 +238,29 @@ final class RerunsTest extends OnToolsCluster {
     varve("load", "copied", "copied.csv").succeeded();
 
     assertThat(row(TOTALS + "copied")).isEqualTo(totalsOf(THREE_BATCHES));
+  }
+
+  @Test
+  void aLoadAddsMoreThanItsHeapHoldsToAClusterThatHasGoneBack() throws Exception {
+    List<String> names = IntStream.range(0, 15).mapToObj(n -> "c" + n).toList();
+    client.putTable(
+        "back",
+        names.stream()
+            .map("{\"name\": \"%s\", \"type\": \"long\"}"::formatted)
+            .collect(joining(", ", "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [", "]}")));
+    String values = names.stream().map(name -> "(i % 5 - 2) * 1000000000000000000 AS " + name).collect(joining(", "));
+    String write = "COPY (SELECT %d + NULLIF(i, %d) AS ts, %s FROM range(2000000) t(i)) TO '@back.parquet'";
+    duck(write.formatted(HOUR, 100_000, values));
+    varve("load", "back", "back.parquet").failed();
+    copyStorage("back");
+    duck(write.formatted(HOUR, -1, values));
+    varve("load", "back", "back.parquet", "--parallel=2").succeeded();
+    try (LocalCluster back = upOnCopy("back")) {
+      varve(Map.of("VARVE_JAVA_OPTS_CLIENT", "-Xmx192m"), "load", "back", "back.parquet", "--parallel=2", "--url=" + back.client().base())
+          .succeeded();
+
+      assertThat(back.client().rows("SELECT COUNT(*) AS n FROM back").at("/0/n").asInt()).isEqualTo(2_000_000);
+    }
   }
 
   @Test
@@ -362,6 +405,67 @@ final class RerunsTest extends OnToolsCluster {
     assertThat(next.get()).isGreaterThan(Long.parseLong(exported));
     assertThat(row(TOTALS + "busy")).isEqualTo(totalsOf(next.get()));
     assertThat(row("SELECT COUNT(*) FROM busy WHERE price = 2")).isEqualTo(exported);
+  }
+
+  @Test
+  void aRepeatedBackfillIsKnownWithItsFilesInAnotherOrderOrPlace() throws Exception {
+    createTable("reordered", "millis");
+    ids("a.csv", 1);
+    Files.copy(ids("b.csv", 2), dir.resolve("c.csv"));
+    String hour = "--interval=" + INTERVAL;
+    varve("backfill", "reordered", "a.csv", "b.csv", hour, "--overwrite").succeeded();
+    client.append("reordered", "{\"ts\": " + HOUR + "}");
+
+    assertThat(varve("backfill", "reordered", "c.csv", "a.csv", hour, "--overwrite").failed())
+        .contains("left 3 rows", "--again");
+  }
+
+  @Test
+  void newerFilesDoNotTakeUpTheLockOfAnInterruptedBackfill() throws Exception {
+    createTable("remade", "millis");
+    ids("remade.csv", MANY);
+    String[] backfill = {"backfill", "remade", "remade.csv", "--interval=" + INTERVAL, "--overwrite"};
+    Map<String, String> state = Map.of("XDG_STATE_HOME", dir.resolve("remade").toString());
+    ProcessBuilder command = command(backfill);
+    command.environment().putAll(state);
+    Path records = Files.createDirectories(dir.resolve("remade/varve"));
+    Process first = command.start();
+    Processes.await(
+        "its lock file",
+        Duration.ofMinutes(5),
+        Duration.ofMillis(10),
+        () -> records.toFile().list((_, name) -> !name.contains(".")).length > 0);
+    first.destroyForcibly().waitFor();
+    client.append("remade", "{\"ts\": %d, \"id\": %d}".formatted(HOUR + MANY, MANY));
+    ids("remade.csv", MANY + 1);
+
+    varve(state, backfill).succeeded();
+
+    assertThat(row(TOTALS + "remade")).isEqualTo(totalsOf(MANY + 1));
+  }
+
+  @Test
+  void aLockedExportNeverHasTheRowsOfAnEarlierLock() throws Exception {
+    createTable("twice", "millis");
+    client.append("twice", "{\"ts\": " + HOUR + "}");
+    String[] export = {"export", "twice", "twice.csv", "--lock", "--interval=" + INTERVAL};
+    varve(export).succeeded();
+    client.append("twice", "{\"ts\": " + HOUR + "}");
+
+    assertThat(varve(export).failed()).contains("varve unlock");
+
+    // As an export leaves it that was interrupted.
+    edit(dir.resolve("twice.csv.lock"), "false", "true");
+    assertThat(varve(export).succeeded()).contains("Exported 2 rows");
+  }
+
+  @Test
+  void aShellsPatternDoesNotBringInTheDraftOfAnExport() throws Exception {
+    createTable("drafted", "millis");
+    ids("10.csv.part", 2);
+
+    assertThat(varve("backfill", "drafted", "10.csv.part", "--interval=" + INTERVAL).failed())
+        .contains("did not finish");
   }
 
   @Test
