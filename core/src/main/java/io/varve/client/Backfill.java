@@ -1,6 +1,5 @@
 package io.varve.client;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -26,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +127,8 @@ public record Backfill(
     String bytes = Disk.digestOf(digests.stream().sorted().toList());
     // A lock is right only for the files, and the wait for streams, that it was taken for.
     String run = bytes + " " + Disk.digestOf(paths, digests, consent.ignoreStreams());
-    Function<Object, Path> stateOf = subject -> Disk.stateFile("backfill", now.cluster(), table, interval, subject);
+    Function<Object, Path> stateOf =
+        subject -> Disk.stateFile("backfill", now.cluster(), table, interval, subject);
     var earlier =
         new EarlierBackfills(
             Path.of(stateOf.apply(bytes) + ".done"),

@@ -1,6 +1,5 @@
 package io.varve.client;
 
-import java.util.regex.Pattern;
 import io.varve.base.Interval;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,7 +37,8 @@ final class FileBatches {
   private static final long HEAP_A_READER = 80 << 20;
 
   /** A shell's {@code *} names it along with the finished files. */
-  private static final Pattern EXPORTS_DRAFT = Pattern.compile("(?i)\\.(csv|json|jsonl|ndjson|parquet|gz)\\.part$");
+  private static final Pattern EXPORTS_DRAFT =
+      Pattern.compile("(?i)\\.(csv|json|jsonl|ndjson|parquet|gz)\\.part$");
 
   /** Several files at a time hide the wait for each one's answer, when they are small. */
   private static final int MAX_FILES_AT_A_TIME = 4;
@@ -86,7 +87,8 @@ final class FileBatches {
       }
       if (EXPORTS_DRAFT.matcher(file.toString()).find()) {
         throw VarveException.badInput(
-            file + ": its name shows an export or a download that did not finish. If it is whole, rename it");
+            file
+                + ": its name shows an export or a download that did not finish. If it is whole, rename it");
       }
       if (!real.add(Disk.at(file, file::toRealPath))) {
         throw VarveException.badInput(file + ": it is named twice");

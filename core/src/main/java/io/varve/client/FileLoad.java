@@ -1,7 +1,5 @@
 package io.varve.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.varve.schema.Column;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -9,13 +7,14 @@ import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.client.FileBatches.Batch;
 import io.varve.client.LoadRecords.Attempt;
+import io.varve.schema.Column;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -151,14 +150,19 @@ final class FileLoad {
   private void requireUnchanged() {
     AtomicInteger index = new AtomicInteger();
     try {
-      job.batches().read(file, job.files(), width, batch -> {
-        if (!log.admit(index.get(), batch.digest())) {
-          throw changed();
-        }
-        if (index.incrementAndGet() == resumedAt) {
-          throw new Enough();
-        }
-      });
+      job.batches()
+          .read(
+              file,
+              job.files(),
+              width,
+              batch -> {
+                if (!log.admit(index.get(), batch.digest())) {
+                  throw changed();
+                }
+                if (index.incrementAndGet() == resumedAt) {
+                  throw new Enough();
+                }
+              });
     } catch (Enough _) {
       return;
     }
@@ -293,7 +297,10 @@ final class FileLoad {
       Filter filter = new Filter("TRUE", List.of());
       for (Map.Entry<Integer, Object> value : values.entrySet()) {
         Column column = job.batches().column(value.getKey());
-        filter = value.getKey() == 0 ? filter.andEquals(column, value.getValue()) : filter.andNullOrEquals(column, value.getValue());
+        filter =
+            value.getKey() == 0
+                ? filter.andEquals(column, value.getValue())
+                : filter.andNullOrEquals(column, value.getValue());
       }
       return hasRow(filter);
     }
@@ -316,7 +323,10 @@ final class FileLoad {
       throw repeats("it begins with the same rows as " + rival.file() + ", so they would");
     }
     var loads = new Loads();
-    boolean known = first.repeatsRowsOf(loads) || FirstLines.of(file).repeatsLinesOf(loads, first) || first.repeatsNarrowerRowsOf(loads);
+    boolean known =
+        first.repeatsRowsOf(loads)
+            || FirstLines.of(file).repeatsLinesOf(loads, first)
+            || first.repeatsNarrowerRowsOf(loads);
     if ((known || (job.label().isEmpty() && rival == null && first.mayRepeatUnmarkedRowsOf(loads)))
         // Another command may have begun with these very bytes meanwhile.
         && nextSeq(job, lane(producer, 0)) == 0) {

@@ -41,7 +41,8 @@ record Filter(String sql, List<Map<String, Object>> parameters) {
   Filter andNullOrEquals(Column column, Object value) {
     Filter equal = new Filter("TRUE", parameters).andEquals(column, value);
     String name = TableQueries.quoted(column.name());
-    return new Filter("%s AND (%s IS NULL OR %s)".formatted(sql, name, equal.sql), equal.parameters);
+    return new Filter(
+        "%s AND (%s IS NULL OR %s)".formatted(sql, name, equal.sql), equal.parameters);
   }
 
   /** Adds a comparison, such as {@code "price <"}, with a long or a string. */

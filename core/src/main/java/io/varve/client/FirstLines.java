@@ -35,7 +35,8 @@ record FirstLines(List<String> digests) {
         file,
         () -> {
           try (var raw = new BufferedInputStream(Files.newInputStream(file));
-              var text = begins(raw, GZIP) ? new BufferedInputStream(new GZIPInputStream(raw)) : raw) {
+              var text =
+                  begins(raw, GZIP) ? new BufferedInputStream(new GZIPInputStream(raw)) : raw) {
             return new FirstLines(begins(text, PARQUET) ? List.of() : digestsOf(text));
           }
         });
@@ -79,9 +80,9 @@ record FirstLines(List<String> digests) {
   }
 
   /**
-   * Whether the table has rows, and was given a file with which this one begins. If the same opening
-   * now gives another first row, its rows cannot show that it is an earlier state of that file, so
-   * it counts as one.
+   * Whether the table has rows, and was given a file with which this one begins. If the same
+   * opening now gives another first row, its rows cannot show that it is an earlier state of that
+   * file, so it counts as one.
    */
   boolean repeatsLinesOf(FirstRows.Table table, FirstRows rows) {
     if (digests.isEmpty()) {

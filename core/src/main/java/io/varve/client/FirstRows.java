@@ -41,7 +41,12 @@ record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
       StringBuilder text = new StringBuilder(digests.isEmpty() ? "" : digests.getLast());
       row.forEach((column, cell) -> {
         String value = String.valueOf(cell);
-        text.append(' ').append(column).append(' ').append(value.length()).append(' ').append(value);
+        text.append(' ')
+            .append(column)
+            .append(' ')
+            .append(value.length())
+            .append(' ')
+            .append(value);
       });
       digests.add(Disk.digest(text.toString().getBytes(UTF_8)));
     }
@@ -50,7 +55,10 @@ record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
 
   /** What the file gave before the table had a column, and those after it. */
   private FirstRows before(int column) {
-    return of(rows.stream().<Map<Integer, Object>>map(row -> new TreeMap<>(row).headMap(column)).toList());
+    return of(
+        rows.stream()
+            .<Map<Integer, Object>>map(row -> new TreeMap<>(row).headMap(column))
+            .toList());
   }
 
   /** What a table tells of the files that it was given. */
@@ -91,7 +99,8 @@ record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
 
   /**
    * The same, from before some columns were added. Releases up to 0.4.0 left no marks of {@link
-   * FirstLines}, and a Parquet file has none. One query spares most files a question for each column.
+   * FirstLines}, and a Parquet file has none. One query spares most files a question for each
+   * column.
    */
   boolean repeatsNarrowerRowsOf(Table table) {
     return table.hasRowWithNullsOr(rows.getFirst())

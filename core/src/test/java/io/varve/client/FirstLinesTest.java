@@ -50,7 +50,9 @@ class FirstLinesTest {
   }
 
   private static String lines(int count, int shared) {
-    return IntStream.range(0, count).mapToObj(n -> (n < shared ? "a" : "b") + n).collect(joining("\r\n"));
+    return IntStream.range(0, count)
+        .mapToObj(n -> (n < shared ? "a" : "b") + n)
+        .collect(joining("\r\n"));
   }
 
   private static FirstRows rowsFrom(long time) {

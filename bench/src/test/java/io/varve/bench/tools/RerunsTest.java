@@ -1,9 +1,6 @@
 package io.varve.bench.tools;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
@@ -14,10 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -247,19 +247,34 @@ final class RerunsTest extends OnToolsCluster {
         "back",
         names.stream()
             .map("{\"name\": \"%s\", \"type\": \"long\"}"::formatted)
-            .collect(joining(", ", "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [", "]}")));
-    String values = names.stream().map(name -> "(i % 5 - 2) * 1000000000000000000 AS " + name).collect(joining(", "));
-    String write = "COPY (SELECT %d + NULLIF(i, %d) AS ts, %s FROM range(2000000) t(i)) TO '@back.parquet'";
+            .collect(
+                joining(
+                    ", ",
+                    "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [",
+                    "]}")));
+    String values =
+        names.stream()
+            .map(name -> "(i % 5 - 2) * 1000000000000000000 AS " + name)
+            .collect(joining(", "));
+    String write =
+        "COPY (SELECT %d + NULLIF(i, %d) AS ts, %s FROM range(2000000) t(i)) TO '@back.parquet'";
     duck(write.formatted(HOUR, 100_000, values));
     varve("load", "back", "back.parquet").failed();
     copyStorage("back");
     duck(write.formatted(HOUR, -1, values));
     varve("load", "back", "back.parquet", "--parallel=2").succeeded();
     try (LocalCluster back = upOnCopy("back")) {
-      varve(Map.of("VARVE_JAVA_OPTS_CLIENT", "-Xmx192m"), "load", "back", "back.parquet", "--parallel=2", "--url=" + back.client().base())
+      varve(
+              Map.of("VARVE_JAVA_OPTS_CLIENT", "-Xmx192m"),
+              "load",
+              "back",
+              "back.parquet",
+              "--parallel=2",
+              "--url=" + back.client().base())
           .succeeded();
 
-      assertThat(back.client().rows("SELECT COUNT(*) AS n FROM back").at("/0/n").asInt()).isEqualTo(2_000_000);
+      assertThat(back.client().rows("SELECT COUNT(*) AS n FROM back").at("/0/n").asInt())
+          .isEqualTo(2_000_000);
     }
   }
 
@@ -424,7 +439,9 @@ final class RerunsTest extends OnToolsCluster {
   void newerFilesDoNotTakeUpTheLockOfAnInterruptedBackfill() throws Exception {
     createTable("remade", "millis");
     ids("remade.csv", MANY);
-    String[] backfill = {"backfill", "remade", "remade.csv", "--interval=" + INTERVAL, "--overwrite"};
+    String[] backfill = {
+      "backfill", "remade", "remade.csv", "--interval=" + INTERVAL, "--overwrite"
+    };
     Map<String, String> state = Map.of("XDG_STATE_HOME", dir.resolve("remade").toString());
     ProcessBuilder command = command(backfill);
     command.environment().putAll(state);
