@@ -272,6 +272,7 @@ public final class Catalog {
     if (state.rules.since(Rules.V4)) {
       tasks.balance();
     }
+    new FormerSourceRules(state).forgetUnneeded();
     more |= history.expire();
     files.dropEndedPins();
     more |= files.sweep(FILES_SWEPT_A_TICK);

@@ -67,6 +67,14 @@ final class RejectRules {
   }
 
   Outcome rewrite(Command.RewriteRejects command) {
+    if (command.filtered() > 0) {
+      TableBook counts = state.book(state.table(command.table()).name());
+      TableBook.Rejects old = counts.rejects(command.stream());
+      var more =
+          new TableBook.Rejects(
+              old.stream(), old.count(), old.files(), old.filtered() + command.filtered());
+      state.put(counts.withRejects(counts.rejectIndex().with(more)));
+    }
     String name = command.table();
     long tableId = state.table(name).id();
     RejectBook book = RejectBook.of(state, name, command.stream());

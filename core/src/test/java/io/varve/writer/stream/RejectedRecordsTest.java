@@ -11,6 +11,7 @@ import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.cluster.node.StreamKeys;
 import io.varve.meta.Verify;
+import io.varve.schema.Transform;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
@@ -263,6 +264,18 @@ class RejectedRecordsTest {
 
   private long replayHeeding(List<Refill> refills) {
     return rewriter().replay(rig.table(), STREAM, files(), refills, List.of(), 0, 0).rows();
+  }
+
+  @Test
+  void aReplayCountsWhatTheFilterDrops() {
+    rejectOneRecordInEachOf(0, 1);
+    var filter = new Transform(List.of(), List.of(), "id > 0");
+    rig.meta.done(
+        new Command.PutTable(rig.request(), TABLE, rig.table().schema().transformedBy(filter)));
+
+    assertThat(rewriter().replay(rig.table(), STREAM, files(), null, List.of(), 0, 0).rows())
+        .isOne();
+    assertThat(rig.progress().filtered()).isOne();
   }
 
   private long lockHour(int number) {

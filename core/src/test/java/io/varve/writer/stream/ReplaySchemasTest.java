@@ -32,6 +32,11 @@ final class ReplaySchemasTest {
     rejectOneUnder("old");
 
     assertThat(resolved()).map(SourceRecord::schema).containsExactly(OLD, NEW, OLD);
+
+    rig.meta.done(new Command.DiscardRejects(rig.request(), TABLE, STREAM, Long.MAX_VALUE));
+    rig.meta.apply(new Command.Tick());
+    rig.meta.apply(new Command.Tick());
+    assertThat(rig.progress().formerSources()).isEmpty();
   }
 
   @Test
