@@ -41,6 +41,14 @@ class RestoreModelTest {
         .contains("forced", "hiccup", "accepted a loss", "sealed", "lost metadata", "erased");
   }
 
+  /** B29 */
+  @Test
+  void aForcedRestoreSucceedsWheneverTheLeaderTakesABackup(@TempDir Path dir) {
+    for (int call = 0; call < 12; call++) {
+      new StorageLife(call, dir).goBackBesideABackup(call);
+    }
+  }
+
   /** Returns the kinds of step that happened. */
   private static Set<String> live(Path dir, long seeds, int steps, Consumer<StorageLife> next) {
     Set<String> seen = new TreeSet<>();

@@ -39,6 +39,8 @@ import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.catalog.NeededFile;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's steps on a cluster's storage, and a model of what that must hold after each. */
@@ -350,6 +353,27 @@ final class StorageLife {
     restore(new Restore(objects, null, false, false));
     assertThat(resumeIfRestored(newest)).isTrue();
     note("forced");
+  }
+
+  /** The leader backs up before one of the restore's calls, and commits before its first write. */
+  void goBackBesideABackup(int call) {
+    ObjectStore busy = new InterruptedStore(objects, 0, this::push);
+    AtomicInteger calls = new AtomicInteger();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (calls.getAndIncrement() == call) {
+            leader.backUp();
+          }
+          return method.invoke(busy, arguments);
+        };
+    Class<?>[] types = {ObjectStore.class};
+    var store = (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, handler);
+    leader.backUp();
+    push();
+
+    restore(new Restore(store, null, false, false));
+
+    assertThat(last().kind()).isEqualTo(Mark.Kind.OPEN);
   }
 
   /** Whether or not it says that it failed, it has either taken effect or changed nothing. */

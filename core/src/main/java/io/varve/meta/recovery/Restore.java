@@ -72,10 +72,12 @@ public record Restore(
       RestoreReport report = plan.report(objects, planned, plan.faultsIn(objects, !acceptsLoss));
       requireAskedFor(plan, report);
       StoredImages backups = StoredImages.backups(objects);
+      // The log is read after the mark, so it may show a later backup to be pinned too.
       boolean pinned =
           plan.goesBack()
               && plan.history().keeps(plan.commit())
-              && plan.commit() < planned.commit();
+              && (plan.commit() < planned.commit()
+                  || plan.history().latest().backups().contains(plan.commit()));
       if (!plan.goesBack() && !backups.has(plan.commit())) {
         Opening.store(backups, plan.state());
       }
