@@ -8,6 +8,8 @@
 
 **Not taken.** Cleaning up before the last attempt gives up. It may have lost its lock unawares, and would then delete files that its successor has just confirmed. It would also miss a job that is cancelled between two attempts.
 
-**Left.** If every worker that attempted the job dies before the job ends, the files stay. No other node has the job's request by then.
+**What the first fix got wrong.** It decided once that the markers were its own. A second tester delayed a delete for 6 s, emptied the folder and exported again, and the retry deleted the new manifest. Each try now first looks for the failed job's parts (`aSlowCleanUpSparesTheMarkersOfTheNextExport`).
+
+**Left.** A look and its delete are two requests, so a worker that is paused between them can still delete one marker of a later export, in a folder that was emptied by hand. If every worker that attempted the job dies before the job ends, the files stay. No other node has the job's request by then.
 
 **Tests.** `LakeJobsTest.anExportWhoseManifestIsRefusedLeavesNothing`, `norDoesOneThatIsCancelled` and `norOneThatIsCancelledBetweenItsAttempts`.

@@ -18,6 +18,8 @@
 | Demand `_SUCCESS`. | DuckDB and pandas never write it. |
 | Refuse any unfinished multipart upload. | Buckets without a lifecycle rule keep those for years, unseen. Only Varve's own count. |
 
-**What cannot be seen.** A writer that writes text under its final name, or that has not begun a file yet, leaves no sign.
+**What the first fix got wrong.** A third tester showed that only `_temporary/` was looked for above a partition, and not the staging folders that have a job's id in their names. It also showed that an empty manifest of another program, or one with the same keys, got its folder refused. A manifest now binds only if it names an export's part.
 
-**Tests.** `DataFilesTest` and `RerunsTest.aShellsPatternDoesNotBringInTheDraftOfAnExport`. **Cost.** A folder with other files beside its rows must be tidied before it can replace an interval. A request makes one more listing of uploads, and one for each level of partitions.
+**What cannot be seen.** S3 Express cannot list by the start of a name, so there only `_temporary/` counts above a partition. A writer that writes text under its final name, or that has not begun a file yet, leaves no sign.
+
+**Tests.** `DataFilesTest` and `RerunsTest.aShellsPatternDoesNotBringInTheDraftOfAnExport`. **Cost.** A folder with other files beside its rows must be tidied before it can replace an interval. A request makes one more listing of uploads, and four for each level of partitions.

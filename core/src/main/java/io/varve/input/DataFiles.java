@@ -41,6 +41,9 @@ public final class DataFiles {
   private static final List<String> LOG_FOLDERS =
       List.of("_delta_log/", ".hoodie/", "_spark_metadata/");
 
+  /** How the staging folders begin whose names go on with a job's id. */
+  private static final List<String> STAGING = List.of(".spark-staging", ".hive-staging", "__magic");
+
   /** DuckDB replaces a file by way of one with this before its name. */
   private static final Pattern DUCKDB_DRAFT = Pattern.compile("(?<![^/])tmp_(?=[^/]*$)");
 
@@ -139,6 +142,10 @@ public final class DataFiles {
       String staging = folder + "/_temporary/";
       if (!listIfAllowed(lake, staging, 1).isEmpty()) {
         throw unfinished(staging);
+      }
+      List<String> staged = ifAllowed(() -> STAGING.stream().filter(lake.open(folder)::hasPathStartingWith).toList());
+      if (!staged.isEmpty()) {
+        throw unfinished(folder + "/" + staged.getFirst() + "*");
       }
       below = folder;
     }

@@ -39,7 +39,7 @@ enum FileKind {
   private static final Pattern IN_PROGRESS =
       Pattern.compile(
           "(?s)(.*/)?(_temporary|__magic[^/]*|\\.(spark|hive)-staging[^/]*|(beam-temp|\\.?temp-beam)[^/]*)/.*"
-              + "|.*\\.(_COPYING_|in-?progress[^/]*|pending|tmp|part|partial|crdownload|draft)");
+              + "|.*\\.(_COPYING_|in-?progress(\\.[-0-9a-f]+)?|pending|tmp|part|partial|crdownload|draft)");
 
   static FileKind of(String path) {
     if (IN_PROGRESS.matcher(path).matches()) {

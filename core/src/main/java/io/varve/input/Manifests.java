@@ -35,7 +35,7 @@ final class Manifests {
     all.stream()
         .filter(file -> ("/" + file.name()).endsWith("/" + MANIFEST))
         .filter(file -> !FileKind.isHidden(file.name()))
-        .forEach(manifests::read);
+        .forEach(manifest -> manifests.read(manifest, data));
     data.forEach(manifests::see);
     if (!manifests.unseenSizes.isEmpty()) {
       throw VarveException.badInput(
@@ -44,22 +44,27 @@ final class Manifests {
     }
   }
 
-  /** Another program's manifest has other keys, and so lists nothing. */
-  private void read(LakeFolder.Version manifest) {
+  /** Another program's manifest lists no part of an export, and so binds nothing. */
+  private void read(LakeFolder.Version manifest, List<LakeFolder.Version> data) {
     String place = folderOf(manifest.name());
-    for (JsonNode each : parse(manifest).path("files")) {
-      if (each.path("path").isString() && each.path("bytes").canConvertToLong()) {
+    for (JsonNode each : parse(manifest, data).path("files")) {
+      if (each.path("path").isString() && DataFiles.Exported.of(each.path("path").asString()) != null) {
         exports.add(place);
         unseenSizes.put(place + each.path("path").asString(), each.path("bytes").asLong());
       }
     }
   }
 
-  private JsonNode parse(LakeFolder.Version manifest) {
+  /** One that is no JSON is another program's only if that program's files lie there too. */
+  private JsonNode parse(LakeFolder.Version manifest, List<LakeFolder.Version> data) {
     byte[] text = folder.read(manifest, 0, (int) Math.min(manifest.size(), MAX_BYTES));
     try {
       return Mappers.JSON.readValue(text, JsonNode.class);
     } catch (JacksonException _) {
+      String place = folderOf(manifest.name());
+      if (data.stream().anyMatch(it -> it.name().startsWith(place) && DataFiles.Exported.of(it.name()) == null)) {
+        return Mappers.JSON.createObjectNode();
+      }
       throw VarveException.badInput(folder.uriOf(manifest.name()) + " is damaged or cut short");
     }
   }

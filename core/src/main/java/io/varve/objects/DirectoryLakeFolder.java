@@ -84,6 +84,20 @@ record DirectoryLakeFolder(String uri, Path named, String target, Path root) imp
     return files;
   }
 
+  @Override
+  public boolean hasPathStartingWith(String start) {
+    return attempt(
+        "list",
+        "",
+        () -> {
+          try (Stream<Path> paths = Files.isDirectory(root) ? Files.list(root) : Stream.empty()) {
+            return paths
+                .filter(path -> path.getFileName().toString().startsWith(start))
+                .anyMatch(path -> !LakeFolder.local(path).list(1).isEmpty());
+          }
+        });
+  }
+
   private static Version versionOf(String name, BasicFileAttributes attributes) {
     return new Version(name, attributes.size(), attributes.lastModifiedTime().toString());
   }

@@ -1,5 +1,6 @@
 package io.varve.objects;
 
+import java.util.function.BooleanSupplier;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import java.nio.file.Path;
@@ -48,6 +49,11 @@ public interface LakeFolder {
   /** Up to so many files, at any depth, in the order of their names. */
   List<Version> list(int most);
 
+  /** Whether any file's path below this folder begins so. */
+  default boolean hasPathStartingWith(String start) {
+    return list(Integer.MAX_VALUE).stream().anyMatch(file -> file.name().startsWith(start));
+  }
+
   /** Some bytes of a file, or {@code CONFLICT} if it is no longer that version. */
   byte[] read(Version file, long offset, int length);
 
@@ -63,6 +69,13 @@ public interface LakeFolder {
   void discard(Draft draft);
 
   void delete(String name);
+
+  /** Asks before each try, since the name may be another file's by the time of a later one. */
+  default void deleteIf(String name, BooleanSupplier stillWanted) {
+    if (stillWanted.getAsBoolean()) {
+      delete(name);
+    }
+  }
 
   default VarveException changed(Version file) {
     return new VarveException(

@@ -1,5 +1,6 @@
 package io.varve.objects;
 
+import java.util.function.BooleanSupplier;
 import io.varve.objects.S3Deadlines.Unproven;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -133,6 +134,11 @@ final class S3Calls {
     } catch (SdkException e) {
       throw Keys.failed("open", "s3://" + location.bucket(), e);
     }
+  }
+
+  /** S3 Express does not. */
+  boolean listsPartsOfFolders() {
+    return !bucket.endsWith("--x-s3");
   }
 
   String bucket() {
@@ -290,15 +296,22 @@ final class S3Calls {
   }
 
   void delete(String key) throws Failure {
+    deleteIf(key, () -> true);
+  }
+
+  void deleteIf(String key, BooleanSupplier stillWanted) throws Failure {
     var request = DeleteObjectRequest.builder().bucket(bucket).key(key);
     send(
         0,
         limit -> {
+          if (!stillWanted.getAsBoolean()) {
+ return false;
+}
           var reply = s3.deleteObject(request.overrideConfiguration(limit).build());
           require(
               statusOf(reply) == NO_CONTENT || listed(key, limit).isEmpty(),
               "is a 200, but the object is still there");
-          return reply;
+          return true;
         });
   }
 

@@ -1,5 +1,6 @@
 package io.varve.objects;
 
+import java.util.function.BooleanSupplier;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.base.Version;
@@ -44,6 +45,16 @@ record S3LakeFolder(S3Calls s3, String prefix, boolean onlyAFolder) implements L
             .sorted(Comparator.comparing(Version::name))
             .limit(most)
             .toList();
+  }
+
+  /** False where the bucket cannot say without listing everything. */
+  @Override
+  public boolean hasPathStartingWith(String start) {
+    try {
+      return s3.listsPartsOfFolders() && !s3.list(prefix + start, 1).isEmpty();
+    } catch (Failure failure) {
+      throw failed("list", "", failure);
+    }
   }
 
   /** An empty one does not count, since SeaweedFS answers for a folder too. */
@@ -115,8 +126,13 @@ record S3LakeFolder(S3Calls s3, String prefix, boolean onlyAFolder) implements L
 
   @Override
   public void delete(String name) {
+    deleteIf(name, () -> true);
+  }
+
+  @Override
+  public void deleteIf(String name, BooleanSupplier stillWanted) {
     try {
-      s3.delete(keyOf(name));
+      s3.deleteIf(keyOf(name), stillWanted);
     } catch (Failure failure) {
       throw failed("delete", name, failure);
     }

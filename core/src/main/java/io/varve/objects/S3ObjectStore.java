@@ -121,10 +121,9 @@ final class S3ObjectStore implements ObjectStore {
     }
   }
 
-  /** S3 Express does not. */
   @Override
   public boolean listsPartsOfFolders() {
-    return !s3.bucket().endsWith("--x-s3");
+    return s3.listsPartsOfFolders();
   }
 
   @Override

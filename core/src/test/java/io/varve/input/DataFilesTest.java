@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -113,6 +114,7 @@ final class DataFilesTest {
     "part-4005733d-0",
     "out.csv-00000-of-00003",
     "events.log.1",
+    "tickets.in-progress.ndjson",
     "events.ndjson.2027-01-05",
     "DAY.CSV.GZ"
   })
@@ -154,6 +156,29 @@ final class DataFilesTest {
 
     folder.put("manifest.json", bytes("{'files': [{'key': 'of/another/program', 'size': 9}]}"));
     assertThat(DataFiles.in(_ -> folder, "lake")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{'a': 1}\n{'a': 2}", "{'files': [{'path': './a.csv', 'bytes': 1}]}"})
+  void anotherProgramsManifestBindsNothing(String text) {
+    MemoryLake.Folder folder = new MemoryLake().open("lake");
+    folder.put("a.csv", new byte[1]);
+    folder.put("manifest.json", bytes(text));
+
+    assertThat(DataFiles.in(_ -> folder, "lake")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".spark-staging-5d", ".hive-staging_hive_1", "__magic_job-5d"})
+  void aPartitionIsRefusedWhileFilesAreStagedAboveIt(String staging, @TempDir Path root) throws IOException {
+    Files.writeString(Files.createDirectories(root.resolve("t/day=1")).resolve("a.csv"), "ts");
+    Path staged = Files.createDirectories(root.resolve("t/" + staging + "/day=1"));
+    Lake lake = new LakeLocations("file://" + root, "objects", List.of());
+    String uri = "file://" + root + "/t/day=1/";
+    assertThat(DataFiles.in(lake, uri)).hasSize(1);
+
+    Files.writeString(staged.resolve("b.csv"), "ts");
+    assertThatThrownBy(() -> DataFiles.in(lake, uri)).hasMessageContaining("did not finish");
   }
 
   @Test

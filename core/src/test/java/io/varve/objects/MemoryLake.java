@@ -27,6 +27,8 @@ public final class MemoryLake implements Lake {
   /** Hears of each read, draft and publication before it happens, and may throw. */
   public Consumer<String> before = _ -> {};
 
+  public Consumer<String> afterDelete = _ -> {};
+
   private long writes;
 
   @Override
@@ -122,6 +124,7 @@ public final class MemoryLake implements Lake {
     @Override
     public void delete(String name) {
       versions.remove(name);
+      afterDelete.accept(name);
     }
   }
 

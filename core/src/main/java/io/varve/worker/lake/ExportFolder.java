@@ -139,11 +139,15 @@ public final class ExportFolder {
     List<String> own = names.stream().filter(this::isOfThisJob).toList();
     if (!own.isEmpty()) {
       drafts.stream().filter(draft -> isMarker(draft.name())).forEach(folder::discard);
-      folder.delete(DataFiles.MANIFEST);
-      folder.delete(SUCCESS);
+      folder.deleteIf(DataFiles.MANIFEST, this::hasFilesOfThisJob);
+      folder.deleteIf(SUCCESS, this::hasFilesOfThisJob);
     }
     drafts.stream().filter(draft -> isOfThisJob(draft.name())).forEach(folder::discard);
     own.forEach(folder::delete);
+  }
+
+  private boolean hasFilesOfThisJob() {
+    return folder.list(Integer.MAX_VALUE).stream().anyMatch(file -> isOfThisJob(file.name()));
   }
 
   private boolean isOfThisJob(String name) {

@@ -170,6 +170,23 @@ final class LakeJobsTest {
     assertLeavesNothing(job);
   }
 
+  @Test
+  void aSlowCleanUpSparesTheMarkersOfTheNextExport() {
+    fill();
+    once("publish manifest", () -> { throw new VarveException(ErrorCode.FORBIDDEN, "refused"); });
+    rig.lake.afterDelete =
+        _ -> {
+          rig.lake.afterDelete = _ -> {};
+          folder.list(100).forEach(file -> folder.delete(file.name()));
+          put("_SUCCESS", "");
+        };
+
+    rig.await(export("SELECT * FROM t", null));
+    rig.loop.run(1_000);
+
+    assertThat(folder.list(10)).extracting(LakeFolder.Version::name).containsExactly("_SUCCESS");
+  }
+
   private void assertLeavesNothing(long job) {
     assertThat(rig.await(job).state()).isEqualTo(Job.State.FAILED);
     rig.loop.run(1_000);
