@@ -143,7 +143,8 @@ public final class DataFiles {
       if (!listIfAllowed(lake, staging, 1).isEmpty()) {
         throw unfinished(staging);
       }
-      List<String> staged = ifAllowed(() -> STAGING.stream().filter(lake.open(folder)::hasPathStartingWith).toList());
+      List<String> staged =
+          ifAllowed(() -> STAGING.stream().filter(lake.open(folder)::hasPathStartingWith).toList());
       if (!staged.isEmpty()) {
         throw unfinished(folder + "/" + staged.getFirst() + "*");
       }

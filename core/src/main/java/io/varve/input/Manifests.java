@@ -48,7 +48,8 @@ final class Manifests {
   private void read(LakeFolder.Version manifest, List<LakeFolder.Version> data) {
     String place = folderOf(manifest.name());
     for (JsonNode each : parse(manifest, data).path("files")) {
-      if (each.path("path").isString() && DataFiles.Exported.of(each.path("path").asString()) != null) {
+      if (each.path("path").isString()
+          && DataFiles.Exported.of(each.path("path").asString()) != null) {
         exports.add(place);
         unseenSizes.put(place + each.path("path").asString(), each.path("bytes").asLong());
       }
@@ -62,7 +63,9 @@ final class Manifests {
       return Mappers.JSON.readValue(text, JsonNode.class);
     } catch (JacksonException _) {
       String place = folderOf(manifest.name());
-      if (data.stream().anyMatch(it -> it.name().startsWith(place) && DataFiles.Exported.of(it.name()) == null)) {
+      if (data.stream()
+          .anyMatch(
+              it -> it.name().startsWith(place) && DataFiles.Exported.of(it.name()) == null)) {
         return Mappers.JSON.createObjectNode();
       }
       throw VarveException.badInput(folder.uriOf(manifest.name()) + " is damaged or cut short");

@@ -1,10 +1,10 @@
 package io.varve.objects;
 
-import java.util.function.BooleanSupplier;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * What lies under one URI of the {@link Lake}. Its methods block, and any thread may call them. A

@@ -1,6 +1,5 @@
 package io.varve.objects;
 
-import java.util.function.BooleanSupplier;
 import io.varve.objects.S3Deadlines.Unproven;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -305,8 +305,8 @@ final class S3Calls {
         0,
         limit -> {
           if (!stillWanted.getAsBoolean()) {
- return false;
-}
+            return false;
+          }
           var reply = s3.deleteObject(request.overrideConfiguration(limit).build());
           require(
               statusOf(reply) == NO_CONTENT || listed(key, limit).isEmpty(),

@@ -1,12 +1,12 @@
 package io.varve.objects;
 
-import java.util.function.BooleanSupplier;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.base.Version;
 import io.varve.objects.S3Calls.Failure;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 

@@ -1,6 +1,5 @@
 package io.varve.input;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DataFilesTest {
   @Test
@@ -170,7 +170,8 @@ final class DataFilesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {".spark-staging-5d", ".hive-staging_hive_1", "__magic_job-5d"})
-  void aPartitionIsRefusedWhileFilesAreStagedAboveIt(String staging, @TempDir Path root) throws IOException {
+  void aPartitionIsRefusedWhileFilesAreStagedAboveIt(String staging, @TempDir Path root)
+      throws IOException {
     Files.writeString(Files.createDirectories(root.resolve("t/day=1")).resolve("a.csv"), "ts");
     Path staged = Files.createDirectories(root.resolve("t/" + staging + "/day=1"));
     Lake lake = new LakeLocations("file://" + root, "objects", List.of());

@@ -173,7 +173,11 @@ final class LakeJobsTest {
   @Test
   void aSlowCleanUpSparesTheMarkersOfTheNextExport() {
     fill();
-    once("publish manifest", () -> { throw new VarveException(ErrorCode.FORBIDDEN, "refused"); });
+    once(
+        "publish manifest",
+        () -> {
+          throw new VarveException(ErrorCode.FORBIDDEN, "refused");
+        });
     rig.lake.afterDelete =
         _ -> {
           rig.lake.afterDelete = _ -> {};
