@@ -7,7 +7,8 @@
 **Cause.** Founding never looked for `meta/copy-of`, and the command took any mark for its own.
 
 **Fix.** Replicas refuse storage without marks that has `meta/copy-of` or anything in `data/`, which covers a half-done move too. The command tells a founded cluster from a copy by its incarnation.
+At first even a replica with a log made that check, which hid the advice for lost marks. A tester noticed, and now only one that knows no cluster makes it.
 
 **Test.** `RecoveryTest.noClusterIsFoundedOnAnUnfinishedCopyOrMove` tests the new check, and so could not fail before. The tester's script did.
 
-**Cost.** A listing at each start of a replica.
+**Cost.** A listing when a new replica starts.

@@ -217,8 +217,9 @@ final class Founding {
       return "This replica has a log, but %s holds no cluster. Check the objects setting, and that the share is mounted. For a new cluster, start it on an empty folder."
           .formatted(location);
     }
-    String unfinished =
-        Identity.isNowhere(node.objects()) ? null : UnfinishedCopy.objectionTo(node.objects());
+    // A replica that knows its cluster has better advice about lost marks.
+    boolean founds = expected == null && !log.existsOnDisk() && !Identity.isNowhere(node.objects());
+    String unfinished = founds ? UnfinishedCopy.objectionTo(node.objects()) : null;
     if (unfinished != null) {
       return location + " " + unfinished;
     }

@@ -25,6 +25,6 @@ public final class UnfinishedCopy {
     return storage.list(ObjectKeys.PREFIX).isEmpty()
             || !new Witness(storage, Clock.SYSTEM).isBlank()
         ? null
-        : "holds a cluster's data/ but no metadata. If it is being moved, start the nodes once all of it is there. For a new cluster, use an empty location.";
+        : "holds a cluster's data/ but no metadata in meta/witness/. If it is being moved, start the nodes once all of it is there. If that folder is lost, start a replica that has its log, or else run `bin/varve restore`. For a new cluster, use an empty location.";
   }
 }

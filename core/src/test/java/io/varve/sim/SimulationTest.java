@@ -145,6 +145,14 @@ final class SimulationTest {
     new Simulation(new World(-1688849933463008L)).run();
   }
 
+  /** Seals go on, but each takes 50 rows and two seconds of requests to remote storage. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1688850783263982L, -1688850783262128L})
+  @KnownBug(id = "N1383", failsWith = "some rows are not committed", needs = KnownBug.Needs.LUCK)
+  void aBacklogIsSealedWithinAMinuteOfTheLastFault(long seed) {
+    new Simulation(new World(seed)).run();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 20; seed++) {
