@@ -16,6 +16,20 @@ Undo, loads from the lake and `"keep": "unmatched"` use the same carry, so the [
 - **Losers are kept as spares only while a replace can be undone.** An event that lost to the replace needs a row again after the undo.
 - **A lost file of the inbox is discarded.** Nothing in it was acknowledged, so streams rewind and producers send again.
 
+## A lost file
+
+In 0.4.0, one new row of an hour that had lost a file [stopped the whole table](bugs/N1382-one-lost-file-stops-a-unique-table.md), since seals take appends in order. Only the last option was built.
+
+| Option | Why it lost |
+| --- | --- |
+| Take the file for empty | Events count twice once it is put back. |
+| Let other sources' appends pass | Most tables have one stream, and late rows come in all its partitions. |
+| Seal the other hours, and leave that hour's rows in the inbox | No offset then parts sealed rows from the others, so `committed` and locks' positions would freeze. |
+| Acknowledge those rows, and keep them aside | Deletes, erasures, undo and snapshots would all need rules for a third kind of row. |
+| Close the hour, and let streams reject its records | Chosen. Offsets keep their meaning, and rejected records already have storage, a bound and a replay. |
+
+An earlier draft let those records expire after seven days, which turned a stall into a loss. It also cleared its warning at a replay's first step, and gave 409 to a batch that should be sent again.
+
 ## Cost
 
 `retries` and `full` ran once each on 16 cores of a shared machine, with `--filled 6 --writers 8 --history-hours 48 --warmup 30 --duration 105`.
@@ -63,8 +77,8 @@ An independent tester, which was a model, compared about 600 random steps with i
 
 ## Left open
 
-- A new row of an hour that has lost a file stops the whole table's ingestion. That hour could be set aside.
+- Records that were rejected for a closed bucket must be replayed by hand. The simulation closes no bucket.
 - One worker seals a table, and one runs each carry.
 - Cold probes share the queries' page pool.
 - Merges do not check that their rows are unique.
-- A replay's answer has no `repeated`, and the count that `backfill` prints includes repeats.
+- A replay's answer has no `repeated`.
