@@ -291,13 +291,19 @@ public final class CatalogImage {
         .toList();
   }
 
-  /** Retention has dropped no row of a table from this time on. */
+  /**
+   * Retention has dropped no row of a table from this time on. That holds also of the table as any
+   * job reads it, which keeps its gap after an undo, or after another table has taken the name.
+   */
   public long retainedFrom(String name) {
-    TableView table = timeline.table(name);
-    long end = table == null ? Long.MIN_VALUE : state.book(name).lostEnd();
-    return table == null || end == Long.MIN_VALUE
-        ? Long.MIN_VALUE
-        : table.schema().segmentGranularity().bucketOf(end - 1).end();
+    long from = LockRules.retainedFrom(state, name);
+    for (ReplaceLock lock : state.locks) {
+      LockPositions first = state.lockPositions.find(lock.firstGrant());
+      if (first != null && first.retainedFrom() != null) {
+        from = Math.max(from, first.retainedFrom().getOrDefault(name, from));
+      }
+    }
+    return from;
   }
 
   /** The oldest condemned objects whose deletion has not been confirmed. */

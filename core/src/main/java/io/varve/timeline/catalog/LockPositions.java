@@ -1,5 +1,8 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 import io.varve.timeline.Positions;
 import io.varve.timeline.TableView;
 import io.varve.timeline.index.Order;
@@ -8,23 +11,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A table's source positions when a lock was granted. The producers are shared, not copied. */
+/**
+ * A table's source positions when a lock was granted. The producers are shared, not copied.
+ *
+ * @param retainedFrom for each table that its job reads, the end of what retention had dropped
+ */
 record LockPositions(
-    long lock, Map<String, Map<Integer, Long>> streams, List<TableBook.Producer> producers) {
+    long lock, Map<String, Map<Integer, Long>> streams, List<TableBook.Producer> producers, @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> retainedFrom) {
   static final Order<Long, LockPositions> ORDER = Order.byLong(LockPositions::lock);
 
   static LockPositions of(Rules rules, long lock, TableView table, TableBook book) {
     if (rules.since(Rules.V3)) {
-      return new LockPositions(lock, StreamPositions.of(table, book), book.producers());
+      return new LockPositions(lock, StreamPositions.of(table, book), book.producers(), null);
     }
     Map<String, Map<Integer, Long>> streams = new TreeMap<>();
     table.streams().forEach(stream -> streams.put(stream.name(), book.offsets(stream)));
-    return new LockPositions(lock, streams, book.producers());
+    return new LockPositions(lock, streams, book.producers(), null);
   }
 
   /** The same positions, which a snapshot writes without the producers' hashes. */
   LockPositions lean() {
-    return new LockPositions(lock, streams, new Lean(producers));
+    return new LockPositions(lock, streams, new Lean(producers), retainedFrom);
+  }
+
+  LockPositions reading(@Nullable Map<String, Long> retained) {
+    return new LockPositions(lock, streams, producers, retained);
   }
 
   long size() {

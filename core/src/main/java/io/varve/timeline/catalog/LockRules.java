@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.varve.base.Interval;
 import io.varve.schema.Granularity;
 import io.varve.timeline.Bucket;
@@ -32,6 +34,9 @@ final class LockRules {
 
   /** As long as a request's body may take. A lock is not silent while a part arrives. */
   private static final Duration MAX_ARRIVAL = Duration.ofMinutes(10);
+
+  /** In place of a table's id, for a lock that reads all tables as of an earlier commit. */
+  private static final long EVERY_TABLE = -1;
 
   private final State state;
   private final FileRules files;
@@ -112,9 +117,31 @@ final class LockRules {
     }
     long id = state.commit;
     add(table, interval, exportedAt == null ? id : exportedAt, job, leaseMillis);
-    keep(LockPositions.of(state.rules, id, table, TakeBackRules.sealedBook(state, name)));
+    keep(LockPositions.of(state.rules, id, table, TakeBackRules.sealedBook(state, name)).reading(retainedFor(job)));
     state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();
+  }
+
+  private @Nullable Map<String, Long> retainedFor(long id) {
+    Job job = state.rules.since(Rules.V5) ? state.jobs.find(id) : null;
+    List<String> sources = job == null ? null : job.spec().sources();
+    Map<String, Long> retained = new TreeMap<>();
+    for (String name : Objects.requireNonNullElse(sources, List.<String>of())) {
+      long from = retainedFrom(state, name);
+      if (from != Long.MIN_VALUE) {
+        retained.put(name, from);
+      }
+    }
+    return retained.isEmpty() ? null : retained;
+  }
+
+  /** Retention has dropped no row of today's table from this time on. */
+  static long retainedFrom(State state, String name) {
+    TableView table = state.tables.find(name);
+    long end = table == null ? Long.MIN_VALUE : state.book(name).lostEnd();
+    return table == null || end == Long.MIN_VALUE
+        ? Long.MIN_VALUE
+        : table.schema().segmentGranularity().bucketOf(end - 1).end();
   }
 
   /**
@@ -130,8 +157,9 @@ final class LockRules {
     state.pinned = state.pinned.with(Timeline.ofTables(state.commit, state.nextId, others));
     TableView table =
         Objects.requireNonNullElse(first.table(idle.table()), state.table(idle.table()));
+    long backdated = state.rules.since(Rules.V5) ? EVERY_TABLE : table.id();
     state.backdatedLocks =
-        state.backdatedLocks.with(state.commit, table.id(), new Outcome.Done(idle.cut()));
+        state.backdatedLocks.with(state.commit, backdated, new Outcome.Done(idle.cut()));
     add(table, idle.interval(), idle.cut(), idle.job(), 0);
     return state.done();
   }
@@ -185,7 +213,7 @@ final class LockRules {
       throw Refusal.invalid("exportedAt is " + cut + ", but there has been no such commit");
     }
     Memory.Memo backdated = state.backdatedLocks.find(cut);
-    if (backdated != null && backdated.seq() == table.id()) {
+    if (backdated != null && (backdated.seq() == table.id() || backdated.seq() == EVERY_TABLE)) {
       throw Refusal.conflict(
           "A query of replace %d names that commit, but has only the rows through commit %d: take the lock first, then export again"
               .formatted(cut, backdated.outcome().expect(Outcome.Done.class).commit()));

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import java.time.Duration;
 import static io.varve.timeline.catalog.World.H;
 import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.THE_HOUR;
@@ -116,6 +117,37 @@ final class JobAttemptsTest {
     world.collectAfterGrace();
 
     assertThat(staged(claim(job))).isEqualTo(ids(100, 103));
+  }
+
+  @Test
+  void aLaterAttemptsCommitIsNoCutOfAnotherTable() {
+    suffer(Mishap.LOST_WORKER);
+    stage(ids(200, 201));
+    long last = claim(job);
+
+    assertThat(staged(last)).doesNotContain(200L);
+    assertThat(world.refuses(new Command.LockReplace(world.request(), STAGING, THE_HOUR, last, Duration.ofMinutes(1)), Reason.CONFLICT))
+        .contains("only the rows through commit " + first);
+  }
+
+  @Test
+  void whatRetentionHadDroppedStaysKnownWhileAJobReadsThatTable() {
+    world.done(new CancelJob(job));
+    world.done(new PutTable(world.request(), STAGING, World.schema(Duration.ofHours(2), World.SCHEMA.columns().get(1))));
+    world.wall = H + 9 * World.HOUR;
+    world.done(new Command.AcceptCalendar(world.wall));
+    world.submit(new Command.Tick());
+    job = submit(TABLE, THE_HOUR, JobSpec.Kind.REPLACE, JobSpec.Mode.COMMIT);
+    claim(job);
+    suffer(Mishap.LOST_WORKER);
+    world.done(new DropTable(world.request(), STAGING));
+    world.done(new PutTable(world.request(), STAGING, World.SCHEMA));
+    world.restart();
+
+    assertThat(staged(claim(job))).isEmpty();
+    assertThat(world.catalog.image().retainedFrom(STAGING)).isEqualTo(THE_HOUR.end());
+    world.done(new CancelJob(job));
+    assertThat(world.catalog.image().retainedFrom(STAGING)).isEqualTo(Long.MIN_VALUE);
   }
 
   @Test
