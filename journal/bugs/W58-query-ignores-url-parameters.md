@@ -6,7 +6,7 @@
 
 **Cause.** Only routes that need a write token checked their parameters.
 
-**Fix.** Every route names those that it takes, and refuses the rest. Druid's path takes `capabilities`, which Druid's console sends. Routes that need no token, such as the console's files and the health checks, still ignore them.
+**Fix.** Every route names those that it takes, and refuses the rest. Reads also take `pretty`, and Druid's path takes `capabilities`, which Druid's console sends. Routes that need no token, such as the console's files and the health checks, still ignore them.
 
 **Test.** `StrictWritesTest.otherRequestsRefuseAParameterThatTheyWouldIgnoreToo`.
 

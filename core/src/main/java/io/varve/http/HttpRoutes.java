@@ -34,13 +34,16 @@ public final class HttpRoutes {
      * To ignore {@code ?dryRun}, {@code ?snapshot} or a misspelled {@code ?producer} would mislead.
      * Open pages and probes give no data, and browsers and monitors add to their URLs.
      */
-    void checkQuery(Set<String> given) {
+    void checkQuery(Set<String> names) {
+      Set<String> given = new TreeSet<>(names);
+      if (!access.includes(Access.WRITE)) {
+        given.remove("pretty"); // Druid's users add it by habit, and it changes no value.
+      }
       if (access != Access.OPEN && !queryNames.containsAll(given)) {
         throw VarveException.badInput(
             "This request does not honour the URL parameters %s. It takes %s"
                 .formatted(
-                    new TreeSet<>(given)
-                        .stream().filter(name -> !queryNames.contains(name)).toList(),
+                    given.stream().filter(name -> !queryNames.contains(name)).toList(),
                     queryNames.isEmpty() ? "none" : new TreeSet<>(queryNames)));
       }
     }

@@ -41,7 +41,7 @@ final class HttpServerTest {
 
   @BeforeEach
   void start() throws IOException {
-    routes.add("GET", "/things/{id}", Access.READ, r -> text(r.path("id") + " " + r.query("q")));
+    routes.add("GET", "/things/{id}?q", Access.READ, r -> text(r.path("id") + " " + r.query("q")));
     routes.add("POST", "/hash", Access.WRITE, r -> text("" + Arrays.hashCode(r.body())));
     routes.add("POST", "/order", Access.WRITE, r -> text(r.json(Order.class).item()));
     routes.add("DELETE", "/things?through", Access.WRITE, r -> text("" + r.query("through")));

@@ -1,8 +1,7 @@
 package io.varve.timeline.catalog;
 
-import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.jspecify.annotations.Nullable;
+import io.varve.base.Since;
 import io.varve.timeline.Positions;
 import io.varve.timeline.TableView;
 import io.varve.timeline.index.Order;
@@ -10,6 +9,7 @@ import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's source positions when a lock was granted. The producers are shared, not copied.
@@ -17,7 +17,10 @@ import java.util.TreeMap;
  * @param retainedFrom for each table that its job reads, the end of what retention had dropped
  */
 record LockPositions(
-    long lock, Map<String, Map<Integer, Long>> streams, List<TableBook.Producer> producers, @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> retainedFrom) {
+    long lock,
+    Map<String, Map<Integer, Long>> streams,
+    List<TableBook.Producer> producers,
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> retainedFrom) {
   static final Order<Long, LockPositions> ORDER = Order.byLong(LockPositions::lock);
 
   static LockPositions of(Rules rules, long lock, TableView table, TableBook book) {

@@ -1,7 +1,5 @@
 package io.varve.timeline.catalog;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.varve.base.Interval;
 import io.varve.schema.Granularity;
 import io.varve.timeline.Bucket;
@@ -16,7 +14,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +117,9 @@ final class LockRules {
     }
     long id = state.commit;
     add(table, interval, exportedAt == null ? id : exportedAt, job, leaseMillis);
-    keep(LockPositions.of(state.rules, id, table, TakeBackRules.sealedBook(state, name)).reading(retainedFor(job)));
+    keep(
+        LockPositions.of(state.rules, id, table, TakeBackRules.sealedBook(state, name))
+            .reading(retainedFor(job)));
     state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();
   }

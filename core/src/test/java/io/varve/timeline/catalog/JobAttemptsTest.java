@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import java.time.Duration;
 import static io.varve.timeline.catalog.World.H;
 import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.THE_HOUR;
@@ -28,6 +27,7 @@ import io.varve.timeline.command.Command.StagePart;
 import io.varve.timeline.command.Command.SubmitJob;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,14 +126,22 @@ final class JobAttemptsTest {
     long last = claim(job);
 
     assertThat(staged(last)).doesNotContain(200L);
-    assertThat(world.refuses(new Command.LockReplace(world.request(), STAGING, THE_HOUR, last, Duration.ofMinutes(1)), Reason.CONFLICT))
+    assertThat(
+            world.refuses(
+                new Command.LockReplace(
+                    world.request(), STAGING, THE_HOUR, last, Duration.ofMinutes(1)),
+                Reason.CONFLICT))
         .contains("only the rows through commit " + first);
   }
 
   @Test
   void whatRetentionHadDroppedStaysKnownWhileAJobReadsThatTable() {
     world.done(new CancelJob(job));
-    world.done(new PutTable(world.request(), STAGING, World.schema(Duration.ofHours(2), World.SCHEMA.columns().get(1))));
+    world.done(
+        new PutTable(
+            world.request(),
+            STAGING,
+            World.schema(Duration.ofHours(2), World.SCHEMA.columns().get(1))));
     world.wall = H + 9 * World.HOUR;
     world.done(new Command.AcceptCalendar(world.wall));
     world.submit(new Command.Tick());
