@@ -17,6 +17,8 @@ Any other stays rejected, as does one whose registry is out of reach. `?ignoreMo
 | Refuse the change while records are kept | It would refuse the correction of a wrong format. |
 | Keep the former source in the catalog | **Chosen.** |
 
+A wrong registry that has the id needs that parameter too, which a tester found unexplained. Trying the present one after a failure would bring the swap back, so the record's reason names the parameter instead.
+
 **Left.** A change from before the upgrade is finalized is not on record. A registry that is rebuilt with other ids under the same URL cannot be told from the old one.
 
 **Tests.** `ReplaySchemasTest`, and `RegistryStreamTest.aReplayAfterAMoveAsksTheRegistryThatTheRecordCameWith`.

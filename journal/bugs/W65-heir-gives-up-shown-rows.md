@@ -18,6 +18,8 @@ Answers are partial in all three cases. [W64](W64-deposed-broker-counts-as-caugh
 
 A fingerprint in each report of a cut would be stricter, but it would add to every entry of the log, and those records cannot grow. An epoch changes seldom, and `StartTask` carried it already.
 
+**Wrong at first.** A reset loosened the debt before it ended the partition's task, whose cut then made a new one, of committed records too. `KafkaFailoverTest` and a tester found that.
+
 **Left.** A log that regrows past the shown rows under the same epoch, before the heir looks, still has the last committed record, and so passes. That takes a controller that forgets its epochs. It is listed with K3.
 
 **Tests.** `HeirTest`.

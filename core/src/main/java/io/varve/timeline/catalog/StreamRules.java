@@ -200,6 +200,13 @@ final class StreamRules {
         });
     update(
         table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()), false);
+    // Only now, since the tasks that have just ended leave all that they had read as a debt.
+    for (int partition : offsets.keySet()) {
+      TableBook.Offset moved = Objects.requireNonNull(state.book(table).offset(topicId, partition));
+      if (moved.shown() != null) {
+        state.put(state.book(table).with(moved.with(moved.shown().ifFound())));
+      }
+    }
     new InboxRules(state, files).publishOffsets(table);
     return state.done();
   }
@@ -214,10 +221,7 @@ final class StreamRules {
     }
     var key = new TableBook.Partition(topicId, partition);
     TableBook.Shown debt = old == null ? null : old.shown();
-    state.put(
-        book.with(
-            new TableBook.Offset(
-                key, next, reached, null, debt == null ? null : debt.ifFound(), null)));
+    state.put(book.with(new TableBook.Offset(key, next, reached, null, debt, null)));
   }
 
   Outcome stopPartition(Command.StopPartition command) {

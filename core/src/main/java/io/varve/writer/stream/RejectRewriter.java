@@ -179,7 +179,7 @@ final class RejectRewriter {
       taken.add(chunk.rows().rows());
       heldBytes += chunk.rows().rows().heapBytes();
       filtered += chunk.filtered();
-      left.addAll(asFirstRejected(chunk.rejects(), some));
+      asFirstRejected(chunk.rejects(), some).stream().map(schemas::explained).forEach(left::add);
       done += some.size();
       step = Math.min(2 * step, StreamTask.MAX_CHUNK_CELLS / width);
     }

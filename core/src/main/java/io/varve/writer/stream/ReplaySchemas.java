@@ -57,6 +57,17 @@ final class ReplaySchemas {
     return resolved;
   }
 
+  /** A former registry may have been the wrong one, which only the user can know. */
+  RejectedRecord explained(RejectedRecord again) {
+    FormerSource source = sourceOf(again);
+    return source == null
+            || source.spec().registry() == null
+            || source.decodesLike(stream.spec())
+            || again.reason().endsWith(ADVICE)
+        ? again
+        : again.because(again.reason() + ". " + ADVICE);
+  }
+
   private @Nullable FormerSource sourceOf(RejectedRecord record) {
     return former.stream().filter(each -> record.commit() < each.until()).findFirst().orElse(null);
   }

@@ -97,6 +97,17 @@ final class HeirTest {
     assertThat(rig.progress().rejected()).isOne();
   }
 
+  @Test
+  void aResetOfABusyTaskBindsItsHeirToNothing() {
+    rig.topic.cutBack(0, 2);
+    rig.topic.epoch++;
+    rig.produce(0, 0, 20);
+    rig.meta.done(new Command.ResetStream(rig.request(), TABLE, STREAM, Map.of(0, 2L)));
+    rig.loop.run(3_000);
+
+    assertWhole(25);
+  }
+
   private void takeOver() {
     rig.restartWriter();
     rig.loop.run(5_000);

@@ -60,6 +60,23 @@ final class ReplaySchemasTest {
     assertThat(resolved().getLast().schema()).isEqualTo(NEW);
   }
 
+  @Test
+  void aRecordThatFailsUnderItsFormerRegistryNamesTheWayOut() {
+    rejectOneUnder("old");
+    read("new");
+    var schemas =
+        new ReplaySchemas(
+            requireNonNull(rig.table().stream(STREAM)),
+            rig.progress().formerSources(),
+            _ -> records -> records);
+
+    assertThat(
+            schemas
+                .explained(new RejectedRecord(0, 0, "it is cut short", new byte[0], 0, 1))
+                .reason())
+        .contains("it is cut short", "ignoreMoves");
+  }
+
   private void rejectOneUnder(String registry) {
     read(registry);
     rig.topic.add(0, "\0\0\0\0\1\2");
