@@ -14,4 +14,4 @@ It reads ahead meanwhile, and goes back to its offsets once a record breaks the 
 **Test.** `MisspelledKeyTest`, `RecordKeysTest`, and the streams of `FormatsAgreeTest`.
 
 **Cost.** A right definition stalls too, for as long as no record has the column's key. An unstored column for the near key ends that. Up to nine rows may be stored before the stall,
-and a slip that only some records have is not found: those look exactly like sparse records.
+and a slip that only some records have is not found: those look exactly like sparse records. That part stays open, and `RecordKeysTest` marks it.

@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import io.varve.known.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,5 +63,15 @@ final class RecordKeysTest {
             List.of());
     byte[] record = {0, 0, 0, 0, 1, 4, 4, 't', 's', 10, 12, 'u', 's', 'e', 'r', 'I', 'd', 2, 0};
     assertThat(reader.add(record, schema)).contains("has 'userId' but no 'user_id'");
+  }
+
+@Test
+  @KnownBug(id = "N963", failsWith = "the suspicion of the slip")
+  void aWrongLetterThatOnlySomeRecordsHaveIsSuspected() {
+    assertThat(complaint("\"price\": 1")).isNull();
+    for (int i = 0; i < 100; i++) {
+      assertThat(complaint("\"prize\": 1")).isNull();
+    }
+    assertThat(reader.suspicions()).as("the suspicion of the slip").isNotEmpty();
   }
 }
