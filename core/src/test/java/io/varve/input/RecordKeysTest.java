@@ -1,9 +1,9 @@
 package io.varve.input;
 
-import io.varve.known.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +65,7 @@ final class RecordKeysTest {
     assertThat(reader.add(record, schema)).contains("has 'userId' but no 'user_id'");
   }
 
-@Test
+  @Test
   @KnownBug(id = "N963", failsWith = "the suspicion of the slip")
   void aWrongLetterThatOnlySomeRecordsHaveIsSuspected() {
     assertThat(complaint("\"price\": 1")).isNull();
