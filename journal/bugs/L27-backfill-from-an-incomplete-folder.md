@@ -18,7 +18,7 @@
 | Demand `_SUCCESS`. | DuckDB and pandas never write it. |
 | Refuse any unfinished multipart upload. | Buckets without a lifecycle rule keep those for years, unseen. Only Varve's own count. |
 
-**What the first fix got wrong.** A third tester showed that only `_temporary/` was looked for above a partition, and not the staging folders that have a job's id in their names. It also showed that an empty manifest of another program, or one with the same keys, got its folder refused. A manifest now binds only if it names an export's part.
+**What the first fix got wrong.** A third tester showed that only `_temporary/` was looked for above a partition, and not the staging folders that have a job's id in their names. It also showed that an empty manifest of another program, or one with the same keys, got its folder refused. A manifest now binds only if it names an export's part. And the new listing of uploads failed every backfill from a server that answers it with 501, which now counts as forbidden.
 
 **What cannot be seen.** S3 Express cannot list by the start of a name, so there only `_temporary/` counts above a partition. A writer that writes text under its final name, or that has not begun a file yet, leaves no sign.
 

@@ -20,6 +20,7 @@ record S3LakeFolder(S3Calls s3, String prefix, boolean onlyAFolder) implements L
   private static final int FORBIDDEN = 403;
   private static final int NOT_FOUND = 404;
   private static final int PRECONDITION_FAILED = 412;
+  private static final int NOT_IMPLEMENTED = 501;
 
   @Override
   public String uri() {
@@ -142,7 +143,9 @@ record S3LakeFolder(S3Calls s3, String prefix, boolean onlyAFolder) implements L
     ErrorCode code =
         failure.reason instanceof NoSuchBucketException
             ? ErrorCode.BAD_INPUT
-            : failure.status() == FORBIDDEN ? ErrorCode.FORBIDDEN : ErrorCode.UNAVAILABLE;
+            : failure.status() == FORBIDDEN || failure.status() == NOT_IMPLEMENTED
+                ? ErrorCode.FORBIDDEN
+                : ErrorCode.UNAVAILABLE;
     return new VarveException(
         code,
         "Cannot %s %s: %s".formatted(action, uriOf(name), failure.getMessage()),

@@ -208,6 +208,18 @@ final class S3FailureTest {
     }
   }
 
+  /** A backfill does without a listing that is forbidden, but not without one in an outage. */
+  @Test
+  void aCallThatTheLakeDoesNotOfferIsNoOutage() {
+    script.addAll(Collections.nCopies(4, error(501, "NotImplemented")));
+    var location =
+        S3Location.parse("s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort());
+    var calls = new S3Calls(location, SeaweedFs.CREDENTIALS, S3Deadlines.USUAL);
+
+    assertFails(
+        ErrorCode.FORBIDDEN, "NotImplemented", () -> new S3LakeFolder(calls, "", true).drafts());
+  }
+
   @Test
   void aMissingBucketIsNotAMissingObject() {
     script.add(error(404, "NoSuchBucket"));
