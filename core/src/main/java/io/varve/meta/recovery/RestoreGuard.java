@@ -21,7 +21,8 @@ public record RestoreGuard(Witness witness, ReplicaAddresses replicas, Set<Strin
   /** Even an idle leader leaves a mark every second. */
   private static final Duration WATCH = Duration.ofSeconds(3);
 
-  private static final Duration ASK = Duration.ofSeconds(2);
+  /** Both ends have just started. A replica that is down refuses the connection at once. */
+  private static final Duration ASK = Duration.ofSeconds(20);
 
   /**
    * Fails with {@code CONFLICT} unless a restore is the only way on. Blocks for some seconds.
