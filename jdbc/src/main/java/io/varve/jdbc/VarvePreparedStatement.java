@@ -11,6 +11,7 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Time;
 import java.sql.Timestamp;
 import java.sql.Types;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -213,7 +214,7 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
     }
     cleared(index);
     switch (type) {
-      case Types.DATE -> setDay(index, LocalDate.ofInstant(requireTime(value), owner.zone()));
+      case Types.DATE -> setDay(index, requireDay(value));
       case Types.TIMESTAMP, Types.TIMESTAMP_WITH_TIMEZONE -> setInstant(index, requireTime(value));
       case Types.DECIMAL, Types.NUMERIC -> setBigDecimal(index, Numbers.decimal(value));
       case Types.BIGINT -> setLong(index, Numbers.whole(value, Long.SIZE));
@@ -263,8 +264,20 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
     try {
       slots[index - 1] = TypedValue.ofSerial(type, time.get());
     } catch (ArithmeticException e) {
-      throw new SQLDataException("The time is too far from 1970", "22008", e);
+      throw tooFar(e);
     }
+  }
+
+  private LocalDate requireDay(Object value) throws SQLException {
+    try {
+      return LocalDate.ofInstant(requireTime(value), owner.zone());
+    } catch (DateTimeException e) {
+      throw tooFar(e);
+    }
+  }
+
+  private static SQLException tooFar(RuntimeException cause) {
+    return new SQLDataException("The time is too far from 1970", "22008", cause);
   }
 
   private Instant requireTime(Object value) throws SQLException {
