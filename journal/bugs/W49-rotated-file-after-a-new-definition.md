@@ -4,7 +4,7 @@
 
 **Cause.** A file's start was known only by the rows that the table made of it, and those change with the definition.
 
-**Fix.** A load also leaves marks of the bytes of its file's first 65 lines (`FirstLines`). A shorter copy of a loaded file ends where no mark is. It is refused if its first two lines are known, and its first row is not.
+**Fix.** A load also leaves marks of the bytes of its file's first 65 lines (`FirstLines`). A shorter copy of a loaded file ends where no mark is. It is known only by its rows. The first fix refused it by its first two lines, and a third tester showed that this refused every CSV file with the same title and header.
 
 The marks of rows stay, since they also know the same rows in another format. They are all that 0.4.0 left, so they are now also looked for without the later columns. That takes a question for each column, and so it is done only if the table has the first row, apart from nulls.
 

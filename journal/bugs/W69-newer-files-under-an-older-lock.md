@@ -4,7 +4,7 @@
 
 **Cause.** The lock was taken up by the files' paths. Only the parts that had been sent were compared, so a file that had grown passed. The lock also kept the first run's `--ignore-streams`.
 
-**Fix.** The log's title has a digest of the files' bytes and of that option. If either differs, the command gives the old lock up and is a new backfill.
+**Fix.** The log's title has a digest of the files' bytes and of that option. If either differs, the command is refused until the old lock has ended. The first fix began a new backfill instead, and a second tester showed that this discarded the rows that had come since.
 
 **Not taken.** Always taking a new lock. With unchanged files, that would discard the rows that came since the first run.
 

@@ -147,8 +147,10 @@ public record Backfill(
       }
       if (lock == null || !isOf(lock + " " + run, log)) {
         if (lock != null) {
-          output.note("An interrupted backfill had other files or options, so this is a new one.");
-          Lock.release(api, lock.id());
+          throw new VarveException(
+              ErrorCode.CONFLICT,
+              "An interrupted backfill with other files, options or another release still holds its lock. Repeat it as it was. To start again, which also replaces the rows that came since, first run: varve unlock "
+                  + lock.id());
         }
         lock = Lock.take(api, table, interval, LEASE, !consent.ignoreStreams());
         begin(lock + " " + run, batches, log);

@@ -325,7 +325,7 @@ final class FileLoad {
     var loads = new Loads();
     boolean known =
         first.repeatsRowsOf(loads)
-            || FirstLines.of(file).repeatsLinesOf(loads, first)
+            || FirstLines.of(file).repeatsLinesOf(loads)
             || first.repeatsNarrowerRowsOf(loads);
     if ((known || (job.label().isEmpty() && rival == null && first.mayRepeatUnmarkedRowsOf(loads)))
         // Another command may have begun with these very bytes meanwhile.

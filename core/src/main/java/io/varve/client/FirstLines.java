@@ -79,18 +79,14 @@ record FirstLines(List<String> digests) {
     return "opening " + digests.get(Math.min(1, digests.size() - 1));
   }
 
-  /**
-   * Whether the table has rows, and was given a file with which this one begins. If the same
-   * opening now gives another first row, its rows cannot show that it is an earlier state of that
-   * file, so it counts as one.
-   */
-  boolean repeatsLinesOf(FirstRows.Table table, FirstRows rows) {
+  /** Whether the table has rows, and was given a file with which this one begins. */
+  boolean repeatsLinesOf(FirstRows.Table table) {
     if (digests.isEmpty()) {
       return false;
     }
     boolean known =
         table.isMarked(opening())
-            ? digests.reversed().stream().anyMatch(table::isMarked) || !rows.opensAFileOf(table)
+            ? digests.reversed().stream().anyMatch(table::isMarked)
             : table.isMarked(digests.getFirst());
     return known && table.hasRowWith(Map.of());
   }

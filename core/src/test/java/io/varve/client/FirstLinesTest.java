@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -23,28 +22,24 @@ class FirstLinesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, 2, 1, false, true",
-    "2, 3, 2, false, true",
-    "40, 100, 40, false, true",
-    "100, 110, 100, false, true",
-    "100, 40, 40, true, true",
-    "100, 100, 64, false, false",
-    "40, 100, 39, false, false",
-    "40, 40, 1, true, false"
+    "1, 2, 1, true",
+    "2, 3, 2, true",
+    "40, 100, 40, true",
+    "100, 110, 100, true",
+    "100, 100, 64, false",
+    "40, 100, 39, false",
+    "40, 40, 2, false"
   })
-  void aFileIsKnownByTheLinesThatItBeginsWith(
-      int loaded, int next, int shared, boolean firstRowDiffers, boolean known) throws IOException {
+  void aFileIsKnownByTheLinesThatItBeginsWith(int loaded, int next, int shared, boolean known)
+      throws IOException {
     for (Charset charset : List.of(UTF_8, UTF_16LE)) {
       Path log = Files.writeString(dir.resolve("log"), lines(loaded, loaded), charset);
       try (var zipped = new GZIPOutputStream(Files.newOutputStream(dir.resolve("log.gz")))) {
         zipped.write((lines(next, shared) + "\r\n").getBytes(charset));
       }
-      List<String> marks = new ArrayList<>(FirstLines.of(log).marks());
-      marks.addAll(rowsFrom(0).marks());
+      List<String> marks = FirstLines.of(log).marks();
 
-      assertThat(
-              FirstLines.of(dir.resolve("log.gz"))
-                  .repeatsLinesOf(new Table(marks), rowsFrom(firstRowDiffers ? 1 : 0)))
+      assertThat(FirstLines.of(dir.resolve("log.gz")).repeatsLinesOf(new Table(marks)))
           .isEqualTo(known);
     }
   }
@@ -53,10 +48,6 @@ class FirstLinesTest {
     return IntStream.range(0, count)
         .mapToObj(n -> (n < shared ? "a" : "b") + n)
         .collect(joining("\r\n"));
-  }
-
-  private static FirstRows rowsFrom(long time) {
-    return FirstRows.of(List.of(Map.of(0, time)));
   }
 
   private record Table(List<String> marks) implements FirstRows.Table {

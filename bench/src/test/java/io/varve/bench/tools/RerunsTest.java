@@ -456,7 +456,12 @@ final class RerunsTest extends OnToolsCluster {
     client.append("remade", "{\"ts\": %d, \"id\": %d}".formatted(HOUR + MANY, MANY));
     ids("remade.csv", MANY + 1);
 
-    varve(state, backfill).succeeded();
+    // It is refused, unless the first had committed before it was killed.
+    Ran second = varve(state, backfill);
+    if (second.exit() != 0) {
+      varve("unlock", second.failed().replaceAll("(?s).*varve unlock (\\d+).*", "$1")).succeeded();
+      varve(state, backfill).succeeded();
+    }
 
     assertThat(row(TOTALS + "remade")).isEqualTo(totalsOf(MANY + 1));
   }
