@@ -26,7 +26,7 @@ In 0.4.0, one new row of an hour that had lost a file [stopped the whole table](
 | Let other sources' appends pass | Most tables have one stream, and late rows come in all its partitions. |
 | Seal the other hours, and leave that hour's rows in the inbox | No offset then parts sealed rows from the others, so `committed` and locks' positions would freeze. |
 | Acknowledge those rows, and keep them aside | Deletes, erasures, undo and snapshots would all need rules for a third kind of row. |
-| Close the hour, and let streams reject its records | Chosen. Offsets keep their meaning, and rejected records already have storage, a bound and a replay. |
+| Close the hour, and let streams reject its records | Built, since offsets keep their meaning, and rejected records already have storage, a bound and a replay. It was [undone](bugs/N1382-one-lost-file-stops-a-unique-table.md), as it lost rows. |
 
 An earlier draft let those records expire after seven days, which turned a stall into a loss. It also cleared its warning at a replay's first step, and gave 409 to a batch that should be sent again.
 
@@ -77,7 +77,7 @@ An independent tester, which was a model, compared about 600 random steps with i
 
 ## Left open
 
-- Records that were rejected for a closed bucket must be replayed by hand. The simulation closes no bucket.
+- One lost file can stop a whole table's ingestion.
 - One worker seals a table, and one runs each carry.
 - Cold probes share the queries' page pool.
 - Merges do not check that their rows are unique.

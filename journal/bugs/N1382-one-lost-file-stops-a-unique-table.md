@@ -1,4 +1,4 @@
-# N1382: one lost file stops all of a unique table's ingestion
+# N1382: one lost file stops all of a unique table's ingestion (open)
 
 **Found by** the feature's author. The manual of 0.4.0 described it.
 
@@ -6,8 +6,13 @@
 
 **Cause.** That row could not be checked for repeats, and seals take appends in order.
 
-**Fix.** The sealer confirms the loss, and [closes the bucket](../unique-tables.md#a-lost-file) until the file is back or replaced.
+**An attempt, which was undone.** The sealer confirmed the loss, and [closed the bucket](../unique-tables.md#a-lost-file) until the file was back or replaced. Streams rejected that bucket's
+records meanwhile, and the operator replayed them. Commit cb05e763 has the code. An independent tester, which was a model, broke it in two ways:
 
-**Tests.** `UniqueTablesTest.aLostFileClosesOnlyItsHourUntilItIsBackOrReplaced`, and in `InboxRulesTest`, `aLostFileClosesOnlyItsBucketUntilThatIsReplaced` and `recordsThatMayBeOfAClosedBucketDoNotExpire`. None was run without the fix.
+- Closing took back all of the streams' unsealed appends, with the rows of healthy hours. If Kafka had expired those, they were lost: 10 of 110 rows remained.
+- Once the file was back, the stream counted as caught up while its records lay rejected. A snapshot then succeeded with 10 of 30 rows, and a later replay brought back rows that a replace had left out.
 
-**Cost.** The operator must replay the records that streams have rejected meanwhile. Closing takes back the streams' unsealed rows, which Kafka must still have. Each row's time gets one more test. The fix needs version 5 of the rules.
+The old bug only costs time, so the attempt was undone. The simulation never closed a bucket, which is why it saw neither fault.
+Another attempt must park the bucket's rows without taking any append back, and count parked rows as unread for locks and snapshots.
+
+**Test.** `UniqueTablesTest.aLostFileHoldsUpOnlyItsOwnHour`, which is expected to fail.

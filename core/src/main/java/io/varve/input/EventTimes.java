@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.Temporal;
 import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a time field's value into epoch milliseconds, rounding down, and checks its range. */
@@ -202,19 +201,7 @@ public final class EventTimes {
     if (!window.interval().contains(millis)) {
       throw new BadValue(Instant.ofEpochMilli(millis) + " " + window.complaint());
     }
-    if (!window.closed().isEmpty()) {
-      requireOpen(millis);
-    }
     return millis;
-  }
-
-  private void requireOpen(long millis) {
-    for (Map.Entry<Interval, String> part : window.closed().entrySet()) {
-      if (part.getKey().contains(millis)) {
-        throw new BadValue(
-            Instant.ofEpochMilli(millis) + " is refused for now. " + part.getValue());
-      }
-    }
   }
 
   private BadValue implausible(String text) {

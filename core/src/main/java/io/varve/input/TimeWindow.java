@@ -4,7 +4,6 @@ import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
 
 /**
  * The event times that a reader accepts.
@@ -12,14 +11,9 @@ import java.util.Map;
  * @param complaint finishes the sentence that starts with a time outside the interval
  * @param checksUnit whether to refuse a number that looks like a recent time in a coarser unit
  * @param replaces whether the rows take the place of the interval's own
- * @param closed the parts of the interval that take no rows for now, each with the reason
  */
 public record TimeWindow(
-    Interval interval,
-    String complaint,
-    boolean checksUnit,
-    boolean replaces,
-    Map<Interval, String> closed) {
+    Interval interval, String complaint, boolean checksUnit, boolean replaces) {
   public static final TimeWindow ANY =
       new TimeWindow(Interval.ALL, "is out of range", false, false);
 
@@ -27,22 +21,14 @@ public record TimeWindow(
     this(interval, complaint, true, false);
   }
 
-  private TimeWindow(Interval interval, String complaint, boolean checksUnit, boolean replaces) {
-    this(interval, complaint, checksUnit, replaces, Map.of());
-  }
-
-  public TimeWindow without(Map<Interval, String> parts) {
-    return new TimeWindow(interval, complaint, checksUnit, replaces, parts);
-  }
-
   /** For times that people or their programs spell. */
   public TimeWindow checkingUnit() {
-    return new TimeWindow(interval, complaint, true, replaces, closed);
+    return new TimeWindow(interval, complaint, true, replaces);
   }
 
   /** For times that are known to be milliseconds. */
   TimeWindow trustingUnit() {
-    return new TimeWindow(interval, complaint, false, replaces, closed);
+    return new TimeWindow(interval, complaint, false, replaces);
   }
 
   /** For appends: anything that is not behind the table's retention horizon. */

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * @param reserved where no job starts until the next seal, because one has overtaken the last try
  * @param sealed for the id of each stream's topic, offsets below which the table has every row
  * @param stallsAt on the lease clock, when it counts as stalled if no append has left it, or 0
- * @param closed null if there are no {@link #closures}
  */
 public record Inbox(
     List<Append> appends,
@@ -38,13 +37,12 @@ public record Inbox(
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval reserved,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable Map<String, Map<Integer, Long>> sealed,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stallsAt,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Closures closed) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stallsAt) {
   private static final Order<Long, Append> APPENDS = Order.byLong(Append::firstOrigin);
   private static final Order<Long, Carry> CARRIES = Order.byLong(Carry::lock);
 
   public static final Inbox NONE =
-      new Inbox(List.of(), List.of(), List.of(), 0, Map.of(), null, null, null, 0, null);
+      new Inbox(List.of(), List.of(), List.of(), 0, Map.of(), null, null, null, 0);
 
   /** One batch, or one commit of a stream's task. It has at least one entry. */
   public record Append(
@@ -165,19 +163,6 @@ public record Inbox(
     return changed(copy -> copy.stallsAt = time);
   }
 
-  public Closures closures() {
-    return Objects.requireNonNullElse(closed, Closures.NONE);
-  }
-
-  public Inbox with(Closures others) {
-    return changed(copy -> copy.closed = others.equals(Closures.NONE) ? null : others);
-  }
-
-  /** What a writer needs. */
-  Inbox outline() {
-    return closed == null ? NONE : NONE.with(new Closures(closed.buckets(), Map.of()));
-  }
-
   private Inbox changed(Consumer<Copy> change) {
     Copy copy = new Copy();
     change.accept(copy);
@@ -195,12 +180,10 @@ public record Inbox(
     @Nullable Interval reserved = reserved();
     @Nullable Map<String, Map<Integer, Long>> sealed = sealed();
     long stallsAt = stallsAt();
-    @Nullable Closures closed = closed();
 
     Inbox toInbox() {
       return new Inbox(
-          appends, spares, carries, changedAt, repeated, problem, reserved, sealed, stallsAt,
-          closed);
+          appends, spares, carries, changedAt, repeated, problem, reserved, sealed, stallsAt);
     }
   }
 
@@ -227,8 +210,7 @@ public record Inbox(
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval reserved,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
           @Nullable Map<String, Map<Integer, Long>> sealed,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stallsAt,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Closures closed) {
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stallsAt) {
 
     @SuppressWarnings("ReferenceEquality") // What a commit did not change is the same object.
     static @Nullable Changes between(Inbox before, Inbox after) {
@@ -245,9 +227,8 @@ public record Inbox(
               after.problem,
               after.reserved,
               Objects.equals(before.sealed, after.sealed) ? null : after.sealed,
-              after.stallsAt,
-              after.closed);
-      return after.equals(after.outline()) && after.equals(before) ? null : changes;
+              after.stallsAt);
+      return before.equals(NONE) && after.equals(NONE) ? null : changes;
     }
 
     Inbox applyTo(Inbox base) {
@@ -260,8 +241,7 @@ public record Inbox(
           problem,
           reserved,
           sealed == null ? base.sealed : sealed,
-          stallsAt,
-          closed);
+          stallsAt);
     }
   }
 }

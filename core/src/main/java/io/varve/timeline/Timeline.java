@@ -151,8 +151,7 @@ public record Timeline(
   public Timeline outline() {
     List<TableView> bare =
         tables.stream()
-            .map(table ->
-                table.withBuckets(List.of()).withCuts(List.of()).with(table.inbox().outline()))
+            .map(table -> table.withBuckets(List.of()).withCuts(List.of()).with(Inbox.NONE))
             .toList();
     return new Timeline(commit, nextOrigin, bare, nodes, List.of(), List.of(), placement);
   }

@@ -1,6 +1,5 @@
 package io.varve.cluster.streams;
 
-import io.varve.timeline.Closures;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -21,9 +20,6 @@ public final class StreamProblems {
     for (TableView table : timeline.tables()) {
       if (table.inbox().problem() != null && table.streams().isEmpty()) {
         problems.add("Table " + table.name() + " has stalled: " + table.inbox().problem());
-      }
-      for (Closures.Closure closure : table.inbox().closures().buckets()) {
-        problems.add("Table " + table.name() + " refuses some rows. " + closure.advice());
       }
       for (StreamView stream : table.streams()) {
         String name = "Stream " + stream.name() + " of table " + table.name();
@@ -79,10 +75,6 @@ public final class StreamProblems {
     String debt = strandedDebt(table, stream);
     if (debt != null) {
       return debt;
-    }
-    if (table.inbox().closures().rejectedThrough().containsKey(stream.name())) {
-      return "It has rejected records while a file of its table was lost. Once that is mended, replay those at %s, and discard any that are left."
-          .formatted(listing(table, stream));
     }
     return stream.rejecting() == StreamView.Rejecting.MOST
         ? "Most of its latest records were rejected. See why at %s, then replay or discard them."

@@ -161,7 +161,6 @@ final class BucketEditor {
       changes.forEach(change -> change.accept(rollups));
       if (table.schema().hasIdentity()) {
         state.put(state.table(table.name()).with(now.inbox().changedIn(state.commit)));
-        new ClosureRules(state).openReplaced(table.name());
       }
     }
   }

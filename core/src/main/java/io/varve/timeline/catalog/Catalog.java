@@ -44,8 +44,6 @@ public final class Catalog {
   private final UndoRules undos;
   private final InboxRules inboxes;
   private final CarryRules carries;
-  private final TakeBackRules takeBacks;
-  private final ClosureRules closures;
   private final SnapshotRules snapshots;
   private final ErasureRules erasures;
   private final RequestIdRules repeats;
@@ -89,8 +87,6 @@ public final class Catalog {
     tables = new TableRules(state, streams, jobs, history, rollups);
     undos = new UndoRules(state, history, tables, locks, jobs, files);
     inboxes = new InboxRules(state, files);
-    takeBacks = new TakeBackRules(state, files);
-    closures = new ClosureRules(state);
     carries = new CarryRules(state, files, locks, replaces, jobs, undos);
   }
 
@@ -171,10 +167,7 @@ public final class Catalog {
           streams.reset(reset.table(), reset.stream(), reset.offsets());
       case Command.ScaleStream scale -> streams.scale(scale);
       case Command.RewriteRejects rewrite -> rejects.rewrite(rewrite);
-      case Command.DiscardRejects discard -> {
-        closures.discarding(discard);
-        yield rejects.discard(discard);
-      }
+      case Command.DiscardRejects discard -> rejects.discard(discard);
       case Command.OpenSession open -> sessions.open(open);
       case Command.DrainSession drain -> sessions.drain(drain.session());
       case Command.CloseSession close -> sessions.close(close.session());
@@ -194,8 +187,8 @@ public final class Catalog {
       case Command.Merge merge -> merges.merge(merge);
       case Command.Seal seal -> inboxes.seal(seal);
       case Command.ReportSeal report -> inboxes.report(report);
-      case Command.DiscardAppend discard -> takeBacks.discard(discard, streams);
-      case Command.ReportFile report -> closures.report(report, takeBacks, streams);
+      case Command.DiscardAppend discard ->
+          new TakeBackRules(state, files).discard(discard, streams);
       case Command.MergeSpares merge -> new SpareRules(state, files).merge(merge);
       case Command.AdvanceCarry advance -> carries.advance(advance);
       case Command.StageCarry stage -> carries.stage(stage);
@@ -260,9 +253,7 @@ public final class Catalog {
       carries.expireHolds(table);
       inboxes.noticeStall(table.name());
       tasks.replaceUnconfirmed(table);
-      if (closures.keepsRejects(table.name())) {
-        closures.forgetReplayed(table.name());
-      } else if (state.rules.since(Rules.V2)) {
+      if (state.rules.since(Rules.V2)) {
         rejects.tick(table.name());
       }
       pushes.forgetIdle(table.name());

@@ -44,9 +44,6 @@ record InboxRules(State state, FileRules files) {
   private static final long MAX_SEGMENT_COLUMNS = 500_000;
 
   void addRead(String table, Task task, Command.CommitAppend command) {
-    if (command.rejectedFile() != null) {
-      new ClosureRules(state).rejected(table, task.stream());
-    }
     if (command.segments().isEmpty()) {
       return;
     }
@@ -92,9 +89,6 @@ record InboxRules(State state, FileRules files) {
       var _ = buckets.bucketOf(segment);
       requireIdentities(table.schema(), segment);
       entries.add(take(segment, 0));
-    }
-    if (sent != null) {
-      ClosureRules.requireOpen(table, entries);
     }
     Inbox inbox =
         table.inbox().with(new Inbox.Append(state.commit, entries, read, sent, null, null));

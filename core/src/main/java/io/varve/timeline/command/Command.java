@@ -10,7 +10,6 @@ import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Carry;
-import io.varve.timeline.Closures;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
@@ -717,8 +716,4 @@ public sealed interface Command {
 
   /** Lets go of the files of the backup at a commit. {@link Outcome.Done}. */
   record DropBackup(long commit) implements Command {}
-
-  /** Closes a unique table's bucket if its file is lost, or else opens it. {@link Outcome.Done}. */
-  @Since(5)
-  record ReportFile(String table, Closures.Closure closure, boolean lost) implements Command {}
 }

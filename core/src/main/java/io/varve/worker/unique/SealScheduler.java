@@ -53,7 +53,6 @@ public final class SealScheduler {
   private final WorkerPool pool;
   private final Prober prober;
   private final SpareMerges spares;
-  private final LostFiles lostFiles;
   private final Map<Long, Progress> tables = new TreeMap<>();
   private Timeline timeline = Timeline.EMPTY;
 
@@ -63,7 +62,6 @@ public final class SealScheduler {
     pool = context.prompt().charging(context.metrics().sealCpu());
     prober = new Prober(loop, rpc);
     spares = new SpareMerges(context);
-    lostFiles = new LostFiles(context, () -> onTimeline(timeline));
   }
 
   public Prober prober() {
@@ -84,7 +82,6 @@ public final class SealScheduler {
 
   private void tend(TableView table) {
     spares.tend(table);
-    lostFiles.tend(table);
     Progress progress = tables.computeIfAbsent(table.id(), _ -> new Progress());
     List<Inbox.Append> waiting = table.inbox().appends();
     if (!progress.busy && !waiting.isEmpty() && timeline.commit() >= progress.sealedAt) {
@@ -118,10 +115,7 @@ public final class SealScheduler {
           progress.sealedAt = outcome instanceof Outcome.Done done ? done.commit() : 0;
           goOnAfter(MIN_GAP.minusNanos(loop.nanos() - start), progress);
         },
-        failure -> {
-          lostFiles.suspect(task.table(), task.probed(), failure);
-          fail(name, task, progress, failure);
-        });
+        failure -> fail(name, task, progress, failure));
   }
 
   private void fail(String table, SealTask task, Progress progress, VarveException failure) {

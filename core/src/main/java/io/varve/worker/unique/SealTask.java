@@ -95,15 +95,6 @@ final class SealTask {
     return buckets.stream().anyMatch(table.inbox()::isHeld);
   }
 
-  TableView table() {
-    return table;
-  }
-
-  List<Entry> probed() {
-    return Bucket.committedOf(
-        buckets.stream().map(table::bucket).filter(Objects::nonNull).toList());
-  }
-
   CompletableFuture<Outcome> run() {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     return new Passes(context, pool, context.fetches(), -1, true)
@@ -124,7 +115,8 @@ final class SealTask {
         return context.settle(new Command.DiscardAppend(table.name(), input.origin()));
       }
     }
-    List<Entry> visible = probed();
+    List<Entry> visible =
+        Bucket.committedOf(buckets.stream().map(table::bucket).filter(Objects::nonNull).toList());
     int sliceRows = Math.ceilDiv(context.capacity().outputRows(schema), SLICES_AN_OUTPUT);
     return new Sieve(context, pool, schema, sliceRows)
         .sift(

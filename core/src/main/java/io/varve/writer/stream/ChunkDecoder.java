@@ -1,19 +1,16 @@
 package io.varve.writer.stream;
 
-import io.varve.base.Interval;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
 import io.varve.input.RecordReader;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
-import io.varve.timeline.Closures;
 import io.varve.writer.live.BucketedRows;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,17 +37,11 @@ final class ChunkDecoder {
   private final Executor helpers;
   private final int threads;
   private final List<RecordReader> readers = new ArrayList<>();
-  private Map<Interval, String> closed = Map.of();
 
   ChunkDecoder(TableSchema schema, Executor helpers, int threads) {
     this.schema = schema;
     this.helpers = helpers;
     this.threads = threads;
-  }
-
-  /** From now on it rejects the records of these closed buckets. */
-  void heed(Closures closures) {
-    closed = closures.reasons();
   }
 
   /**
@@ -67,7 +58,7 @@ final class ChunkDecoder {
     List<CompletableFuture<Optional<Slice>>> parsing = new ArrayList<>();
     for (int nth = 0; nth < count; nth++) {
       RecordReader reader = readers.get(nth);
-      reader.setWindow(TimeWindow.retained(schema, nowMillis).without(closed));
+      reader.setWindow(TimeWindow.retained(schema, nowMillis));
       List<SourceRecord> own =
           records.subList(records.size() * nth / count, records.size() * (nth + 1) / count);
       parsing.add(

@@ -142,7 +142,6 @@ final class RejectRewriter {
     List<RejectedRecord> records = recordsOf(sound);
     TableSchema schema = table.schema();
     ChunkDecoder decoder = new ChunkDecoder(schema, Runnable::run, 1);
-    decoder.heed(table.inbox().closures());
     var schemas =
         new ReplaySchemas(
             Objects.requireNonNull(table.stream(stream)),

@@ -130,7 +130,6 @@ public final class StreamTask {
     schema = table.schema();
     helpers = env.background();
     decoder = new ChunkDecoder(schema, helpers, limits.threads());
-    decoder.heed(table.inbox().closures());
     channel = new TaskChannel(task.id(), task.error(), loop, env.metadata());
     reader = new PartitionReader(channel, source, this::takePositions);
     committer = new Committer(channel, env);
@@ -173,7 +172,6 @@ public final class StreamTask {
         schema = table.schema();
         decoder = new ChunkDecoder(schema, helpers, limits.threads());
       }
-      decoder.heed(table.inbox().closures());
       Task own = table.task(channel.task());
       confirm(own);
       leaving |= own != null && own.leaving();

@@ -11,7 +11,6 @@ import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
-import io.varve.timeline.Closures;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
@@ -484,45 +483,6 @@ final class InboxRulesTest {
   }
 
   @Test
-  void aLostFileClosesOnlyItsBucketUntilThatIsReplaced() {
-    Command.ReportFile loss = lossOfASealedFile();
-    Receipt.Request stopped = push("p", 0, ids(5, 6));
-    world.push(H + World.HOUR, ids(6, 7));
-
-    world.done(loss);
-    world.restart();
-
-    world.done(sealOfAll());
-    String key = loss.closure().file().key();
-    assertThat(world.rows()).containsExactly(0L, 6L);
-    assertThatThrownBy(() -> receipt(stopped)).hasMessageContaining(key);
-    assertThat(world.refuses(world.pushOf("p", 0, H, ids(5, 6)), Reason.NOT_READY)).contains(key);
-    commitNoRows(claim(submit(JobSpec.Kind.REPLACE, World.THE_HOUR)));
-    world.done(loss);
-    push("p", 0, ids(5, 6));
-  }
-
-  @Test
-  void recordsThatMayBeOfAClosedBucketDoNotExpire() {
-    startStream(1);
-    Command.ReportFile loss = lossOfASealedFile();
-    FakeWriter unaware = new FakeWriter(world, 0);
-    unaware.read(H, 1);
-    world.done(loss);
-    world.refuses(unaware.prepare(), Reason.FENCED);
-    commitWithABadRecord(new FakeWriter(world, 0));
-    world.done(new Command.ReportFile(TABLE, loss.closure(), false));
-
-    world.pass(Duration.ofMillis(RejectRules.KEPT_MILLIS).plusMinutes(1));
-
-    assertThat(progress().rejectedFiles()).hasSize(1);
-    assertThat(StreamProblems.of(world.follower)).singleElement().asString().contains("was lost");
-    world.done(
-        new Command.DiscardRejects(world.request(), TABLE, World.STREAM, world.follower.commit()));
-    assertThat(StreamProblems.of(world.follower)).isEmpty();
-  }
-
-  @Test
   void aBatchThatIsTooLargeToSealIsRefusedAndOthersGoOn() {
     Receipt.Request large = push("p", 0, ids(0, 5));
     push("q", 0, ids(5, 6));
@@ -534,13 +494,6 @@ final class InboxRulesTest {
 
     assertThatThrownBy(() -> receipt(large)).hasMessageContaining("split it by time");
     assertThat(world.rows()).isEqualTo(ids(5, 6));
-  }
-
-  private Command.ReportFile lossOfASealedFile() {
-    world.push(H, ids(0, 1));
-    world.done(sealOfAll());
-    FileRef file = world.bucket(H).committed().getFirst().stored().file();
-    return new Command.ReportFile(TABLE, new Closures.Closure(World.THE_HOUR, file), true);
   }
 
   private long submit(JobSpec.Kind kind, Interval hours) {
