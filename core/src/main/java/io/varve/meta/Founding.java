@@ -218,7 +218,7 @@ final class Founding {
           .formatted(location);
     }
     // A replica that knows its cluster has better advice about lost marks.
-    boolean founds = expected == null && !log.existsOnDisk() && !Identity.isNowhere(node.objects());
+    boolean founds = expected == null && !log.existsOnDisk();
     String unfinished = founds ? UnfinishedCopy.objectionTo(node.objects()) : null;
     if (unfinished != null) {
       return location + " " + unfinished;

@@ -1,4 +1,5 @@
 package io.varve.meta;
+import io.varve.cluster.node.Identity;
 
 import io.varve.base.Clock;
 import io.varve.meta.log.Witness;
@@ -11,10 +12,23 @@ public final class UnfinishedCopy {
   /** Says whose files an unfinished copy has, since clusters name theirs alike. */
   public static final String ORIGIN = "meta/copy-of";
 
+  private static final String ONLY_DATA =
+      "holds a cluster's data/ but no metadata in meta/witness/. If it is being moved, start the nodes once all of it is there. If that folder is lost, start a replica that has its log, or else run `bin/varve restore`. For a new cluster, use an empty location.";
+
   private UnfinishedCopy() {}
 
   /** Why nobody may found a cluster on some storage, or null. It would delete the files there. */
   public static @Nullable String objectionTo(ObjectStore storage) {
+    // A folder without meta/ takes no requests, since it may be a bare mount point.
+    boolean hasLocalData =
+        storage
+            .localFile(ObjectKeys.of(0, 0))
+            .map(file -> file.resolveSibling("").toFile())
+            .filter(data -> data.list() instanceof String[] names && names.length > 0)
+            .isPresent();
+    if (Identity.isNowhere(storage)) {
+      return hasLocalData ? ONLY_DATA : null;
+    }
     if (!new Witness(storage, Clock.SYSTEM).isBlank()) {
       return null;
     }
@@ -25,6 +39,6 @@ public final class UnfinishedCopy {
     return storage.list(ObjectKeys.PREFIX).isEmpty()
             || !new Witness(storage, Clock.SYSTEM).isBlank()
         ? null
-        : "holds a cluster's data/ but no metadata in meta/witness/. If it is being moved, start the nodes once all of it is there. If that folder is lost, start a replica that has its log, or else run `bin/varve restore`. For a new cluster, use an empty location.";
+        : ONLY_DATA;
   }
 }

@@ -1,4 +1,6 @@
 package io.varve.meta.recovery;
+import java.nio.file.Files;
+import io.varve.objects.ObjectStores;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -227,6 +229,16 @@ class RecoveryTest {
     new Restore(objects, null, true, false).copyTo(target);
 
     assertThat(target.get(key)).isEqualTo(objects.get(key));
+  }
+
+  @Test
+  void noClusterIsFoundedOnAFolderThatHasOnlyData(@TempDir Path dir) throws IOException {
+    assertThat(UnfinishedCopy.objectionTo(ObjectStores.open(dir.toString()))).isNull();
+    Path file = dir.resolve(ObjectKeys.of(1, 1));
+    Files.createDirectories(file.getParent());
+    Files.createFile(file);
+
+    assertThat(UnfinishedCopy.objectionTo(ObjectStores.open(dir.toString()))).contains("no metadata");
   }
 
   @Test
