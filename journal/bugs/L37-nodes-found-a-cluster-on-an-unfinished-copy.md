@@ -12,3 +12,5 @@ At first even a replica with a log made that check, which hid the advice for los
 **Test.** `RecoveryTest.noClusterIsFoundedOnAnUnfinishedCopyOrMove` tests the new check, and so could not fail before. The tester's script did.
 
 **Cost.** A listing when a new replica starts.
+
+A second tester found that a folder with `data/` and no `meta/` at all was still exempt, since such a folder takes no requests. It is now looked at directly, and `noClusterIsFoundedOnAFolderThatHasOnlyData` tests that.

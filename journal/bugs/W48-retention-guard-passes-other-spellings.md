@@ -12,3 +12,6 @@ The last stays because the manual promises it. It holds only if time has no say 
 **Test.** `RetainedSourceTest.aFirstTotalIsRefusedOrWholeHoweverItIsSpelled` and `anUpdateIsGuardedAsAReplaceIs`.
 
 **Cost.** Some harmless jobs now need a lower bound or `acceptLoss`: a first rollup of all that is kept, and a join in which the source is the larger side or whose result is aggregated.
+
+**Still open.** Another independent tester passed the new guard with a sum over a join with `(SELECT id, LATEST(n) ... GROUP BY id)`, with `HAVING MAX(__time)`, and with the source's time in `ON`.
+`RetentionGuard.check` counts only parts without aggregates as joined, and `givesOnlyValues` looks at neither `HAVING` nor the aggregates. The first form has a test that is expected to fail.

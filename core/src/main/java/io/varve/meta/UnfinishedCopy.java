@@ -1,7 +1,7 @@
 package io.varve.meta;
-import io.varve.cluster.node.Identity;
 
 import io.varve.base.Clock;
+import io.varve.cluster.node.Identity;
 import io.varve.meta.log.Witness;
 import io.varve.objects.ObjectStore;
 import io.varve.timeline.ObjectKeys;

@@ -1,6 +1,4 @@
 package io.varve.meta.recovery;
-import java.nio.file.Files;
-import io.varve.objects.ObjectStores;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +18,7 @@ import io.varve.meta.log.Witness;
 import io.varve.meta.recovery.Restore.WouldLose;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
+import io.varve.objects.ObjectStores;
 import io.varve.schema.TableSchema;
 import io.varve.segment.EncodedSegment;
 import io.varve.segment.SampleRows;
@@ -38,6 +37,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -238,7 +238,8 @@ class RecoveryTest {
     Files.createDirectories(file.getParent());
     Files.createFile(file);
 
-    assertThat(UnfinishedCopy.objectionTo(ObjectStores.open(dir.toString()))).contains("no metadata");
+    assertThat(UnfinishedCopy.objectionTo(ObjectStores.open(dir.toString())))
+        .contains("no metadata");
   }
 
   @Test

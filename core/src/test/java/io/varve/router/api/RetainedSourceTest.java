@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
 import io.varve.http.RawClient.Reply;
+import io.varve.known.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +63,17 @@ final class RetainedSourceTest extends ApiSetting {
   void failsIfOnlyItsWorkerCanTell(String select) throws Exception {
     assertThat(run(replace(select)).path("error").asString()).contains("acceptLoss");
     assertThat(sum()).isEqualTo(101);
+  }
+
+  @Test
+  @KnownBug(id = "W48", failsWith = "a sum over each key's latest row")
+  void aLookupThatReadsTheSourcesTimesIsNoLookup() throws Exception {
+    String select =
+        "SELECT o.__time, SUM(r.n) AS n, o.s FROM OWN o JOIN (SELECT n AS k, MAX(__time) AS t, LATEST(n) AS n FROM RAW GROUP BY 1) r ON o.n = r.k GROUP BY 1, 3";
+
+    assertThat(run(replace(select)).path("state").asString())
+        .as("a sum over each key's latest row")
+        .isEqualTo("failed");
   }
 
   @Test
