@@ -23,8 +23,8 @@ public final class UnfinishedCopy {
     boolean hasLocalData =
         storage
             .localFile(ObjectKeys.of(0, 0))
-            .map(file -> file.resolveSibling("").toFile())
-            .filter(data -> data.list() instanceof String[] names && names.length > 0)
+            .map(file -> file.resolveSibling("").toFile().list())
+            .filter(names -> names.length > 0)
             .isPresent();
     if (Identity.isNowhere(storage)) {
       return hasLocalData ? ONLY_DATA : null;
