@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.base.Mappers;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
+import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -479,6 +480,48 @@ final class RerunsTest extends OnToolsCluster {
     // As an export leaves it that was interrupted.
     edit(dir.resolve("twice.csv.lock"), "false", "true");
     assertThat(varve(export).succeeded()).contains("Exported 2 rows");
+  }
+
+  @Test
+  @KnownBug(id = "W70", failsWith = "an export over a locked one's file")
+  void noOtherExportOverwritesALockedOnesFile() throws Exception {
+    createTable("over", "millis");
+    client.append("over", "{\"ts\": " + HOUR + "}");
+    varve("export", "over", "over.csv", "--lock", "--interval=" + INTERVAL).succeeded();
+    client.append("over", "{\"ts\": " + HOUR + "}");
+
+    assertThat(varve("export", "over", "over.csv", "--interval=" + INTERVAL).exit())
+        .as("an export over a locked one's file")
+        .isNotZero();
+  }
+
+  @Test
+  @KnownBug(id = "L35", failsWith = "the same rows in other bytes")
+  void aRepeatedBackfillIsKnownWithItsFilesSavedAgainInAnotherOrder() throws Exception {
+    createTable("resaved", "millis");
+    Path first = ids("resaved-1.csv", 1);
+    ids("resaved-2.csv", 2);
+    String hour = "--interval=" + INTERVAL;
+    varve("backfill", "resaved", "resaved-1.csv", "resaved-2.csv", hour, "--overwrite").succeeded();
+    client.append("resaved", "{\"ts\": " + HOUR + "}");
+    edit(first, "\n", "\r\n");
+
+    Ran again = varve("backfill", "resaved", "resaved-2.csv", "resaved-1.csv", hour, "--overwrite");
+    assertThat(again.exit()).as("the same rows in other bytes").isNotZero();
+  }
+
+  @Test
+  @KnownBug(id = "W49", failsWith = "a short log that has grown")
+  void aShortLogThatWasLoadedInMidLineIsKnownOnceRotated() throws Exception {
+    createTable("brief", "millis");
+    Path log = ids("brief.csv", 40);
+    Files.writeString(log, Files.readString(log).strip());
+    varve("load", "brief", "brief.csv").succeeded();
+    Files.writeString(dir.resolve("brief.1.csv"), Files.readString(log).strip() + "7\n");
+
+    assertThat(varve("load", "brief", "brief.1.csv").exit())
+        .as("a short log that has grown")
+        .isNotZero();
   }
 
   @Test

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.http.JsonBody;
+import io.varve.known.KnownBug;
 import java.nio.charset.Charset;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,6 +117,16 @@ final class BrokenTokenFileTest {
     TokenFile earlier = parse("{\"admin\": [\"a1\", \"a2\"]}");
     assertThat(new BrokenTokenFile(text.getBytes(UTF_8)).narrow(earlier).admin())
         .containsExactly("a2");
+  }
+
+  @Test
+  @KnownBug(id = "E17", failsWith = "a token under another heading")
+  void aTokenThatWasMovedOutOfTheOnlyListLosesItsRights() {
+    var broken = new BrokenTokenFile("{\"revoked\": [\"a1\"]}".getBytes(UTF_8));
+
+    assertThat(broken.narrow(parse("{\"admin\": [\"a1\"]}")).admin())
+        .as("a token under another heading")
+        .isEmpty();
   }
 
   private static TokenFile parse(String text) {
