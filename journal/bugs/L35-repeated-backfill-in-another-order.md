@@ -9,3 +9,5 @@
 **Left.** A backfill by URI is still known by its URI, and its files' number and size. The router does not read the files.
 
 **Test.** `RerunsTest.aRepeatedBackfillIsKnownWithItsFilesInAnotherOrderOrPlace`. **Cost.** The command reads each file once more, for its SHA-256.
+
+**Still open (L35),** as an independent tester of the fix found. The record by paths still depends on their order, and only it knows files that were saved again, or that 0.4.0 backfilled. `RerunsTest` has a case that is expected to fail.

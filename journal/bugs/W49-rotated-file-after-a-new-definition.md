@@ -13,3 +13,5 @@ The marks of rows stay, since they also know the same rows in another format. Th
 **Tests.** `RerunsTest.soIsOneThatTheTableNowReadsInAnotherWay`, `FirstLinesTest` and `FirstRowsTest.marksOfRowsOutlastAnAddedColumnThatTheFileFills`.
 
 **Cost.** For each text file, two more remembered producers, and usually six more small requests and one query.
+
+**Still open (W49),** as an independent tester of the fix found. A file of under 64 rows is known only by its last row or line, which a half-written line or a changed `expr` alters. `RerunsTest` has a case that is expected to fail.

@@ -7,3 +7,5 @@
 **Fix.** It always takes a new lock. If the earlier export did not finish, no backfill can have used its lock, which is given up. If it did finish, the command is refused. Someone may be correcting those rows, and under a newer lock their backfill would discard all that came since.
 
 **Test.** `RerunsTest.aLockedExportNeverHasTheRowsOfAnEarlierLock`.
+
+**Still open (W70),** as an independent tester of the fix found. `Export.unlocked` never looks at a lock's file, so it can overwrite a locked export. `RerunsTest` has a case that is expected to fail.
