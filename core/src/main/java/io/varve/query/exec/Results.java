@@ -119,7 +119,7 @@ final class Results implements RowSink {
     long arrays = limits.memory().lingers() || scratch.isLarge() ? scratch.bytes() : 0;
     // They lie in an array that doubles. Kernels that make more than that pay for themselves.
     long passing = 2 * Math.min(workspace.strings().bytes(), InputReader.MAX_PASSING_STRING_BYTES);
-    charge.growTo(bytes + arrays + passing);
+    charge.growTo(bytes + arrays + passing + workspace.meter().cachedBytes());
   }
 
   long bytes() {

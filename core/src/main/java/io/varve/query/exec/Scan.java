@@ -1,5 +1,6 @@
 package io.varve.query.exec;
 
+import io.varve.query.exec.kernel.Meter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.query.exec.kernel.Bindings;
@@ -38,6 +39,9 @@ public final class Scan {
   /** Enough to keep memory busy, and few enough that the first is still cached when it is read. */
   public static final int PREFETCH_SEGMENTS = 32;
 
+  /** What only saves time may take a quarter as much memory as the groups and rows. */
+  private static final int BYTES_PER_CACHED_BYTE = 4;
+
   private final CompiledSelect stage;
   private final Limits limits;
   private final QueryMemory.Charge charge;
@@ -74,8 +78,17 @@ public final class Scan {
               limits.check(strings.bytes(), 0, 0);
               stringsCharge.growTo(strings.bytes());
             },
-            limits.memory());
+            limits.memory(),
+            new Meter(limits.maxBytes() / BYTES_PER_CACHED_BYTE, this::requireRoom));
     results = new Results(stage, workspace, limits, charge, sink);
+  }
+
+  private void requireRoom(long more) {
+    long bytes = results.bytes() + more;
+    if (bytes > limits.maxBytes()) {
+      throw Limits.tooMuchMemory(limits.maxBytes());
+    }
+    results.charge(bytes);
   }
 
   /**

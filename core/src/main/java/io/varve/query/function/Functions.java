@@ -56,6 +56,10 @@ public final class Functions {
     return NestedFunctions.INFALLIBLE.contains(name);
   }
 
+  public static Set<String> names() {
+    return Set.copyOf(BY_NAME.keySet());
+  }
+
   /** A name's signatures, the narrowest first; none if there is no such function. */
   public static List<Overload> overloads(String name) {
     return BY_NAME.getOrDefault(name, List.of());

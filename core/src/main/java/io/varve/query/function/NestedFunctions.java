@@ -4,6 +4,7 @@ import static io.varve.schema.ColumnType.BOOLEAN;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 
+import io.varve.query.plan.Last;
 import io.varve.base.VarveException;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.schema.Nested;
@@ -30,6 +31,11 @@ final class NestedFunctions {
   private static final int FEW_ELEMENTS = 8;
 
   private record Sought(Set<@Nullable String> elements, List<String> spellings) {
+    /** The text is held three times, and an element has two strings and an entry in the set. */
+    static long bytesOf(String array) {
+      return 3L * Character.BYTES * array.length() + 144L * NestedText.length(array, 0);
+    }
+
     static Sought of(String array) {
       List<String> spellings = new ArrayList<>();
       for (int at = 1; at < array.length() - 1; at += spellings.getLast().length() + 1) {
@@ -111,7 +117,7 @@ final class NestedFunctions {
     Last<JsonPath> paths = new Last<>(JsonPath::new);
     return (in, out) -> {
       String json = in.getString(0);
-      int start = paths.of(in.getString(1)).findIn(json);
+      int start = paths.of(in, 1).findIn(json);
       if (start != NestedText.ABSENT && !json.startsWith("null", start)) {
         int end = NestedText.endOf(json, start);
         set(out, scalar ? NestedText.scalar(json, start, end) : json.substring(start, end));
@@ -119,13 +125,10 @@ final class NestedFunctions {
     };
   }
 
-  /** UNNEST asks for one array's elements in turn. */
   private static ScalarFunction element(BiConsumer<ScalarFunction.Result, String> setter) {
-    Last<List<@Nullable String>> arrays = new Last<>(NestedText::elements);
+    ElementFinder elements = new ElementFinder();
     return (in, out) -> {
-      List<@Nullable String> elements = arrays.of(in.getString(0));
-      long index = in.getLong(1);
-      String text = index >= 0 && index < elements.size() ? elements.get((int) index) : null;
+      String text = elements.find(in);
       if (text != null) {
         setter.accept(out, text);
       }
@@ -133,8 +136,8 @@ final class NestedFunctions {
   }
 
   private static ScalarFunction search(boolean all) {
-    Last<Sought> sought = new Last<>(Sought::of);
-    return (in, out) -> out.setBoolean(sought.of(in.getString(1)).isIn(in.getString(0), all));
+    Last<Sought> sought = new Last<>(Sought::of, Sought::bytesOf);
+    return (in, out) -> out.setBoolean(sought.of(in, 1).isIn(in.getString(0), all));
   }
 
   private static void set(ScalarFunction.Result out, @Nullable String text) {

@@ -4,6 +4,7 @@ import static io.varve.schema.ColumnType.BOOLEAN;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 
+import io.varve.query.plan.Last;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.ScalarFunction;
@@ -27,6 +28,14 @@ final class Regexes {
 
   private static final int FEW_REFERENCES = 16;
   private static final int LONG_PATTERN = 1024;
+
+  private static final int BYTES_PER_LITERAL = 16;
+
+  /** A class has a table of 256 bytes, and a choice gets a lookahead. */
+  private static final int BYTES_PER_OPERATOR = 256;
+
+  private static final String OPERATORS = "\\[](){}.*+?^$|";
+  private static final long MAX_PATTERN_BYTES = 16 << 20;
 
   private Regexes() {}
 
@@ -55,10 +64,10 @@ final class Regexes {
   }
 
   private static ScalarFunction matching(Match code) {
-    Last<Pattern> pattern = new Last<>(Regexes::compile);
+    Last<Pattern> pattern = new Last<>(Regexes::compile, Regexes::bytesOf);
     return (in, out) -> {
       try {
-        Matcher matcher = pattern.of(in.getString(1)).matcher(new Metered(in));
+        Matcher matcher = pattern.of(in, 1).matcher(new Metered(in));
         code.apply(matcher.useTransparentBounds(true), in, out);
       } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
         throw Functions.invalid("Regular expression '" + in.getString(1) + "': " + e.getMessage());
@@ -68,7 +77,16 @@ final class Regexes {
     };
   }
 
+  private static long bytesOf(String regex) {
+    return regex.chars().mapToLong(c -> OPERATORS.indexOf(c) < 0 ? BYTES_PER_LITERAL : BYTES_PER_OPERATOR).sum();
+  }
+
   private static Pattern compile(String regex) {
+    if (bytesOf(regex) > MAX_PATTERN_BYTES) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "A regular expression of %d characters needs more memory than the limit of %d bytes".formatted(regex.length(), MAX_PATTERN_BYTES));
+    }
     try {
       // The JDK prepares a pattern that starts with a literal in time that grows with its square.
       String quick = regex.length() > LONG_PATTERN ? "(?:)" + regex : regex;

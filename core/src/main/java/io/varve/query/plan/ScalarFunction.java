@@ -57,6 +57,11 @@ public interface ScalarFunction {
       return maker.get();
     }
 
+    /** Whether a function may keep so many more bytes, only to save time in its later calls. */
+    default boolean mayCache(long bytes) {
+      return false;
+    }
+
     /** A string's length, which may be known without decoding it. */
     default int getLength(int index) {
       return getString(index).length();

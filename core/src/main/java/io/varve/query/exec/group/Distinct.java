@@ -1,5 +1,6 @@
 package io.varve.query.exec.group;
 
+import io.varve.query.exec.kernel.Workspace;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.KeptStrings;
@@ -24,13 +25,14 @@ final class Distinct implements Accumulator {
   Distinct(
       Accumulator inner,
       @Nullable KeptStrings<KeyIds> strings,
-      Scratch scratch,
+      Workspace workspace,
       boolean shortcuts) {
+    Scratch scratch = workspace.scratch();
     this.inner = inner;
     this.strings = strings;
     pairGroups = scratch.cells().values;
     pairValues = scratch.cells().values;
-    lookup = new GroupsOfRows(scratch, shortcuts ? new DirectIndex(2, scratch) : null);
+    lookup = new GroupsOfRows(scratch, shortcuts ? new DirectIndex(2, workspace) : null);
     fresh = new GroupsOfRows(scratch, null);
   }
 

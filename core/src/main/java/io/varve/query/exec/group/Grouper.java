@@ -42,7 +42,7 @@ public final class Grouper {
     Scratch scratch = workspace.scratch();
     assignment =
         new GroupsOfRows(
-            scratch, shortcuts ? new DirectIndex(select.groupBy().size() + 1, scratch) : null);
+            scratch, shortcuts ? new DirectIndex(select.groupBy().size() + 1, workspace) : null);
     for (Aggregate aggregate : select.aggregates()) {
       accumulators.add(distinctIfAsked(aggregate, accumulatorOf(aggregate), shortcuts));
     }
@@ -68,13 +68,13 @@ public final class Grouper {
               ? new StringExtreme(workspace.strings(), max)
               : new NumberExtreme(type == ColumnType.DOUBLE, max);
       case APPROX_COUNT_DISTINCT ->
-          new Sketches.DistinctCount(text ? workspace.strings() : null, aggregate.size());
-      case THETA, THETA_UNION -> new Sketches.Theta(aggregate, workspace.strings());
+          new Sketches.DistinctCount(text ? workspace.strings() : null, aggregate.size(), workspace.meter());
+      case THETA, THETA_UNION -> new Sketches.Theta(aggregate, workspace.strings(), workspace.meter());
       case EARLIEST, LATEST ->
           new ValueAtExtreme(type, workspace.strings(), aggregate.kind() == Aggregate.Kind.LATEST);
       case VAR_POP, VAR_SAMP -> new Variance(type, aggregate.kind() == Aggregate.Kind.VAR_SAMP);
       case STRING_AGG -> new JoinedStrings(aggregate, workspace.strings());
-      case APPROX_QUANTILE -> new Sketches.Quantile(type, aggregate.fraction(), aggregate.size());
+      case APPROX_QUANTILE -> new Sketches.Quantile(type, aggregate.fraction(), aggregate.size(), workspace.meter());
     };
   }
 
@@ -87,7 +87,7 @@ public final class Grouper {
     return switch (aggregate.kind()) {
       case COUNT, SUM, WIDE_SUM, AVG, VAR_POP, VAR_SAMP, APPROX_QUANTILE ->
           aggregate.distinct()
-              ? new Distinct(inner, text ? kept : null, workspace.scratch(), shortcuts)
+              ? new Distinct(inner, text ? kept : null, workspace, shortcuts)
               : inner;
       case MIN, MAX, APPROX_COUNT_DISTINCT, THETA, THETA_UNION, EARLIEST, LATEST, STRING_AGG ->
           inner;
@@ -98,7 +98,9 @@ public final class Grouper {
     if (capacity < keys.capacity()) {
       capacity = keys.capacity();
       for (Accumulator accumulator : accumulators) {
-        accumulator.grow(capacity);
+long before = accumulator.bytes();
+accumulator.grow(capacity);
+workspace.meter().grew(accumulator.bytes() - before);
       }
     }
   }
@@ -125,12 +127,14 @@ public final class Grouper {
       makeRoom();
       for (int i = 0; i < operands.size(); i++) {
         int bit = keyKernels.size() + i;
+long before = accumulators.get(i).bytes();
         Operands batch = operands.get(i).evaluate(assignment, accumulators.get(i));
         if (bit < Long.SIZE && (keptKeys >>> bit & 1) != 0) {
           ((Distinct) accumulators.get(i)).addKept(assignment, batch);
         } else {
           accumulators.get(i).add(assignment, batch);
         }
+workspace.meter().grew(accumulators.get(i).bytes() - before);
       }
     };
   }
@@ -284,7 +288,9 @@ public final class Grouper {
     var renumbering = new Accumulator.Renumbering(keys.merge(in, stringIds, assignment), stringIds);
     makeRoom();
     for (Accumulator accumulator : accumulators) {
-      accumulator.merge(in, renumbering);
+long before = accumulator.bytes();
+accumulator.merge(in, renumbering);
+workspace.meter().grew(accumulator.bytes() - before);
     }
   }
 

@@ -21,13 +21,21 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class Sketches<S> implements Accumulator {
   private static final int EMPTY_SKETCH_BYTES = 400;
 
+  /** A sketch grows by up to so many times the bytes that it is given. */
+  private static final long GROWTH = 4;
+
   private final List<@Nullable S> sketches = new ArrayList<>();
+  private final Meter meter;
+  private final long newBytes;
   private final long fullBytes;
   private long created;
   private long offeredBytes;
 
-  Sketches(long fullBytes) {
-    this.fullBytes = fullBytes;
+  /** A sketch's arrays start with {@code firstBytes}, and grow to {@code fullBytes}. */
+  Sketches(long firstBytes, long fullBytes, Meter meter) {
+    this.meter = meter;
+    newBytes = EMPTY_SKETCH_BYTES + firstBytes;
+    this.fullBytes = EMPTY_SKETCH_BYTES + fullBytes;
   }
 
   abstract S create();
@@ -48,9 +56,17 @@ abstract sealed class Sketches<S> implements Accumulator {
     }
   }
 
+  /** Call before a group's sketch takes in another of so many bytes. */
+  final void expectSketchOf(long length) {
+    long before = bytes();
+    offeredBytes += GROWTH * length;
+    meter.grew(bytes() - before);
+  }
+
   private S sketchOf(int group) {
     S sketch = sketches.get(group);
     if (sketch == null) {
+      meter.expect(newBytes);
       sketch = create();
       sketches.set(group, sketch);
       created++;
@@ -66,7 +82,7 @@ abstract sealed class Sketches<S> implements Accumulator {
         update(sketchOf(groupOfRow[row]), operands.values()[row]);
       }
     }
-    offeredBytes += (long) groups.rows() * 4 * Long.BYTES;
+    offeredBytes += GROWTH * groups.rows() * Long.BYTES;
   }
 
   @Override
@@ -84,8 +100,9 @@ abstract sealed class Sketches<S> implements Accumulator {
       byte[] bytes = new byte[in.readIntLE()];
       in.readBytes(bytes);
       if (bytes.length > 0) {
-        mergeBytes(sketchOf(group), bytes);
-        offeredBytes += 4L * bytes.length;
+        S sketch = sketchOf(group);
+        expectSketchOf(bytes.length);
+        mergeBytes(sketch, bytes);
       }
     }
   }
@@ -99,7 +116,7 @@ abstract sealed class Sketches<S> implements Accumulator {
 
   @Override
   public long bytes() {
-    return created * EMPTY_SKETCH_BYTES + Math.min(offeredBytes, created * fullBytes);
+    return Math.min(created * newBytes + offeredBytes, created * fullBytes);
   }
 
   /** HyperLogLog. */
@@ -108,8 +125,8 @@ abstract sealed class Sketches<S> implements Accumulator {
     private final @Nullable StringPool strings;
 
     /** {@code strings} has the values if they are strings. */
-    DistinctCount(@Nullable StringPool strings, int logRegisters) {
-      super(2L << logRegisters);
+    DistinctCount(@Nullable StringPool strings, int logRegisters, Meter meter) {
+      super(0, 2L << logRegisters, meter);
       this.logRegisters = logRegisters;
       this.strings = strings;
     }
@@ -154,8 +171,8 @@ abstract sealed class Sketches<S> implements Accumulator {
     private final boolean text;
     private final StringPool strings;
 
-    Theta(Aggregate aggregate, StringPool strings) {
-      super((2L * Long.BYTES) << aggregate.size());
+    Theta(Aggregate aggregate, StringPool strings, Meter meter) {
+      super(0, (2L * Long.BYTES) << aggregate.size(), meter);
       this.aggregate = aggregate;
       this.strings = strings;
       text = aggregate.argumentType() == ColumnType.STRING;
@@ -174,6 +191,7 @@ abstract sealed class Sketches<S> implements Accumulator {
       if (!text) {
         sketch.update(value);
       } else if (aggregate.kind() == Aggregate.Kind.THETA_UNION) {
+        expectSketchOf(strings.text(value).length());
         sketch.union(ThetaText.read(strings.text(value)));
       } else if (strings.text(value).isEmpty()) {
         sketch.update(0L);
@@ -205,8 +223,8 @@ abstract sealed class Sketches<S> implements Accumulator {
     private final double fraction;
     private final int size;
 
-    Quantile(ColumnType type, double fraction, int size) {
-      super(5L * Double.BYTES * size);
+    Quantile(ColumnType type, double fraction, int size, Meter meter) {
+      super((long) Double.BYTES * size, 5L * Double.BYTES * size, meter);
       this.size = size;
       this.doubles = type == ColumnType.DOUBLE;
       this.fraction = fraction;

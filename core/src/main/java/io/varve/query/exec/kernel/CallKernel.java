@@ -34,6 +34,7 @@ final class CallKernel
   private final Cells out;
   private final Runnable checkIn;
   private final SharedValues memory;
+  private final Meter meter;
   private final Cells[] inputs;
   private final int memoArgument;
   private final int runArgument;
@@ -57,6 +58,7 @@ final class CallKernel
       Workspace workspace) {
     this.checkIn = workspace.checkIn();
     this.memory = workspace.memory();
+    this.meter = workspace.meter();
     this.function = function;
     this.arguments = arguments;
     this.types = types;
@@ -145,14 +147,15 @@ final class CallKernel
       memoEpoch = strings.epoch();
       Arrays.fill(memoStates, UNKNOWN);
     }
-    if (memoStates.length < strings.size()) {
+    if (memoStates.length < strings.size()
+ && meter.mayCache((1L + Long.BYTES) * (2L * strings.size() - memoStates.length))) {
       memoStates = Arrays.copyOf(memoStates, 2 * strings.size());
       memoValues = Arrays.copyOf(memoValues, memoStates.length);
     }
   }
 
   private void computeOrRecall(int row) {
-    if (memoArgument == NO_ARGUMENT || inputs[memoArgument].isNull(row)) {
+    if (memoArgument == NO_ARGUMENT || inputs[memoArgument].isNull(row) || inputs[memoArgument].values[row] >= memoStates.length) {
       compute(row);
       return;
     }
@@ -195,6 +198,11 @@ final class CallKernel
   @Override
   public <T> T kept(Object key, Supplier<T> maker, ToLongFunction<T> weigher) {
     return memory.shared(key, maker, weigher);
+  }
+
+  @Override
+  public boolean mayCache(long bytes) {
+    return meter.mayCache(bytes);
   }
 
   @Override

@@ -5,9 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** LIKE on computed strings, or with a pattern that may differ from row to row. */
 final class LikeFunction implements ScalarFunction {
+  /** The text, a token and the bytes to search for. */
+  private static final long BYTES_PER_CHARACTER = 9;
+
   private final @Nullable String escape;
-  private String source = "";
-  private @Nullable LikePattern pattern;
+  private @Nullable Last<LikePattern> pattern;
 
   LikeFunction(@Nullable String escape) {
     this.escape = escape;
@@ -15,11 +17,9 @@ final class LikeFunction implements ScalarFunction {
 
   @Override
   public void apply(Arguments arguments, Result result) {
-    String wanted = arguments.getString(1);
-    if (pattern == null || !wanted.equals(source)) {
-      pattern = new LikePattern(wanted, escape, arguments::checkIn);
-      source = wanted;
+    if (pattern == null) {
+      pattern = new Last<>(text -> new LikePattern(text, escape, arguments::checkIn), text -> BYTES_PER_CHARACTER * text.length());
     }
-    result.setBoolean(pattern.matches(arguments.getString(0)));
+    result.setBoolean(pattern.of(arguments, 1).matches(arguments.getString(0)));
   }
 }

@@ -11,9 +11,10 @@ public record Workspace(
     KeyIds keyStrings,
     Scratch scratch,
     Runnable checkIn,
-    SharedValues memory) {
+    SharedValues memory,
+    Meter meter) {
   /** For a second table of groups in the same scan. */
   public Workspace withOwnKeys() {
-    return new Workspace(bindings, strings, new KeyStrings(), scratch, checkIn, memory);
+    return new Workspace(bindings, strings, new KeyStrings(), scratch, checkIn, memory, meter);
   }
 }
