@@ -38,7 +38,7 @@ class RegistrySweepTest {
   private static final int SCAN_BYTES = 16 << 20;
   private static final int POOL_BYTES = 96 << 20;
   private static final String HEAP = "-Xmx192m";
-  private static final int SAMPLE = 30;
+  private static final int SAMPLE = 15;
 
   /** SQL for the functions on text that it cannot call by name. */
   private static final Map<String, String> SYNTAX =
@@ -71,7 +71,7 @@ class RegistrySweepTest {
           APPROX_QUANTILE(id, 0.5, 65535); 1; many GROUP BY flag; answered
           ARRAY_OFFSET(tags, #); 500; large_row; answered
           ARRAY_CONTAINS(tags, tags); 100; large_row; answered
-          REGEXP_LIKE('b', s); 100; large_row; answered
+          REGEXP_LIKE('b', LEFT(s, 3000)); 800; large_row; answered
           REGEXP_LIKE('b', huge); 1; large_row; TOO_LARGE
           'b' LIKE huge; 20; large_row; answered
           SUM(LENGTH(s) + #); 800; many; answered

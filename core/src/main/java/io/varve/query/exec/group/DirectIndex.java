@@ -14,7 +14,7 @@ final class DirectIndex {
   /** The array is worth clearing only once there are about this many rows for its entries. */
   private static final int ENTRIES_PER_ROW = 8;
 
-  private final Meter meter;
+  private final Meter.Room room;
   private final long[] indexes;
 
   /** For each word: its first value, and how many low bits have ever differed from that. */
@@ -27,14 +27,13 @@ final class DirectIndex {
 
   private int bits;
   private long rowsSeen;
-  private long roomBytes;
 
   // How many of the table's tuples the widths allow for, and how many the array holds.
   private int measured;
   private int indexed;
 
   DirectIndex(int words, Workspace workspace) {
-    meter = workspace.meter();
+    room = workspace.meter().room();
     indexes = workspace.scratch().cells().values;
     firsts = new long[words];
     widths = new int[words];
@@ -67,19 +66,11 @@ final class DirectIndex {
     }
     measured = table.size();
     rowsSeen += rows;
-    if (bits > MAX_BITS || 1L << bits > rowsSeen * ENTRIES_PER_ROW || !findRoom()) {
+    if (bits > MAX_BITS || 1L << bits > rowsSeen * ENTRIES_PER_ROW || !room.fits((long) Integer.BYTES << bits)) {
       return false;
     }
     catchUp(table);
     return true;
-  }
-
-  private boolean findRoom() {
-    long bytes = (long) Integer.BYTES << bits;
-    if (bytes > roomBytes && meter.mayCache(bytes - roomBytes)) {
-      roomBytes = bytes;
-    }
-    return bytes <= roomBytes;
   }
 
   private long differing(int position, long[] column, int rows) {

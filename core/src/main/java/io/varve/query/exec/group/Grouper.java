@@ -37,7 +37,7 @@ public final class Grouper {
   public Grouper(Select select, Workspace workspace, boolean shortcuts) {
     this.select = select;
     this.workspace = workspace;
-    kept = new KeptStrings<>(workspace.strings(), workspace.keyStrings());
+    kept = new KeptStrings<>(workspace.strings(), workspace.keyStrings(), workspace.meter().room());
     keys = new GroupKeys(select.groupBy(), workspace, kept);
     Scratch scratch = workspace.scratch();
     assignment =

@@ -1,5 +1,6 @@
 package io.varve.query.exec.group;
 
+import io.varve.query.exec.kernel.Meter;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.StringPool;

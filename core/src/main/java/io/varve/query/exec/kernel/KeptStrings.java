@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
 public final class KeptStrings<P extends StringIds> {
   private final StringPool passing;
   private final P kept;
+  private final Meter.Room room;
 
   /** By passing id: the kept id plus one, or 0. */
   private int[] known = {};
 
   private int epoch;
 
-  public KeptStrings(StringPool passing, P kept) {
+  public KeptStrings(StringPool passing, P kept, Meter.Room room) {
+    this.room = room;
     this.kept = kept;
     this.passing = passing;
   }
@@ -32,7 +34,7 @@ public final class KeptStrings<P extends StringIds> {
       epoch = passing.epoch() + kept.epoch();
       Arrays.fill(known, 0);
     }
-    if (known.length < passing.size()) {
+    if (known.length < passing.size() && room.fits(2L * Integer.BYTES * passing.size())) {
       known = Arrays.copyOf(known, 2 * passing.size());
     }
     for (int row = 0; row < rows; row++) {
@@ -41,6 +43,9 @@ public final class KeptStrings<P extends StringIds> {
   }
 
   private int keep(int id) {
+    if (id >= known.length) {
+      return passing.idIn(kept, id);
+    }
     if (known[id] == 0) {
       known[id] = passing.idIn(kept, id) + 1;
     }

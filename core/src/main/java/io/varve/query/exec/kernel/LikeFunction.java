@@ -1,5 +1,6 @@
 package io.varve.query.exec.kernel;
 
+import io.varve.query.plan.Last;
 import io.varve.query.plan.ScalarFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -48,6 +48,24 @@ public final class Meter {
     return true;
   }
 
+  /** The room of one cache, which keeps the most that it has been given. */
+  public final class Room {
+    private long given;
+
+    private Room() {}
+
+    public boolean fits(long bytes) {
+      if (bytes > given && mayCache(bytes - given)) {
+        given = bytes;
+      }
+      return bytes <= given;
+    }
+  }
+
+  public Room room() {
+    return new Room();
+  }
+
   public long cachedBytes() {
     return cachedBytes;
   }

@@ -57,7 +57,7 @@ public final class RowCollector {
       }
     }
     for (Expr expr : exprs) {
-      columns.add(new RowColumn(expr.type(), workspace.strings()));
+      columns.add(new RowColumn(expr.type(), workspace.strings(), workspace.meter()));
     }
     toSkip = select.offset();
     wanted = select.limit() == 0 ? 0 : toSkip + Math.min(select.limit(), Long.MAX_VALUE - toSkip);

@@ -1,5 +1,6 @@
 package io.varve.query.exec.rows;
 
+import io.varve.query.exec.kernel.Meter;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.Doubles;
 import io.varve.query.exec.kernel.KeptStrings;
@@ -16,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class RowColumn {
   private final ColumnType type;
   private final StringPool passing;
+  private final Meter.Room room;
   private @Nullable KeptStrings<StringPool> strings;
   private long[] values = {};
   private boolean[] nulls = {};
   private int size;
 
-  RowColumn(ColumnType type, StringPool passing) {
+  RowColumn(ColumnType type, StringPool passing, Meter meter) {
+    room = meter.room();
     this.type = type;
     this.passing = passing;
     clear();
@@ -29,7 +32,7 @@ final class RowColumn {
 
   void clear() {
     size = 0;
-    strings = type == ColumnType.STRING ? new KeptStrings<>(passing, new StringPool()) : null;
+    strings = type == ColumnType.STRING ? new KeptStrings<>(passing, new StringPool(), room) : null;
   }
 
   long bytes() {
