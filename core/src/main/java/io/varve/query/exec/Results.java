@@ -131,6 +131,12 @@ final class Results implements RowSink {
     return rows.bytes() + (then == null ? 0 : then.bytes()) + (groups == null ? 0 : groups.bytes());
   }
 
+  /** What its next check can hand to the sink. */
+  long drainableBytes() {
+    return (sink != null && !rows.ordered() ? rows.bytes() : 0)
+        + (then == null ? 0 : then.drainableBytes());
+  }
+
   void drain() {
     if (sink != null && !rows.ordered()) {
       drainTo(sink);

@@ -84,7 +84,7 @@ public final class Scan {
   }
 
   private void requireRoom(long more) {
-    long bytes = results.bytes() + more;
+    long bytes = results.bytes() - results.drainableBytes() + more;
     if (bytes > limits.maxBytes()) {
       throw Limits.tooMuchMemory(limits.maxBytes());
     }

@@ -39,6 +39,7 @@ class RegistrySweepTest {
   private static final int POOL_BYTES = 96 << 20;
   private static final String HEAP = "-Xmx192m";
   private static final int SAMPLE = 15;
+  private static final String SEED = "1";
 
   /** SQL for the functions on text that it cannot call by name. */
   private static final Map<String, String> SYNTAX =
@@ -75,6 +76,8 @@ class RegistrySweepTest {
           REGEXP_LIKE('b', huge); 1; large_row; TOO_LARGE
           'b' LIKE huge; 20; large_row; answered
           SUM(LENGTH(s) + #); 800; many; answered
+          ARRAY[s, '#']; 800; many; TOO_LARGE
+          BTRIM(s); 800; many; TOO_LARGE
           """)
   void whatOnceFilledTheHeap(String call, String calls, String from, String outcome)
       throws IOException, InterruptedException {
@@ -83,8 +86,7 @@ class RegistrySweepTest {
 
   @Test
   void aSampleOfAllCases() throws IOException, InterruptedException {
-    String seed = System.getenv().getOrDefault("VARVE_SEED", "1");
-    assertThat(sweep(seed).lines().filter(line -> line.startsWith("Case"))).hasSize(SAMPLE);
+    assertThat(sweep(SEED).lines().filter(line -> line.startsWith("Case"))).hasSize(SAMPLE);
   }
 
   @Test

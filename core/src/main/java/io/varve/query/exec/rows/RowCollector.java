@@ -106,7 +106,10 @@ public final class RowCollector {
   private void append(List<Kernel> kernels, int rows) {
     if (rows > 0) {
       for (int i = 0; i < columns.size(); i++) {
-        columns.get(i).append(kernels.get(i).evaluate(rows, null), rows);
+        RowColumn column = columns.get(i);
+        long before = column.bytes();
+        column.append(kernels.get(i).evaluate(rows, null), rows);
+        workspace.meter().grew(column.bytes() - before);
       }
       added(rows);
     }

@@ -1,0 +1,31 @@
+# C26: one query kills every store
+
+**Found by** an independent tester, which was a model.
+
+**How it showed.** `APPROX_QUANTILE(price, 0.99, 20000)` over 10,000 groups ended each store in turn with `OutOfMemoryError`. So did 1,500 calls of
+`ARRAY_OFFSET` on one array of 10,000 elements.
+
+**Cause.** A KLL sketch allocates `k` doubles when it is made, and was charged 400 bytes. Each call kept a parsed copy of its last argument, which was
+charged nowhere. And a scan measured itself only between batches, while one batch can make 1,024 sketches of 512 KiB.
+
+**Fix.** Each scan has a `Meter`.
+
+- A sketch is counted before it is made. Other aggregates and collected columns report their growth one by one. Every 256 KiB, the scan checks its limits.
+- Whatever only saves time asks for room, and does without if it is refused: parsed arguments (`Last`), a call's results by string, `DirectIndex` and
+  the table in `KeptStrings`. Together they get a quarter of the scan's limit, or 4 MiB in a derived column.
+- `ARRAY_OFFSET` remembers where elements start, and copies none.
+- A regular expression is weighed before it is compiled, since a column can supply one of 4 MB.
+
+Charging caches like groups was the other option. It would refuse queries that need little without them, and whether a record is rejected would depend on
+what a writer had seen before.
+
+**Test.** `RegistrySweepTest` runs queries in a JVM with a small heap. It has fixed cases, and a seeded sample of cases made from the registries of functions,
+aggregates and types. Its program `Sweep` runs all of those if it gets no argument.
+
+**What the first attempt missed.** The sweep ran out of memory in `KeptStrings`, where each text column of a result had a table as long as the scan's whole pool
+(N1400), and then in `RowCollector`, where 800 computed text columns grew unchecked for several batches (N1401).
+
+**Cost.** A group with a default quantile sketch counts 2,000 bytes instead of 400, so such queries are refused sooner. Calls without room for a cache are slower.
+The time was not measured.
+
+**Not covered.** The sweep runs queries only, in one JVM. Rows that a job's scan streams are still measured only between batches.
