@@ -1,10 +1,10 @@
 package io.varve.query.exec;
 
-import io.varve.query.exec.kernel.Meter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.query.exec.kernel.Bindings;
 import io.varve.query.exec.kernel.KeyIds;
+import io.varve.query.exec.kernel.Meter;
 import io.varve.query.exec.kernel.Scratch;
 import io.varve.query.exec.kernel.StringPool;
 import io.varve.query.exec.kernel.Vocabulary;

@@ -4,8 +4,8 @@ import static io.varve.schema.ColumnType.BOOLEAN;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 
-import io.varve.query.plan.Last;
 import io.varve.base.VarveException;
+import io.varve.query.plan.Last;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.schema.Nested;
 import io.varve.values.NestedText;

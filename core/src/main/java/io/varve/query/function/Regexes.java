@@ -4,9 +4,9 @@ import static io.varve.schema.ColumnType.BOOLEAN;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 
-import io.varve.query.plan.Last;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.query.plan.Last;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.query.plan.ScalarFunction.Arguments;
 import io.varve.query.plan.ScalarFunction.Result;
@@ -78,14 +78,18 @@ final class Regexes {
   }
 
   private static long bytesOf(String regex) {
-    return regex.chars().mapToLong(c -> OPERATORS.indexOf(c) < 0 ? BYTES_PER_LITERAL : BYTES_PER_OPERATOR).sum();
+    return regex
+        .chars()
+        .mapToLong(c -> OPERATORS.indexOf(c) < 0 ? BYTES_PER_LITERAL : BYTES_PER_OPERATOR)
+        .sum();
   }
 
   private static Pattern compile(String regex) {
     if (bytesOf(regex) > MAX_PATTERN_BYTES) {
       throw new VarveException(
           ErrorCode.TOO_LARGE,
-          "A regular expression of %d characters needs more memory than the limit of %d bytes".formatted(regex.length(), MAX_PATTERN_BYTES));
+          "A regular expression of %d characters needs more memory than the limit of %d bytes"
+              .formatted(regex.length(), MAX_PATTERN_BYTES));
     }
     try {
       // The JDK prepares a pattern that starts with a literal in time that grows with its square.

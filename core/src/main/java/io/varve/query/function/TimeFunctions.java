@@ -4,9 +4,9 @@ import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
 
-import io.varve.query.plan.Last;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.query.plan.Last;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.query.plan.TimeBuckets;
 import io.varve.schema.Column;
@@ -204,26 +204,25 @@ final class TimeFunctions {
 
   private static ScalarFunction parse() {
     Last<TimePattern> pattern = new Last<>(TimePattern::of);
-    return inJoda((in, zone, out) ->
-        pattern.of(in, 1).parse(in.getString(0), zone).ifPresent(out::setLong));
+    return inJoda(
+        (in, zone, out) -> pattern.of(in, 1).parse(in.getString(0), zone).ifPresent(out::setLong));
   }
 
   private static ScalarFunction format() {
     Last<TimePattern> pattern = new Last<>(TimePattern::of);
-    return inJoda(
-        (in, zone, out) -> out.setString(pattern.of(in, 1).format(in.getLong(0), zone)));
+    return inJoda((in, zone, out) -> out.setString(pattern.of(in, 1).format(in.getLong(0), zone)));
   }
 
   private static ScalarFunction shift() {
     Last<IsoPeriod> span = new Last<>(IsoPeriod::parse);
-    return zoned((in, zone, out) ->
-        out.setLong(span.of(in, 1).shift(in.getLong(0), in.getLong(2), zone)));
+    return zoned(
+        (in, zone, out) -> out.setLong(span.of(in, 1).shift(in.getLong(0), in.getLong(2), zone)));
   }
 
   private static ScalarFunction extract() {
     Last<ToLongFunction<ZonedDateTime>> field = new Last<>(TimeFunctions::field);
-    return zoned((in, zone, out) ->
-        out.setLong(field.of(in, 1).applyAsLong(Times.in(in.getLong(0), zone))));
+    return zoned(
+        (in, zone, out) -> out.setLong(field.of(in, 1).applyAsLong(Times.in(in.getLong(0), zone))));
   }
 
   private static ToLongFunction<ZonedDateTime> field(String unit) {

@@ -108,15 +108,30 @@ class RegistrySweepTest {
             .with(
                 "t",
                 "ids long[], i long",
-                joined(200, "; ", row -> "[" + joined(lengths[row / 40], ",", i -> "" + 3 * i) + "] " + indexes[row]));
+                joined(
+                    200,
+                    "; ",
+                    row ->
+                        "["
+                            + joined(lengths[row / 40], ",", i -> "" + 3 * i)
+                            + "] "
+                            + indexes[row]));
     String expected =
-        joined(200, "; ", row -> joined(20, " ", call -> {
-          int index = indexes[row] + call;
-          return index >= 0 && index < lengths[row / 40] ? "" + 3 * index : "null";
-        }));
+        joined(
+            200,
+            "; ",
+            row ->
+                joined(
+                    20,
+                    " ",
+                    call -> {
+                      int index = indexes[row] + call;
+                      return index >= 0 && index < lengths[row / 40] ? "" + 3 * index : "null";
+                    }));
     for (long bytes : new long[] {Long.MAX_VALUE, 2 << 20, 400 << 10}) {
       tables.limits = Limits.NONE.withMaxBytes(bytes);
-      assertThat(tables.select(new Case("ARRAY_OFFSET(ids, i + #)", 20, "t").sql())).isEqualTo(expected);
+      assertThat(tables.select(new Case("ARRAY_OFFSET(ids, i + #)", 20, "t").sql()))
+          .isEqualTo(expected);
     }
   }
 
@@ -164,7 +179,8 @@ class RegistrySweepTest {
     for (String call : aggregates) {
       for (String from :
           call.contains("sketch")
-              ? List.of("many CROSS JOIN (SELECT DS_THETA(id, 1048576) AS sketch FROM many) t GROUP BY id")
+              ? List.of(
+                  "many CROSS JOIN (SELECT DS_THETA(id, 1048576) AS sketch FROM many) t GROUP BY id")
               : List.of("large_row", "many", "many GROUP BY id")) {
         cases.add(new Case(call, 1, from));
         cases.add(new Case(call, 600, from));
@@ -174,7 +190,10 @@ class RegistrySweepTest {
   }
 
   private static String callOf(Overload overload) {
-    return overload.name() + "(" + joined(overload.required(), ", ", i -> columnOf(overload.parameter(i))) + ")";
+    return overload.name()
+        + "("
+        + joined(overload.required(), ", ", i -> columnOf(overload.parameter(i)))
+        + ")";
   }
 
   private static String callOf(Aggregate.Kind kind) {
@@ -243,18 +262,29 @@ class RegistrySweepTest {
     }
 
     private static SmallTables tables() {
-      String columns = "id long, x double, flag boolean, s string, tags string[], ids long[], doc json";
+      String columns =
+          "id long, x double, flag boolean, s string, tags string[], ids long[], doc json";
       String tags = "[" + joined(10_000, ",", i -> "\"" + "t".repeat(90) + i + "\"") + "]";
       String ids = "[" + joined(10_000, ",", i -> "" + (Long.MAX_VALUE - i)) + "]";
       return new SmallTables()
           .with(
               "large_row",
               columns + ", huge string",
-              String.join(" ", "65536 1e308 1", "[a]".repeat(20_000), tags, ids, tags, "[a]".repeat(1_300_000)))
+              String.join(
+                  " ",
+                  "65536 1e308 1",
+                  "[a]".repeat(20_000),
+                  tags,
+                  ids,
+                  tags,
+                  "[a]".repeat(1_300_000)))
           .with(
               "many",
               columns,
-              joined(20_000, "; ", i -> ("# #.5 " + i % 2 + " # [\"#\"] [#] [#]").replace("#", "" + i)));
+              joined(
+                  20_000,
+                  "; ",
+                  i -> ("# #.5 " + i % 2 + " # [\"#\"] [#] [#]").replace("#", "" + i)));
     }
   }
 }

@@ -66,7 +66,9 @@ final class DirectIndex {
     }
     measured = table.size();
     rowsSeen += rows;
-    if (bits > MAX_BITS || 1L << bits > rowsSeen * ENTRIES_PER_ROW || !room.fits((long) Integer.BYTES << bits)) {
+    if (bits > MAX_BITS
+        || 1L << bits > rowsSeen * ENTRIES_PER_ROW
+        || !room.fits((long) Integer.BYTES << bits)) {
       return false;
     }
     catchUp(table);

@@ -1,11 +1,11 @@
 package io.varve.query.exec.group;
 
-import io.varve.query.exec.kernel.Workspace;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.KeptStrings;
 import io.varve.query.exec.kernel.KeyIds;
 import io.varve.query.exec.kernel.Scratch;
+import io.varve.query.exec.kernel.Workspace;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

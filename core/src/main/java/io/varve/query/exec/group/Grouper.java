@@ -68,13 +68,16 @@ public final class Grouper {
               ? new StringExtreme(workspace.strings(), max)
               : new NumberExtreme(type == ColumnType.DOUBLE, max);
       case APPROX_COUNT_DISTINCT ->
-          new Sketches.DistinctCount(text ? workspace.strings() : null, aggregate.size(), workspace.meter());
-      case THETA, THETA_UNION -> new Sketches.Theta(aggregate, workspace.strings(), workspace.meter());
+          new Sketches.DistinctCount(
+              text ? workspace.strings() : null, aggregate.size(), workspace.meter());
+      case THETA, THETA_UNION ->
+          new Sketches.Theta(aggregate, workspace.strings(), workspace.meter());
       case EARLIEST, LATEST ->
           new ValueAtExtreme(type, workspace.strings(), aggregate.kind() == Aggregate.Kind.LATEST);
       case VAR_POP, VAR_SAMP -> new Variance(type, aggregate.kind() == Aggregate.Kind.VAR_SAMP);
       case STRING_AGG -> new JoinedStrings(aggregate, workspace.strings());
-      case APPROX_QUANTILE -> new Sketches.Quantile(type, aggregate.fraction(), aggregate.size(), workspace.meter());
+      case APPROX_QUANTILE ->
+          new Sketches.Quantile(type, aggregate.fraction(), aggregate.size(), workspace.meter());
     };
   }
 
@@ -98,9 +101,9 @@ public final class Grouper {
     if (capacity < keys.capacity()) {
       capacity = keys.capacity();
       for (Accumulator accumulator : accumulators) {
-long before = accumulator.bytes();
-accumulator.grow(capacity);
-workspace.meter().grew(accumulator.bytes() - before);
+        long before = accumulator.bytes();
+        accumulator.grow(capacity);
+        workspace.meter().grew(accumulator.bytes() - before);
       }
     }
   }
@@ -127,14 +130,14 @@ workspace.meter().grew(accumulator.bytes() - before);
       makeRoom();
       for (int i = 0; i < operands.size(); i++) {
         int bit = keyKernels.size() + i;
-long before = accumulators.get(i).bytes();
+        long before = accumulators.get(i).bytes();
         Operands batch = operands.get(i).evaluate(assignment, accumulators.get(i));
         if (bit < Long.SIZE && (keptKeys >>> bit & 1) != 0) {
           ((Distinct) accumulators.get(i)).addKept(assignment, batch);
         } else {
           accumulators.get(i).add(assignment, batch);
         }
-workspace.meter().grew(accumulators.get(i).bytes() - before);
+        workspace.meter().grew(accumulators.get(i).bytes() - before);
       }
     };
   }
@@ -288,9 +291,9 @@ workspace.meter().grew(accumulators.get(i).bytes() - before);
     var renumbering = new Accumulator.Renumbering(keys.merge(in, stringIds, assignment), stringIds);
     makeRoom();
     for (Accumulator accumulator : accumulators) {
-long before = accumulator.bytes();
-accumulator.merge(in, renumbering);
-workspace.meter().grew(accumulator.bytes() - before);
+      long before = accumulator.bytes();
+      accumulator.merge(in, renumbering);
+      workspace.meter().grew(accumulator.bytes() - before);
     }
   }
 

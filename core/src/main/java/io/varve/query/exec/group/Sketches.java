@@ -1,8 +1,8 @@
 package io.varve.query.exec.group;
 
-import io.varve.query.exec.kernel.Meter;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
+import io.varve.query.exec.kernel.Meter;
 import io.varve.query.exec.kernel.StringPool;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.ThetaText;

@@ -44,7 +44,8 @@ public record Bindings(Params params, FunctionLibrary functions) {
                 new KeyStrings(),
                 Scratch.forOneRow(),
                 () -> checkIn.accept(strings.allBytes()),
-                SharedValues.NONE, Meter.forOneRow()),
+                SharedValues.NONE,
+                Meter.forOneRow()),
             new Cells[0]);
     Cells result = kernels.build(expr).evaluate(1, null);
     if (result.isNull(0)) {

@@ -148,14 +148,16 @@ final class CallKernel
       Arrays.fill(memoStates, UNKNOWN);
     }
     if (memoStates.length < strings.size()
- && meter.mayCache((1L + Long.BYTES) * (2L * strings.size() - memoStates.length))) {
+        && meter.mayCache((1L + Long.BYTES) * (2L * strings.size() - memoStates.length))) {
       memoStates = Arrays.copyOf(memoStates, 2 * strings.size());
       memoValues = Arrays.copyOf(memoValues, memoStates.length);
     }
   }
 
   private void computeOrRecall(int row) {
-    if (memoArgument == NO_ARGUMENT || inputs[memoArgument].isNull(row) || inputs[memoArgument].values[row] >= memoStates.length) {
+    if (memoArgument == NO_ARGUMENT
+        || inputs[memoArgument].isNull(row)
+        || inputs[memoArgument].values[row] >= memoStates.length) {
       compute(row);
       return;
     }

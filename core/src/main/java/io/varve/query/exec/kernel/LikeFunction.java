@@ -19,7 +19,10 @@ final class LikeFunction implements ScalarFunction {
   @Override
   public void apply(Arguments arguments, Result result) {
     if (pattern == null) {
-      pattern = new Last<>(text -> new LikePattern(text, escape, arguments::checkIn), text -> BYTES_PER_CHARACTER * text.length());
+      pattern =
+          new Last<>(
+              text -> new LikePattern(text, escape, arguments::checkIn),
+              text -> BYTES_PER_CHARACTER * text.length());
     }
     result.setBoolean(pattern.of(arguments, 1).matches(arguments.getString(0)));
   }

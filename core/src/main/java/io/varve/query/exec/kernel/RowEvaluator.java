@@ -40,7 +40,13 @@ public final class RowEvaluator {
     kernel =
         new Kernels(
                 new Workspace(
-                    bindings, strings, new KeyStrings(), scratch, this::checkIn, SharedValues.NONE, Meter.forOneRow()),
+                    bindings,
+                    strings,
+                    new KeyStrings(),
+                    scratch,
+                    this::checkIn,
+                    SharedValues.NONE,
+                    Meter.forOneRow()),
                 inputs)
             .build(expr);
   }

@@ -1,9 +1,9 @@
 package io.varve.query.exec.rows;
 
-import io.varve.query.exec.kernel.Meter;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.Doubles;
 import io.varve.query.exec.kernel.KeptStrings;
+import io.varve.query.exec.kernel.Meter;
 import io.varve.query.exec.kernel.StringPool;
 import io.varve.query.plan.SortKey;
 import io.varve.schema.ColumnType;
