@@ -25,8 +25,14 @@ but only if no copy can be in a lost writer and the client is still waiting.
 - A change of a table or stream that was overtaken was tried again on the latest timeline. So a late drop or reset passed the very fence that was meant for it. It now gets 409 if the table is another.
 - The other commands name an origin, a task, a lock or a commit, which belongs to one table. `ScaleStream` and `SetWidth` stay as they are: the leader makes them from its own state, and they change no row.
 
+**The first fix was not enough.** The tester's script passed once, and we called the bug fixed. It then failed two runs of four, always in its first round.
+A node learnt of the cluster's protocol by listing object storage once a second. So for up to a second after a new cluster was up, its router took it for one of 0.4.0.
+A call on a connection that the peer has not greeted yet uses that protocol, and a paused writer greets nobody. The `Append` so went out in the old form, without the id.
+Every other guard that waits for protocol 5 had the same gap, after a start and after `finalize-upgrade`. The leader now names the protocol in each reply to a poll, and the listing is gone
+but for a node's start. We did not take it from a peer's greeting, which may come from another cluster.
+
 **Left.** An HTTP request names only the table's name. One that has not been read yet, such as in a paused node's socket, may go to the table that has the name when it is read.
 
-**Tests.** `AppenderTest.aBatchForADroppedTableStaysOutOfItsNamesake`, `RecreatedTableTest`, and `LateRequestsTest.aCommandForADroppedTableLeavesItsNamesakeAlone`.
+**Tests.** `AppenderTest.aBatchForADroppedTableStaysOutOfItsNamesake`, `RecreatedTableTest`, `FeedFollowerTest`, and `LateRequestsTest.aCommandForADroppedTableLeavesItsNamesakeAlone`.
 
 **Cost.** 8 bytes a batch, in version 5 of the call. A lock from outside takes one more round trip to the leader. `ForTables` is left off until the upgrade is finalized.

@@ -102,7 +102,8 @@ final class MetaService {
         MetaApi.POLL,
         poll -> {
           rollback.seen(poll.told());
-          return feed.poll(poll);
+          return feed.poll(poll)
+              .thenApply(changes -> changes.under(node.identity().protocols().finalized()));
         });
     server.serve(MetaApi.SNAPSHOT, outline -> CompletableFuture.completedFuture(snapshot(outline)));
     server.serve(MetaApi.CURRENT, _ -> CompletableFuture.completedFuture(shared(false)));

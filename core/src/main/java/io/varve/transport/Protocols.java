@@ -20,7 +20,7 @@ public final class Protocols {
 
   /**
    * Every node of the cluster knows this version, and always will. So it is the latest whose
-   * formats may be stored. It never falls, and may lag behind the catalog's by a second.
+   * formats may be stored. It never falls, and comes with each word from the leader.
    */
   public int finalized() {
     return finalized.get();

@@ -8,6 +8,7 @@ import io.varve.cluster.metadata.MetaApi.Changes;
 import io.varve.cluster.metadata.MetaApi.Poll;
 import io.varve.cluster.metadata.MetaApi.PollMode;
 import io.varve.timeline.Timeline;
+import io.varve.transport.Protocols;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,6 +27,7 @@ final class FeedFollower {
   private final boolean outline;
   private final LeaderLink link;
   private final LastKnownTimeline others;
+  private final Protocols protocols;
   private final Loop loop;
   private final Executor blocking;
   private final FeedState state;
@@ -37,12 +39,19 @@ final class FeedFollower {
 
   /**
    * @param outline whether to follow only {@link Timeline#outline}
+   * @param protocols hears of an upgrade before the feed has any commit that came after it
    */
   FeedFollower(
-      boolean outline, LeaderLink link, LastKnownTimeline others, Loop loop, Executor blocking) {
+      boolean outline,
+      LeaderLink link,
+      LastKnownTimeline others,
+      Protocols protocols,
+      Loop loop,
+      Executor blocking) {
     this.outline = outline;
     this.link = link;
     this.others = others;
+    this.protocols = protocols;
     this.loop = loop;
     this.blocking = blocking;
     this.outage = new Outage(loop);
@@ -82,6 +91,7 @@ final class FeedFollower {
     loop.await(
         reply,
         answer -> {
+          protocols.raiseTo(answer.reply().protocol());
           state.setLeaderless(false);
           lastCommit.leaderHeard();
           if (answer.reply().gap()) {

@@ -67,7 +67,8 @@ public final class MetaClient implements Metadata, AutoCloseable {
     link = new LeaderLink(replicas, timers);
     LastKnownTimeline others =
         new LastKnownTimeline(replicas, node.rpc(), StoredImages.backups(node.objects()), log);
-    follower = new FeedFollower(outline, link, others, feedLoop, BLOCKING);
+    follower =
+        new FeedFollower(outline, link, others, node.identity().protocols(), feedLoop, BLOCKING);
     session = new LeasedSession(node.config(), this::submit, link, timers);
     session.report(node.problem());
     stored =

@@ -129,7 +129,10 @@ public final class MetaApi {
 
   public static final Method<Poll, Changes> POLL =
       new Method<>(
-          "meta.poll", Codec.of(Poll::write, Poll::read), Codec.of(Changes::write, Changes::read));
+          "meta.poll",
+          Codec.of(Poll::write, Poll::read),
+          Codec.of(Changes::write, Changes::read)
+              .changedIn(5, Codec.of(Changes::writeWithProtocol, Changes::readWithProtocol)));
 
   private MetaApi() {}
 
@@ -218,6 +221,7 @@ public final class MetaApi {
    *     {@link #UNCONFIRMED}
    * @param deltas each from {@code Delta.encode}
    * @param epochs the commits up to {@code commit} that listeners should hear of, ascending
+   * @param protocol one that the cluster has finalized, and no older than that of these; or 0
    */
   public record Changes(
       boolean gap,
@@ -225,9 +229,33 @@ public final class MetaApi {
       long nextOrigin,
       long confirmedNanos,
       List<byte[]> deltas,
-      long[] epochs) {
+      long[] epochs,
+      int protocol) {
     public static final long UNCONFIRMED = Long.MIN_VALUE;
     public static final Changes GAP = new Changes(true, 0, 0, UNCONFIRMED, List.of(), new long[0]);
+
+    public Changes(
+        boolean gap,
+        long commit,
+        long nextOrigin,
+        long confirmedNanos,
+        List<byte[]> deltas,
+        long[] epochs) {
+      this(gap, commit, nextOrigin, confirmedNanos, deltas, epochs, 0);
+    }
+
+    public Changes under(int finalized) {
+      return new Changes(gap, commit, nextOrigin, confirmedNanos, deltas, epochs, finalized);
+    }
+
+    private void writeWithProtocol(ByteBuf out) {
+      write(out);
+      out.writeByte(protocol);
+    }
+
+    private static Changes readWithProtocol(ByteBuf in) {
+      return read(in).under(in.readUnsignedByte());
+    }
 
     private void write(ByteBuf out) {
       out.writeBoolean(gap).writeLong(commit).writeLong(nextOrigin).writeLong(confirmedNanos);

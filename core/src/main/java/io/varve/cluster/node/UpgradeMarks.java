@@ -45,8 +45,8 @@ public record UpgradeMarks(ObjectStore objects) {
   }
 
   /**
-   * Tells a node of finalized upgrades, and refuses it if it is too old, until the result is
-   * closed. Outside an upgrade it reads storage only once.
+   * Tells a node of the upgrades before its start, and refuses it if it is or becomes too old,
+   * until the result is closed. It reads storage again only after meeting a peer that is too new.
    */
   AutoCloseable watch(Identity node) {
     Protocols protocols = node.protocols();
@@ -55,7 +55,7 @@ public record UpgradeMarks(ObjectStore objects) {
         () -> {
           boolean seen = false;
           while (!Thread.currentThread().isInterrupted()) {
-            if (!seen || protocols.finalized() < protocols.newest() || protocols.metLater()) {
+            if (!seen || protocols.metLater()) {
               seen = tell(node);
               firstLook.complete(seen);
             }

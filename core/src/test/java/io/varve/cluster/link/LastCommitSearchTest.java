@@ -20,6 +20,7 @@ import io.varve.timeline.StoredSegment;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
+import io.varve.transport.Protocols;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -48,7 +49,9 @@ final class LastCommitSearchTest implements StoredLog, Rpc {
     var objects = new MemoryObjectStore();
     var replicas = new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), objects, this);
     var others = new LastKnownTimeline(replicas, this, StoredImages.backups(objects), this);
-    follower = new FeedFollower(false, new LeaderLink(replicas, loop), others, loop, loop);
+    follower =
+        new FeedFollower(
+            false, new LeaderLink(replicas, loop), others, new Protocols(), loop, loop);
     commit();
     follower.state().offer(catalog.timeline());
     follower.poll();

@@ -12,6 +12,7 @@ import io.varve.rpc.Rpc;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.transport.Protocols;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -24,7 +25,8 @@ public record VirtualClient(Session session, TimelineFeed feed) {
     LeaderLink link = new LeaderLink(replicas, loop);
     LastKnownTimeline others =
         new LastKnownTimeline(replicas, rpc, StoredImages.backups(objects), StoredLog.UNREAD);
-    FeedFollower follower = new FeedFollower(node.role() == Role.WRITER, link, others, loop, loop);
+    FeedFollower follower =
+        new FeedFollower(node.role() == Role.WRITER, link, others, new Protocols(), loop, loop);
     LeasedSession session = new LeasedSession(node, submit, link, loop);
     follower.state().offer(Timeline.EMPTY);
     follower.poll();
