@@ -24,6 +24,9 @@ public interface QueryRunner {
   /** The tables that a query on a named snapshot reads, or {@code NOT_FOUND}. */
   CompletableFuture<Timeline> named(String snapshot);
 
+  /** What {@link #serving} gives, once a scan would be run on it. It fails as that scan would. */
+  CompletableFuture<Timeline> served(QueryOptions options);
+
   /** The snapshot that a query would be planned on now, or null before there is one. */
   @Nullable Timeline serving();
 

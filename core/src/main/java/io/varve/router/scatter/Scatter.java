@@ -123,6 +123,15 @@ public final class Scatter implements QueryRunner {
       loop.schedule(options.timeout(), () -> input.completeExceptionally(timedOut(options)));
       return unlessCancelled(input, options);
     }
+    return present(options);
+  }
+
+  @Override
+  public CompletableFuture<Timeline> served(QueryOptions options) {
+    return present(options).thenApply(Snapshot::timeline);
+  }
+
+  private CompletableFuture<Snapshot> present(QueryOptions options) {
     boolean unstarted = snapshots.serving() == null;
     Duration wait =
         unstarted && options.timeout().compareTo(Timeouts.PATIENCE) > 0

@@ -49,7 +49,7 @@ public final class SqlRoutes {
             Clock.SYSTEM,
             Duration.ofMillis(node.config().setting("query.slowMillis", SLOW_MILLIS)));
     feed.subscribe(log::onTimeline);
-    SqlService service = new SqlService(runner, feed, cores, memory, log);
+    SqlService service = new SqlService(runner, cores, memory, log);
     service.warmUp();
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
     QueryEndpoint queries = new QueryEndpoint(service, metrics, cores);

@@ -1,11 +1,9 @@
 package io.varve.router.sql;
 
 import io.varve.base.Clock;
-import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.QueryLimits;
-import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.QueryMemory;
@@ -45,7 +43,6 @@ final class SqlService {
   private final LookupCache lookups = new LookupCache();
   private final CompoundPermits compounds = new CompoundPermits();
   private final QueryRunner runner;
-  private final TimelineFeed feed;
   private final TenantCores cores;
   private final MemoryPool memory;
   private final QueryLog log;
@@ -53,12 +50,10 @@ final class SqlService {
   final LongAdder planHits = new LongAdder();
   final LongAdder planMisses = new LongAdder();
 
-  SqlService(
-      QueryRunner runner, TimelineFeed feed, TenantCores cores, MemoryPool memory, QueryLog log) {
+  SqlService(QueryRunner runner, TenantCores cores, MemoryPool memory, QueryLog log) {
     this.log = log;
     this.memory = memory;
     this.runner = runner;
-    this.feed = feed;
     this.cores = cores;
   }
 
@@ -112,9 +107,10 @@ final class SqlService {
     if (known != null && known.source() instanceof Source.Compound) {
       return runCompound(execution);
     }
-    return snapshot(options)
+    return plan(execution)
         .thenComposeAsync(
-            timeline -> planAndRun(execution, timeline), cores.poolOf(query.tenant()));
+            planned -> run(execution, planned.plan, planned.timeline),
+            cores.poolOf(query.tenant()));
   }
 
   private static boolean suffices(@Nullable Timeline serving, QueryOptions options) {
@@ -138,62 +134,57 @@ final class SqlService {
   /** Plans without running. */
   CompletableFuture<PlannedQuery> plan(
       SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
-    return snapshot(options)
-        .thenApplyAsync(
-            timeline ->
-                planner.plan(
-                    Execution.of(Lexed.of(query, tenant), options).query,
-                    schemasOf(timeline, tenant)),
-            cores.poolOf(tenant));
+    return CompletableFuture.completedFuture(query)
+        .thenCompose(text -> plan(Execution.of(Lexed.of(text, tenant), options)))
+        .thenApply(Planned::plan);
   }
 
-  private CompletableFuture<Timeline> snapshot(QueryOptions options) {
+  private record Planned(PlannedQuery plan, Timeline timeline) {}
+
+  private CompletableFuture<Planned> plan(Execution execution) {
+    QueryOptions options = execution.options;
     if (options.snapshot() != null) {
-      return runner.named(options.snapshot());
+      return runner.named(options.snapshot()).thenCompose(past -> plan(execution, past));
     }
-    Timeline serving = runner.serving();
-    if (serving != null && suffices(serving, options) && !runner.stale()) {
-      return CompletableFuture.completedFuture(serving);
-    }
-    CompletableFuture<Timeline> arrival =
-        feed.await(options.minCommit(), options.timeout())
-            .thenCompose(timeline ->
-                runner.observe(options.minCommit()).thenApply(_ -> servedOr(timeline, options)));
-    var _ =
-        options
-            .cancellation()
-            .thenRun(() ->
-                arrival.completeExceptionally(
-                    new VarveException(ErrorCode.CANCELLED, "The query was cancelled")));
-    return arrival;
+    CompletableFuture<?> chanceToCatchUp =
+        runner.stale() ? runner.observe(0) : CompletableFuture.completedFuture(null);
+    return chanceToCatchUp.thenCompose(_ -> planOnLastKnown(execution));
   }
 
-  /** A restarted router's first timeline is the one that it saved, which may lack a table. */
-  private Timeline servedOr(Timeline first, QueryOptions options) {
-    Timeline serving = runner.serving();
-    return serving != null && suffices(serving, options) ? serving : first;
+  /**
+   * System tables answer even while scans must wait. A snapshot that scans would not run on may
+   * lack a table or a column, though, so it proves no query wrong.
+   */
+  private CompletableFuture<Planned> planOnLastKnown(Execution execution) {
+    boolean stale = runner.stale();
+    Timeline last = runner.serving();
+    if (last == null || !suffices(last, execution.options)) {
+      return planOnServed(execution);
+    }
+    CompletableFuture<Planned> planned = plan(execution, last);
+    return stale ? planned.exceptionallyCompose(_ -> planOnServed(execution)) : planned;
   }
 
-  private CompletableFuture<SqlResult> planAndRun(Execution execution, Timeline timeline) {
-    PlannedQuery plan =
-        planner.plan(execution.query, schemasOf(timeline, execution.query.tenant()));
+  private CompletableFuture<Planned> planOnServed(Execution execution) {
+    return runner
+        .served(execution.afterWaiting().options)
+        .thenCompose(timeline -> plan(execution, timeline));
+  }
+
+  private CompletableFuture<Planned> plan(Execution execution, Timeline timeline) {
+    Tenant tenant = execution.query.tenant();
+    return CompletableFuture.supplyAsync(
+        () -> new Planned(planner.plan(execution.query, schemasOf(timeline, tenant)), timeline),
+        cores.poolOf(tenant));
+  }
+
+  private CompletableFuture<SqlResult> run(
+      Execution execution, PlannedQuery plan, Timeline timeline) {
     if (plan.source() instanceof Source.Table) {
       return new TableQuery(execution.afterWaiting(), plan).run();
     }
     if (plan.source() instanceof Source.Compound) {
       return runCompound(execution.afterWaiting());
-    }
-    Timeline serving = runner.serving();
-    if (serving == null || serving.commit() < timeline.commit()) {
-      // A later answer would name a lower commit.
-      return runner
-          .pin(execution.afterWaiting().options)
-          .thenApplyAsync(
-              served -> {
-                served.close();
-                return runLocally(execution, plan, served.timeline());
-              },
-              cores.poolOf(execution.query.tenant()));
     }
     return CompletableFuture.completedFuture(runLocally(execution, plan, timeline));
   }

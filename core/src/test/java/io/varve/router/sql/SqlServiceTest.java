@@ -1,9 +1,13 @@
 package io.varve.router.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Clock;
-import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.base.VirtualLoop;
+import io.varve.cluster.link.MemoryMetadata;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.Answer;
@@ -11,64 +15,113 @@ import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.TableScan;
+import io.varve.schema.Column;
+import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A new router that has heard of commit 37, while its stores can load only 35. */
-final class SqlServiceTest implements QueryRunner, TimelineFeed, PinnedSnapshot {
-  private final CompletableFuture<PinnedSnapshot> served = new CompletableFuture<>();
+/** A router that takes long to catch up, after its start or after a pause. */
+final class SqlServiceTest implements QueryRunner {
+  private static final QueryOptions OPTIONS = QueryOptions.within(Duration.ofMinutes(1));
+  private static final String SCANNED = "The scan went to the stores";
+
+  private final CompletableFuture<Timeline> caughtUp = new CompletableFuture<>();
+  private final SqlService service =
+      new SqlService(
+          this,
+          new TenantCores(Runnable::run),
+          new MemoryPool(1L << 30),
+          new QueryLog(Clock.SYSTEM, Duration.ofHours(1)));
+  private @Nullable Timeline beforePause;
 
   @Test
   void aQueryOfNoTableNamesNoCommitThatTheRouterHasYetToServe() {
-    var service =
-        new SqlService(
-            this,
-            this,
-            new TenantCores(Runnable::run),
-            new MemoryPool(1L << 30),
-            new QueryLog(Clock.SYSTEM, Duration.ofHours(1)));
-
-    CompletableFuture<Long> commit =
-        service.execute(
-            new SqlQuery("SELECT 1", List.of(), SqlQuery.DEFAULT_ZONE, 0),
-            null,
-            QueryOptions.within(Duration.ofMinutes(1)),
-            new QueryLog.Caller("id", "someone"),
-            (result, _) -> CompletableFuture.completedFuture(result.commit()));
-    served.complete(this);
+    CompletableFuture<Long> commit = ask("SELECT 1");
+    caughtUp.complete(Timeline.ofTables(35, 1, List.of()));
 
     assertThat(commit.join()).isEqualTo(35);
   }
 
-  @Override
-  public Timeline current() {
-    return Timeline.ofTables(37, 1, List.of());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableIsNotCalledUnknownBeforeTheRouterHasCaughtUp(boolean paused) {
+    beforePause = paused ? Timeline.EMPTY : null;
+
+    CompletableFuture<Long> answer = ask("SELECT COUNT(*) FROM clicks");
+    CompletableFuture<?> prepared = service.plan(query("SELECT * FROM clicks"), null, OPTIONS);
+    assertThat(answer).isNotDone();
+    caughtUp.complete(withClicks());
+
+    assertThatThrownBy(answer::join).hasMessageContaining(SCANNED);
+    assertThat(prepared).isCompleted();
   }
 
-  @Override
-  public Timeline timeline() {
-    return Timeline.ofTables(35, 1, List.of());
+  @Test
+  void oneThatTheClusterLacksIsCalledUnknownThen() {
+    CompletableFuture<Long> answer = ask("SELECT COUNT(*) FROM views");
+    caughtUp.complete(withClicks());
+
+    assertThatThrownBy(answer::join).hasMessageContaining("Table views not found");
   }
 
-  @Override
-  public CompletableFuture<Timeline> await(long commit, Duration timeout) {
-    return CompletableFuture.completedFuture(current());
+  @Test
+  void aRouterThatDoesNotCatchUpSaysThat() {
+    beforePause = Timeline.EMPTY;
+    CompletableFuture<Long> answer = ask("SELECT COUNT(*) FROM clicks");
+    caughtUp.completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, "Catching up"));
+
+    assertThatThrownBy(answer::join).hasMessageContaining("Catching up");
+  }
+
+  @Test
+  void systemTablesDoNotWaitForStores() {
+    beforePause = Timeline.ofTables(35, 1, List.of());
+
+    assertThat(ask("SELECT * FROM sys.servers")).isCompletedWithValue(35L);
+  }
+
+  private CompletableFuture<Long> ask(String sql) {
+    return service.execute(
+        query(sql),
+        null,
+        OPTIONS,
+        new QueryLog.Caller("id", "someone"),
+        (result, _) -> CompletableFuture.completedFuture(result.commit()));
+  }
+
+  private static SqlQuery query(String sql) {
+    return new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
+  }
+
+  private static Timeline withClicks() {
+    var time = new TimeSpec("ts", TimeSpec.Format.MILLIS);
+    var schema =
+        new TableSchema(time, List.of(Column.TIME), Granularity.HOUR, List.of(), List.of(), null);
+    var meta = new MemoryMetadata(new VirtualLoop());
+    meta.apply(new Command.Define(1, "clicks", 0, new Command.PutTable(0, "clicks", schema)));
+    return meta.current();
   }
 
   @Override
   public @Nullable Timeline serving() {
-    return served.isDone() ? timeline() : null;
+    return caughtUp.isDone() && !caughtUp.isCompletedExceptionally()
+        ? caughtUp.join()
+        : beforePause;
   }
 
   @Override
-  public CompletableFuture<PinnedSnapshot> pin(QueryOptions options) {
-    return served;
+  public CompletableFuture<Timeline> served(QueryOptions options) {
+    return caughtUp;
   }
 
   @Override
@@ -82,28 +135,12 @@ final class SqlServiceTest implements QueryRunner, TimelineFeed, PinnedSnapshot 
   }
 
   @Override
-  public boolean leaderless() {
-    return false;
-  }
-
-  @Override
-  public long confirmedAtNanos() {
-    return 0;
-  }
-
-  @Override
-  public void subscribe(Consumer<Timeline> listener) {}
-
-  @Override
-  public void close() {}
-
-  @Override
   public CompletableFuture<Answer> run(QueryOptions options, Function<Timeline, TableScan> plan) {
-    throw new UnsupportedOperationException();
+    return CompletableFuture.failedFuture(new VarveException(ErrorCode.UNAVAILABLE, SCANNED));
   }
 
   @Override
-  public CompletableFuture<Answer> run(TableScan scan, boolean live) {
+  public CompletableFuture<PinnedSnapshot> pin(QueryOptions options) {
     throw new UnsupportedOperationException();
   }
 
