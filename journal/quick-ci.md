@@ -57,3 +57,27 @@ The standard nodes do the heaviest tests, so the two rows of stores overstate wh
   but a copy keeps no session, even with leases of 40 s. Further tries did not repeat it, and its folder was gone. The cause is unknown.
 
 **Next, if it grows.** The tests of replicas alone start them without the class cache. `BrokenRulesTest`, `RerunsTest` and `RestoreTest` are the longest classes, and would have to be split.
+
+## Clusters of full size run last
+
+`ChaosTest` failed in several runs of CI, and in none of the dozen that we made to find out why, four of them beside stalls of the CPU and the disk. The logs of one failed run explain it.
+
+| Time | What happened |
+| --- | --- |
+| About 0 s | `RollingRestartTest` starts nine nodes with the standard profile, and five of them warm up. The chaos run's only fault, a restart of Kafka, is over. |
+| 3 s | Its queries of 23 to 724 rows take 1.1 to 1.2 s each. |
+| 4 s | Its followers miss the leader, which loses term 5. |
+| 8 s | The same replica leads again, in term 8. Ten answers in between are marked stale, and lack rows that are 5 s old. |
+
+No row was lost or doubled, and no unmarked answer was wrong. It is [K13](bugs/K13-stale-for-want-of-cpu.md), a starved leader. The same run's warm-ups got through 0 queries in 15 s, and its first elections took 18 and 20 s.
+Linux shares busy cores equally among sessions, and each detached cluster has its own. So a dozen clusters get under three cores each, while the launcher sees 32 and chooses the threads and the timing for those.
+On three real cores it would have chosen light JVMs and elections of a second.
+
+| Option | Verdict |
+| --- | --- |
+| The `test` or `small` profile for these tests | It changes a fault test's timing, or leaves users' JVM flags untested. |
+| Cores of their own, with `taskset` | The other tests would be starved more, and on four cores the launcher changes the timing. |
+| `nice` for the others | It counts only within a session. |
+| Run them after the others, four at a time | **Chosen.** Their limits, timing, workload and seeds are unchanged. |
+
+That takes the starvation out of CI, and not out of the product. K13 stays open.

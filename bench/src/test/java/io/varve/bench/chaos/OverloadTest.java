@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.load.Crew;
 import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.OnAQuietMachine;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Too much work is refused or stopped, and the processes and their other users carry on. */
 @SuppressWarnings("NullAway.Init") // JUnit sets the folder.
+@OnAQuietMachine
 class OverloadTest {
   private static final int BATCH_ROWS = 50_000;
   private static final int BATCHES = 42;

@@ -133,6 +133,7 @@ final class BinVarveTest {
   }
 
   @Test
+  @OnAQuietMachine
   void everyRoleCanUseTheClassCacheAndARouterWarmsUpInSilence() throws Exception {
     environment.put("VARVE_JAVA_OPTS", "-Xlog:class+load:file=" + dir.resolve("loaded-%p"));
     String up = "up --detach --meta=1 --writers=1 --stores=1 --set=warmUpMillis=30000 --port=";

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Planned changes to a cluster under load, which no query may notice. */
 @SuppressWarnings("NullAway.Init") // JUnit sets the folder.
+@OnAQuietMachine
 class RollingRestartTest {
   private static final int PARTITIONS = 4;
   private static final Duration PATIENCE = Duration.ofMinutes(2);

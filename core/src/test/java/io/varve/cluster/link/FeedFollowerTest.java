@@ -1,6 +1,4 @@
 package io.varve.cluster.link;
-import io.varve.cluster.metadata.MetaStatus;
-import io.varve.timeline.Timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,10 +8,12 @@ import io.varve.base.Version;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.MetaApi.Changes;
+import io.varve.cluster.metadata.MetaStatus;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
+import io.varve.timeline.Timeline;
 import io.varve.transport.Protocols;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +51,8 @@ final class FeedFollowerTest implements Rpc {
     ByteBuf wire = Unpooled.buffer();
     if (method.equals(MetaApi.STATUS)) {
       var leader =
-          new MetaStatus.Replica("meta-1", true, 0, 1, 1, null, List.of(), Map.of(), null, null, 0, 0);
+          new MetaStatus.Replica(
+              "meta-1", true, 0, 1, 1, null, List.of(), Map.of(), null, null, 0, 0);
       MetaApi.STATUS.reply().write(leader, wire);
     } else if (answered) {
       return new CompletableFuture<>();
