@@ -3,6 +3,7 @@ package io.varve.query.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,10 +41,65 @@ class SlipsTest {
         "250 >= n >= 0",
         "0 < n < n",
         "n <> 100 <> 200",
+        "'0' <= n <= '1'",
+        "n BETWEEN 150 AND 250 < 5",
+        "n NOT BETWEEN 150 AND 250 <> 5",
+        "5 > n BETWEEN 150 AND 250",
+        "n > 150 BETWEEN 0 AND 250",
+        "n IN (100) < 5",
+        "n <> n IN (1, 2)",
+        "n NOT IN (1, n > 2)",
+        "(n > 150) BETWEEN 0 AND 250",
+        "n > 150 IS DISTINCT FROM 250",
+        "n LIKE '1%' <> 5",
+        "n IS NULL <> n",
+        "n IN (SELECT a.n FROM t a JOIN t b ON a.n = b.n = 0)",
         "1767225600000 <= __time < 1767225700000"
       })
   void aChainOfComparisonsIsRefused(String filter) {
     assertRefusedEverywhere(filter, "cannot be chained");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COALESCE(n > 150, FALSE) < 5",
+        "REGEXP_LIKE(n, '1') >= 0",
+        "1 >= REGEXP_LIKE(n, '1')",
+        "REGEXP_LIKE(n, '1') < n",
+        "n > TRUE",
+        "__time > TRUE",
+        "__time <> REGEXP_LIKE(n, '1')",
+        "__time NOT IN (SELECT n > 150 FROM t)",
+        "__time > COALESCE(till, n > 150)",
+        "__time > TIME_FLOOR(n > 150, 'P1D')"
+      })
+  void aBooleanIsNoTimeAndNoAmount(String filter) {
+    assertRefusedEverywhere(filter, "A BOOLEAN");
+  }
+
+  @Test
+  void aWriteComparesABooleanOnlyWithAConstantThatTellsTrueFromFalse() {
+    for (String op : List.of("=", "<>", "<", "<=", ">", ">=")) {
+      for (String number : List.of("-1", "0", "0.5", "1", "1.0", "2", "1e300")) {
+        String truth = "SELECT COUNT(*) FROM t WHERE n / 200 " + op + number;
+        String delete = "DELETE FROM t WHERE REGEXP_LIKE(n, '2') " + op + number;
+        if (tables.select(truth).equals("1")) {
+          assertThat(tables.write(delete))
+              .isEqualTo(tables.write("DELETE FROM t WHERE n / 200 " + op + number));
+        } else {
+          assertThatThrownBy(() -> tables.write(delete), delete).hasMessageContaining("A BOOLEAN");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aQueryMayAskWhetherABooleanEqualsAnyNumber() {
+    String sql = "SELECT COUNT(*) FROM t WHERE REGEXP_LIKE(n, '2') ";
+    assertThat(tables.select(sql + "= -1")).isEqualTo("0");
+    assertThat(tables.select(sql + "> 0")).isEqualTo("1");
+    assertThatThrownBy(() -> tables.select(sql + "> 5")).hasMessageContaining("A BOOLEAN");
   }
 
   private void assertRefusedEverywhere(String filter, String why) {
@@ -89,6 +145,12 @@ class SlipsTest {
         "__time >= MILLIS_TO_TIMESTAMP(2014) + INTERVAL '1' HOUR",
         "n < 2026-11-01",
         "(n > 0) = TRUE",
+        "(n > 0) = 'true'",
+        "1 = (n > 0)",
+        "(n > 0) IN (1)",
+        "(till IS NULL) = 1",
+        "(n IN (100, 200)) > 0",
+        "n / 100 = TRUE",
         "(n > 0) = (n > 1)"
       })
   void whatIsMeantGoesOnWorking(String filter) {

@@ -195,7 +195,8 @@ final class JoinBinder {
     if (node.getKind() == SqlKind.AND) {
       OperatorBinder.terms((SqlCall) node).forEach(term -> addTerm(term, exprs));
     } else if (node.getKind() == SqlKind.EQUALS) {
-      addEquality(exprs.bind(((SqlCall) node).operand(0)), exprs.bind(((SqlCall) node).operand(1)));
+      List<Expr> sides = new OperatorBinder(exprs).sides((SqlCall) node);
+      addEquality(sides.getFirst(), sides.getLast());
     } else {
       addCondition(exprs.condition(node));
     }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
@@ -141,12 +142,41 @@ record OperatorBinder(ExprBinder exprs) {
   }
 
   private Expr compare(Compare.Op op, SqlCall call) {
-    Expr left = operand(call, 0);
-    Expr right = operand(call, 1);
-    if (call.operand(0).isA(SqlKind.BINARY_COMPARISON)) {
-      new Slips(exprs.coercion()).checkChained(right);
+    List<Expr> sides = sides(call);
+    return exprs.coercion().compare(op, sides.getFirst(), sides.getLast());
+  }
+
+  /** The operands of a comparison. The first is compared with each of the others. */
+  List<Expr> sides(SqlCall call) {
+    List<SqlNode> nodes =
+        call.getOperandList().stream()
+            .flatMap(node -> node instanceof SqlNodeList list ? list.stream() : Stream.of(node))
+            .toList();
+    List<Expr> sides = new ArrayList<>();
+    for (SqlNode node : nodes) {
+      sides.add(exprs.bind(node));
     }
-    return exprs.coercion().compare(op, left, right);
+    var slips = new Slips(exprs.coercion());
+    boolean chained =
+        call.isA(SqlKind.BINARY_COMPARISON) && nodes.getFirst().isA(SqlKind.BINARY_COMPARISON);
+    for (int i = 1; i < nodes.size(); i++) {
+      if (isCondition(nodes.getFirst(), sides.getFirst())) {
+        slips.checkBesideCondition(sides.get(i), chained);
+      }
+      if (isCondition(nodes.get(i), sides.get(i))) {
+        slips.checkBesideCondition(sides.getFirst(), false);
+      }
+    }
+    return sides;
+  }
+
+  /** Whether an operator gives this boolean, so that it may be a side only by precedence. */
+  private static boolean isCondition(SqlNode node, Expr bound) {
+    return bound.type() == BOOLEAN
+        && node instanceof SqlCall call
+        && !(call.getOperator() instanceof SqlFunction)
+        && !(call instanceof SqlCase)
+        && !call.isA(SqlKind.QUERY);
   }
 
   private static Expr isTrue(Expr condition) {
@@ -154,8 +184,9 @@ record OperatorBinder(ExprBinder exprs) {
   }
 
   private Expr same(SqlCall call) {
-    Expr left = operand(call, 0);
-    Expr right = operand(call, 1);
+    List<Expr> sides = sides(call);
+    Expr left = sides.getFirst();
+    Expr right = sides.getLast();
     return new Expr.Or(
         List.of(
             isTrue(exprs.coercion().compare(Compare.Op.EQ, left, right)),
@@ -167,20 +198,22 @@ record OperatorBinder(ExprBinder exprs) {
     if (operator.flag == SqlBetweenOperator.Flag.SYMMETRIC) {
       throw SqlErrors.unsupported("BETWEEN SYMMETRIC");
     }
-    Expr value = operand(call, 0);
+    List<Expr> sides = sides(call);
+    Expr value = sides.getFirst();
     Expr inside =
         new Expr.And(
             List.of(
-                exprs.coercion().compare(Compare.Op.GE, value, operand(call, 1)),
-                exprs.coercion().compare(Compare.Op.LE, value, operand(call, 2))));
+                exprs.coercion().compare(Compare.Op.GE, value, sides.get(1)),
+                exprs.coercion().compare(Compare.Op.LE, value, sides.get(2))));
     return operator.isNegated() ? new Expr.Not(inside) : inside;
   }
 
   private Expr in(SqlCall call) {
-    if (!(call.operand(1) instanceof SqlNodeList candidates)) {
+    if (!(call.operand(1) instanceof SqlNodeList)) {
       return new SubqueryBinder(exprs).in(operand(call, 0), call.operand(1));
     }
-    return new Comparisons(exprs.coercion()).in(operand(call, 0), exprs.bindAll(candidates));
+    List<Expr> sides = sides(call);
+    return new Comparisons(exprs.coercion()).in(sides.getFirst(), sides.subList(1, sides.size()));
   }
 
   private Expr like(SqlCall call) {

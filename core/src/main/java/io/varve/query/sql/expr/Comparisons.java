@@ -63,7 +63,8 @@ public record Comparisons(Coercion coercion) {
   }
 
   /** Compared as text, an array or a JSON string would silently differ from what it holds. */
-  private static void requireComparable(Op op, Expr one, Expr other) {
+  private void requireComparable(Op op, Expr one, Expr other) {
+    new Slips(coercion).checkCompared(op, one, other);
     Nested first = Labels.nestedOf(one);
     Nested second = Labels.nestedOf(other);
     boolean alike = first == second && (first == null || op == Op.EQ || op == Op.NE);

@@ -23,6 +23,9 @@ public record Slips(Coercion coercion) {
   /** For a value that is compared with a time, or cast to one. */
   public void checkAsTime(Expr value) {
     checkForDate(value);
+    if (value.type() == ColumnType.BOOLEAN && isChecked(value)) {
+      throw SqlErrors.invalid("A BOOLEAN is no time, and cannot be compared with one");
+    }
     if (coercion.use() == Coercion.Use.WRITE
         && isGivenNumber(value)
         && !hasSize(value, 0, 0)
@@ -46,15 +49,71 @@ public record Slips(Coercion coercion) {
     }
   }
 
-  /** For a value that is compared with the result of another comparison. */
-  public void checkChained(Expr value) {
-    if (coercion.use() != Coercion.Use.STORED_DEFINITION
-        && value.type() != ColumnType.BOOLEAN
-        && !Labels.isText(value)
-        && !Exprs.isNull(value)) {
+  /**
+   * For a value that is compared with the result of an operator such as {@code <}, BETWEEN or IN.
+   *
+   * @param chained whether it follows a comparison, where even 0 and 1 read as {@code 0 < x < 1}
+   */
+  public void checkBesideCondition(Expr value, boolean chained) {
+    if (value.type() == ColumnType.BOOLEAN || !isChecked(value)) {
+      return;
+    }
+    boolean isWord =
+        Labels.isText(value)
+            && Exprs.isConstant(value)
+            && coercion.literals().isNull(new Expr.Cast(Labels.bare(value), ColumnType.DOUBLE));
+    if (!isWord
+        && (chained
+            || !Exprs.isConstant(value)
+            || !(hasSize(value, 0, 0) || hasSize(value, 1, 1)))) {
       throw SqlErrors.invalid(
           "Comparisons cannot be chained: write a < b AND b < c, or compare a condition with TRUE or FALSE");
     }
+  }
+
+  /**
+   * For the sides of any comparison. A boolean meets a constant number if that tells 0 from 1.
+   * Otherwise it may only be tested for equality: in a query with any number, and in a write with
+   * one that is not constant.
+   */
+  void checkCompared(Expr.Compare.Op op, Expr left, Expr right) {
+    if (left.type() != ColumnType.BOOLEAN) {
+      if (right.type() == ColumnType.BOOLEAN) {
+        checkCompared(op.mirrored(), /* left= */ right, /* right= */ left);
+      }
+      return;
+    }
+    if (right.type() == ColumnType.BOOLEAN
+        || Labels.isText(right)
+        || !isChecked(left)
+        || !isChecked(right)) {
+      return;
+    }
+    if (right.type() == ColumnType.TIMESTAMP) {
+      checkAsTime(left);
+    }
+    boolean equality = op == Expr.Compare.Op.EQ || op == Expr.Compare.Op.NE;
+    boolean safe =
+        Exprs.isConstant(right)
+            ? (equality && coercion.use() == Coercion.Use.QUERY) || !isAlikeForBoth(op, right)
+            : equality;
+    if (!safe) {
+      throw SqlErrors.invalid(
+          "A BOOLEAN is only 0 or 1 beside a number: compare it with TRUE or FALSE, or CAST it to BIGINT");
+    }
+  }
+
+  private boolean isAlikeForBoth(Expr.Compare.Op op, Expr number) {
+    Expr given = coercion.cast(number, ColumnType.DOUBLE);
+    return holds(
+        new Expr.Compare(
+            Expr.Compare.Op.EQ,
+            new Expr.Compare(op, literal(0), given),
+            new Expr.Compare(op, literal(1), given)));
+  }
+
+  private boolean isChecked(Expr value) {
+    return coercion.use() != Coercion.Use.STORED_DEFINITION && !Exprs.isNull(value);
   }
 
   private boolean isGivenNumber(Expr value) {
@@ -64,18 +123,28 @@ public record Slips(Coercion coercion) {
         && !coercion.literals().isNull(value);
   }
 
-  /** It asks only whether a constant is null, so that a cached plan still serves other values. */
   private boolean hasSize(Expr number, double least, double most) {
     Expr size = Exprs.call("ABS", ColumnType.DOUBLE, coercion.cast(number, ColumnType.DOUBLE));
-    Expr within =
+    return holds(
         Exprs.and(
             List.of(
-                new Expr.Compare(Expr.Compare.Op.GE, size, new Expr.Literal(Value.ofDouble(least))),
-                new Expr.Compare(
-                    Expr.Compare.Op.LE, size, new Expr.Literal(Value.ofDouble(most)))));
+                new Expr.Compare(Expr.Compare.Op.GE, size, literal(least)),
+                new Expr.Compare(Expr.Compare.Op.LE, size, literal(most)))));
+  }
+
+  /** It asks only whether a constant is null, so that a cached plan still serves other values. */
+  private boolean holds(Expr condition) {
     return !coercion
         .literals()
         .isNull(
-            new Expr.Case(List.of(within), List.of(size), Exprs.nullOf(size.type()), size.type()));
+            new Expr.Case(
+                List.of(condition),
+                List.of(Exprs.of(1)),
+                Exprs.nullOf(ColumnType.LONG),
+                ColumnType.LONG));
+  }
+
+  private static Expr literal(double number) {
+    return new Expr.Literal(Value.ofDouble(number));
   }
 }
