@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
 import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient.Reply;
 import java.nio.file.Path;
 import java.util.Map;
@@ -80,6 +81,18 @@ class UnreadRecordsTest extends OnStreams {
     startStreamAt("latest");
 
     assertThat(rowsOfSnapshot("latest")).isZero();
+  }
+
+  @Test
+  void aStartAtTheEndIsConfirmedOnlyOnceItIsFixed() {
+    Reply early = putStreamAt("latest");
+    assertThat(early.status()).isEqualTo(503);
+    assertThat(early.json().toString()).contains("Records are skipped until");
+
+    kafka.createTopic(name, 2);
+    Processes.await("the start", PATIENCE, () -> putStreamAt("latest").status() == 200);
+    produce(1, 10);
+    awaitExactRows();
   }
 
   @Test
@@ -163,9 +176,13 @@ class UnreadRecordsTest extends OnStreams {
   }
 
   private void startStreamAt(Object start) {
+    putStreamAt(start).orThrow();
+  }
+
+  private Reply putStreamAt(Object start) {
     var spec =
         Map.of("topic", name, "startAt", start, "consumer", Map.of("bootstrap.servers", brokers()));
-    varve.send("PUT", stream(), Mappers.JSON.writeValueAsString(spec)).orThrow();
+    return varve.send("PUT", stream(), Mappers.JSON.writeValueAsString(spec));
   }
 
   private Reply lock(String more) {

@@ -16,7 +16,6 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +121,10 @@ final class StreamEndpoints {
                       var _ = checked.apply(timeline);
                       return new Command.PutStream(random.nextLong(), table, name, spec);
                     })))
+        .thenCompose(_ ->
+            spec.startAt() == StreamSpec.StartAt.LATEST || !atEnd(spec.startOffsets()).isEmpty()
+                ? awaitEnds("stream", () -> seeksItsEnds(table, name), MAX_END_CHECKS)
+                : CompletableFuture.completedFuture(null))
         .thenCompose(_ -> statusOnceStarted(request, MAX_START_CHECKS));
   }
 
@@ -152,7 +156,7 @@ final class StreamEndpoints {
         .thenCompose(_ ->
             atEnd.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : awaitEnds(table, name, atEnd, MAX_END_CHECKS))
+                : awaitEnds("reset", () -> seeksEnds(table, name, atEnd::contains), MAX_END_CHECKS))
         .thenCompose(_ -> statusOnceStarted(request, MAX_START_CHECKS));
   }
 
@@ -163,20 +167,41 @@ final class StreamEndpoints {
         .toList();
   }
 
-  /** Until a writer has found a partition's end, the reset skips every new record too. */
-  private CompletableFuture<Void> awaitEnds(
-      String table, String stream, List<Integer> partitions, int checksLeft) {
+  private CompletableFuture<Boolean> seeksEnds(
+      String table, String stream, Predicate<Integer> partitions) {
     return meta.progress(table, stream)
-        .thenCompose(progress -> {
-          if (Collections.disjoint(atEnd(progress.committed()), partitions)) {
+        .thenApply(progress -> atEnd(progress.committed()).stream().anyMatch(partitions));
+  }
+
+  /** A new stream has no partitions until a writer has looked its topic up. */
+  private CompletableFuture<Boolean> seeksItsEnds(String table, String name) {
+    return meta.latest()
+        .thenCompose(timeline -> {
+          StreamView stream = timeline.requireTable(table).stream(name);
+          return stream != null
+                  && stream.state() == StreamView.State.STARTING
+                  && stream.topicId() == null
+              ? CompletableFuture.completedFuture(true)
+              : seeksEnds(table, name, _ -> true);
+        });
+  }
+
+  /** Until a writer has found a partition's end, "latest" skips every new record too. */
+  private static CompletableFuture<Void> awaitEnds(
+      String change, Supplier<CompletableFuture<Boolean>> seeking, int checksLeft) {
+    return seeking
+        .get()
+        .thenCompose(seeks -> {
+          if (!seeks) {
             return CompletableFuture.completedFuture(null);
           }
           if (checksLeft == 0) {
             throw new VarveException(
                 ErrorCode.UNAVAILABLE,
-                "The reset is in force, but no writer has found the latest offset yet. Records are skipped until one has: see the stream's error, and repeat this request");
+                "The %s is in force, but no writer has found the latest offset yet. Records are skipped until one has: see the stream's error, and repeat this request"
+                    .formatted(change));
           }
-          return afterAPause(() -> awaitEnds(table, stream, partitions, checksLeft - 1));
+          return afterAPause(() -> awaitEnds(change, seeking, checksLeft - 1));
         });
   }
 
