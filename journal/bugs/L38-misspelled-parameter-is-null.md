@@ -6,8 +6,9 @@
 
 **Cause.** A parameter ignored unknown fields, and a missing value means null.
 
-**Fix.** It refuses them, in queries too.
+**Fix.** It refuses them, in queries too. Another tester found that `{}` still bound a null, so a parameter now needs its `type` even then.
+One with a type and no `value` stays a null, since many JSON libraries leave nulls out.
 
-**Test.** `StrictWritesTest.aParameterWithAMisspelledFieldIsNotTakenForNull`.
+**Test.** `StrictWritesTest.aParameterWithAMisspelledFieldIsNotTakenForNull` and `anEmptyParameterIsNotTakenForNull`.
 
 **Cost.** None.

@@ -27,8 +27,10 @@ final class Numbers {
   /** A fraction is cut off, as JDBC's drivers do. */
   static long whole(Object value, int bits) throws SQLException {
     BigDecimal exact =
-        value instanceof Double real && Double.isFinite(real)
-            ? new BigDecimal(real)
+        value instanceof Number real
+                && (real instanceof Double || real instanceof Float)
+                && Double.isFinite(real.doubleValue())
+            ? new BigDecimal(real.doubleValue())
             : decimal(value);
     // An exponent of millions would take minutes to spell out.
     long digits = exact.signum() == 0 ? 0 : (long) exact.precision() - exact.scale();

@@ -1,5 +1,6 @@
 package io.varve.jdbc;
 
+import java.sql.SQLType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -244,6 +245,26 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
     } else {
       setObject(index, value, type);
     }
+  }
+
+  @Override
+  public void setObject(int index, @Nullable Object value, SQLType type) throws SQLException {
+    cleared(index);
+    setObject(index, value, numberOf(type));
+  }
+
+  @Override
+  public void setObject(int index, @Nullable Object value, SQLType type, int scale)
+      throws SQLException {
+    cleared(index);
+    setObject(index, value, numberOf(type), scale);
+  }
+
+  private static int numberOf(SQLType type) throws SQLException {
+    if (type instanceof JDBCType standard) {
+      return standard.getVendorTypeNumber();
+    }
+    throw unsupported("A value of the type " + type);
   }
 
   private void setInstant(int index, @Nullable Instant time) throws SQLException {

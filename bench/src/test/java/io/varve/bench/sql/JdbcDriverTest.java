@@ -245,13 +245,37 @@ class JdbcDriverTest extends OnEventsCluster {
             boolean isNull = arguments[1] == null || setter.getName().equals("setNull");
             assertThat(echoed(echo)).as("%s", setter).matches(isNull ? "null" : "7|7.0|true");
             bound++;
-          } else if (!setter.isDefault()) {
+          } else {
             assertThatThrownBy(echo::executeQuery, "%s", setter).isInstanceOf(SQLException.class);
           }
         }
       }
     }
     assertThat(bound).isEqualTo(19);
+  }
+
+  @Test
+  void aTypeMayBeGivenAsAJdbcType() throws SQLException {
+    try (Connection connection = connect("UTC");
+        PreparedStatement echo = connection.prepareStatement("SELECT ?")) {
+      echo.setObject(1, "new", JDBCType.VARCHAR);
+      assertThat(echoed(echo)).isEqualTo("new");
+      echo.setObject(1, 1.255, JDBCType.DECIMAL, 2);
+      assertThat(echoed(echo)).isEqualTo("1.26");
+    }
+  }
+
+  @Test
+  void aFloatIsBoundByItsDigitsWhicheverSetterTakesIt() throws SQLException {
+    try (Connection connection = connect("UTC");
+        PreparedStatement echo = connection.prepareStatement("SELECT ?")) {
+      echo.setFloat(1, 0.1f);
+      assertThat(echoed(echo)).isEqualTo("0.1");
+      echo.setObject(1, 0.1f);
+      assertThat(echoed(echo)).isEqualTo("0.1");
+      echo.setObject(1, 0x1p40f, Types.BIGINT);
+      assertThat(echoed(echo)).isEqualTo("1099511627776");
+    }
   }
 
   @Test

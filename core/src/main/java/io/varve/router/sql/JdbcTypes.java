@@ -127,7 +127,9 @@ final class JdbcTypes {
                   .toInstant()
                   .toEpochMilli());
       case JAVA_SQL_TIME -> throw unsupported(type);
-      case FLOAT, DOUBLE, PRIMITIVE_FLOAT, PRIMITIVE_DOUBLE -> Value.ofDouble(number.doubleValue());
+      // By its digits, as a float in a file is stored.
+      case FLOAT, PRIMITIVE_FLOAT -> Value.ofDouble(Double.parseDouble(number.toString()));
+      case DOUBLE, PRIMITIVE_DOUBLE -> Value.ofDouble(number.doubleValue());
       default ->
           type == Rep.NUMBER || number instanceof BigDecimal || number instanceof BigInteger
               ? decimal(number)

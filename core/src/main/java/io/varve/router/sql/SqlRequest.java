@@ -42,13 +42,13 @@ record SqlRequest(
   /** {@code type} is an SQL type. Any other field is refused, since a missing value is null. */
   record Parameter(@Nullable String type, @Nullable Object value) {
     Value toValue(String zone) {
-      if (value == null) {
-        // Only a DOUBLE's type changes what a null does: it keeps a division from truncating.
-        boolean real = type != null && type.matches("(?i)DOUBLE|FLOAT|REAL");
-        return Value.nullOf(real ? ColumnType.DOUBLE : ColumnType.STRING);
-      }
       if (type == null || value instanceof List || value instanceof Map) {
         throw VarveException.badInput("A parameter needs a type, such as VARCHAR, and one value");
+      }
+      if (value == null) {
+        // Only a DOUBLE's type changes what a null does: it keeps a division from truncating.
+        boolean real = type.matches("(?i)DOUBLE|FLOAT|REAL");
+        return Value.nullOf(real ? ColumnType.DOUBLE : ColumnType.STRING);
       }
       String text = value.toString();
       try {

@@ -1,5 +1,6 @@
 package io.varve.router.api;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -39,6 +40,16 @@ final class StrictWritesTest extends ApiSetting {
         "Value",
         "POST /v1/sql/task",
         body.formatted("UPDATE " + name + " SET n = n * ? WHERE n > 0"));
+  }
+
+  @Test
+  void anEmptyParameterIsNotTakenForNull() throws IOException {
+    String body = "{'query': 'SELECT ? AS v', 'parameters': [%s]}";
+    assertRefused(400, "needs a type", "POST /v1/sql", body.formatted("{}"));
+    for (String none :
+        List.of("null", "{'type': 'BIGINT'}", "{'type': 'NULL', 'value': null}")) {
+      assertThat(ok("POST /v1/sql", body.formatted(none)).at("/0/v").isNull()).as(none).isTrue();
+    }
   }
 
   @Test
