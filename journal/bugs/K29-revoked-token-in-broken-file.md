@@ -1,5 +1,7 @@
 # K29: a revoked token stayed valid if the edit broke `tokens.json`
 
+[E17](E17-token-file-keeps-rights.md) has since replaced this fix and its lenient reader.
+
 - **Found by** the developers, who had listed it as a caveat.
 - **Showed as** a removed token that went on working, with only a line in the node's log to say so.
 - **Cause:** `TokenReloader` took all of a file or none of it.

@@ -80,9 +80,16 @@ public final class Tokens {
     return builder.build();
   }
 
-  /** Refuses every token from the next request on. */
+  /** Refuses every token from the next request on, because their file cannot be used. */
   public void revokeAll() {
     grants = Map.of();
+  }
+
+  /** Those of these tokens to which others grant the very same. */
+  public Tokens sameIn(Tokens others) {
+    Map<String, Grant> same = new HashMap<>(grants);
+    same.entrySet().retainAll(others.grants.entrySet());
+    return new Tokens(Map.copyOf(same));
   }
 
   /** Takes effect with the next request, on open connections too. */
@@ -100,6 +107,11 @@ public final class Tokens {
     Grant grant = this == NONE ? ANYBODY : grants.getOrDefault(digest(presented(header)), NOBODY);
     if (grant.access().includes(needed)) {
       return grant;
+    }
+    if (grants.isEmpty()) {
+      throw new VarveException(
+          ErrorCode.UNAUTHENTICATED,
+          "This node refuses every token until its token file is mended. Its log says why.");
     }
     if (grant.access() == Access.OPEN) {
       throw new VarveException(

@@ -13,6 +13,6 @@ final class RevokedTokensTest {
     Tokens tokens = Tokens.of(Map.of(Access.ADMIN, List.of(token)));
     tokens.revokeAll();
     assertThatThrownBy(() -> tokens.authorize("Bearer " + token, Access.READ))
-        .hasMessageContaining("not valid");
+        .hasMessageContaining("refuses every token");
   }
 }

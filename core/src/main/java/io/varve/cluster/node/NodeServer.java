@@ -150,7 +150,7 @@ public final class NodeServer implements AutoCloseable {
     Supplier<String> problem =
         secrets.folder() == null
             ? () -> ""
-            : own(new TokenReloader(secrets.folder(), secrets.tokens()))::problem;
+            : own(new TokenReloader(secrets.folder(), secrets.tokens()).started())::problem;
     createDataDir();
     memory.export(metrics);
     FunctionCounter.builder("varve.rpc.cross.zone", zone, ZoneMeter::bytes)

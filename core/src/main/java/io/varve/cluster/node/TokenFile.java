@@ -79,10 +79,6 @@ public record TokenFile(
         .orElse(null);
   }
 
-  boolean isEmpty() {
-    return weakest() == null && named.stream().allMatch(entry -> entry.tokens.isEmpty());
-  }
-
   Tokens toTokens() {
     var tokens = new Tokens.Builder();
     tokens.add(Access.READ, read).add(Access.WRITE, write).add(Access.ADMIN, admin);

@@ -1,9 +1,9 @@
 package io.varve.router.api;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,8 +46,7 @@ final class StrictWritesTest extends ApiSetting {
   void anEmptyParameterIsNotTakenForNull() throws IOException {
     String body = "{'query': 'SELECT ? AS v', 'parameters': [%s]}";
     assertRefused(400, "needs a type", "POST /v1/sql", body.formatted("{}"));
-    for (String none :
-        List.of("null", "{'type': 'BIGINT'}", "{'type': 'NULL', 'value': null}")) {
+    for (String none : List.of("null", "{'type': 'BIGINT'}", "{'type': 'NULL', 'value': null}")) {
       assertThat(ok("POST /v1/sql", body.formatted(none)).at("/0/v").isNull()).as(none).isTrue();
     }
   }
