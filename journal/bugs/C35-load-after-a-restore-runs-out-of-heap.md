@@ -6,4 +6,4 @@
 
 **Fix.** It reads the recorded batches once to compare them, and again to send them.
 
-**Test.** `RerunsTest.aLoadAddsMoreThanItsHeapHoldsToAClusterThatHasGoneBack`. **Cost.** A repeated load parses twice what an earlier run sent. A first load is as it was.
+**Test.** `RerunsElsewhereTest.aLoadAddsMoreThanItsHeapHoldsToAClusterThatHasGoneBack`. **Cost.** A repeated load parses twice what an earlier run sent. A first load is as it was.

@@ -22,4 +22,4 @@
 
 **What cannot be seen.** S3 Express cannot list by the start of a name, so there only `_temporary/` counts above a partition. A writer that writes text under its final name, or that has not begun a file yet, leaves no sign.
 
-**Tests.** `DataFilesTest` and `RerunsTest.aShellsPatternDoesNotBringInTheDraftOfAnExport`. **Cost.** A folder with other files beside its rows must be tidied before it can replace an interval. A request makes one more listing of uploads, and four for each level of partitions.
+**Tests.** `DataFilesTest` and `LockedExportTest.aShellsPatternDoesNotBringInTheDraftOfAnExport`. **Cost.** A folder with other files beside its rows must be tidied before it can replace an interval. A request makes one more listing of uploads, and four for each level of partitions.

@@ -11,4 +11,4 @@ values, the run is still refused, since the table lacks them.
 
 **Left.** An attempt that 0.2.0 began, or one whose state folder is gone, has no width, and is refused after an added column.
 
-**Tests.** The two `RerunsTest.aLoadIs…` tests.
+**Tests.** The two `LoadRerunsTest.aLoadIs…` tests.

@@ -11,7 +11,7 @@ The same bytes on a second cluster leave a receipt, as they do on a second table
 
 **Not taken.** One record for all clusters would refuse a first load into a new cluster once another cluster's was 6 days old. An id that survives a copy would have changed the catalog's format.
 
-**Test.** `RerunsTest.aLoadIsFinishedOnACopyOfItsClusterAndThenOnTheOriginal`.
+**Test.** `RerunsElsewhereTest.aLoadIsFinishedOnACopyOfItsClusterAndThenOnTheOriginal`.
 
 **Limit.** A copy forgets a producer after 7 days, as any cluster does. If no load of the path ran on the copy by then, the file is new to it.
 

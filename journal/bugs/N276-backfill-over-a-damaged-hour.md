@@ -10,6 +10,6 @@
 
 **Wrong guess.** We first took a missing file for `NOT_FOUND`, which routers turn into 503.
 
-**Test.** `RerunsTest.aBackfillReplacesAnHourWhoseFilesAreLostIfItsLossesAreAskedFor`.
+**Test.** `RerunsElsewhereTest.aBackfillReplacesAnHourWhoseFilesAreLostIfItsLossesAreAskedFor`.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ A record also vouched for a batch that the cluster had refused, so the next run 
 
 **Tried first.** Telling records apart by the table's id. Undoing a drop gives a new id, so the stand-in's record won, and the load could not be finished.
 
-**Tests.** In `RerunsTest`: `aTryOnAStandIn…`, `aFileThatWasFixedOnTheWay…` and `aBatchThatTheClusterRefused…`.
+**Tests.** In `LoadRerunsTest`: `aTryOnAStandIn…`, `aFileThatWasFixedOnTheWay…` and `aBatchThatTheClusterRefused…`.
 
 **Cost.** One more question for each file, and a commit for each receipt.

@@ -8,6 +8,6 @@
 
 **Fix.** A column that the lock does not know has no value to lose. The `.sent` file notes the width, and later runs cut their parts by it, as `load` does.
 
-**Test.** `RerunsTest.aBackfillIsFinishedAndRecognizedAfterTheTableHasGainedColumns`.
+**Test.** `LockedExportTest.aBackfillIsFinishedAndRecognizedAfterTheTableHasGainedColumns`.
 
 **Cost.** One more query. A backfill that 0.2.0 began has no width, and after an added column needs a new lock.

@@ -9,6 +9,6 @@ counted twice.
 in for a dropped one, so `LoadRecords` also keeps every attempt of the last 6 days, and goes on with the latest that the table has. A record of
 an earlier release counts as one of them. A backfill's record is kept by cluster too.
 
-**Tests.** `RerunsTest.aTryOnAnotherClusterLeavesTheRecordOfThisOne` and `aTryOnAStandInLeavesTheRecordOfADroppedTable`.
+**Tests.** `RerunsElsewhereTest.aTryOnAnotherClusterLeavesTheRecordOfThisOne` and `LoadRerunsTest.aTryOnAStandInLeavesTheRecordOfADroppedTable`.
 
 **Cost.** The commands need a router of this release.

@@ -28,4 +28,4 @@ not flattened, or only partly, so it is refused. A file with no `adv` at all can
 A header with `spent` for `spend` stored nulls. A CSV header or a Parquet file is now refused if it lacks a column and has an unknown name one slip from it. Refusing any missing column beside any unknown name was
 rejected: adding a column to a table would stop every producer that sends fields which the table ignores. [N670](N670-misspelled-json-key.md) has JSON.
 
-**Tests.** `RerunsTest.aFileThatGrewAndWasRotated…`, `ParquetTest` and `CsvTest`.
+**Tests.** `RotatedLogsTest.aFileThatGrewAndWasRotated…`, `ParquetTest` and `CsvTest`.

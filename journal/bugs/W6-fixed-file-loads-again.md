@@ -11,6 +11,6 @@ bytes. A run with no record asks for that producer. It skips the file if both ar
 **Rejected.** Naming producers after the first batch would join different files that start alike, and miss what releases have loaded. Moving
 the load to new producers would let a late request of the old ones add its rows again.
 
-**Test.** `RerunsTest.aFileThatWasFixedOnTheWayCountsOnceUnderAnotherPath`.
+**Test.** `LoadRerunsTest.aFileThatWasFixedOnTheWayCountsOnceUnderAnotherPath`.
 
 **Cost.** One more request for each file. A fixed file that an earlier release finished has no such trace.

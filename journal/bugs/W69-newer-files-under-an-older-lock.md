@@ -8,4 +8,4 @@
 
 **Not taken.** Always taking a new lock. With unchanged files, that would discard the rows that came since the first run.
 
-**Test.** `RerunsTest.newerFilesDoNotTakeUpTheLockOfAnInterruptedBackfill`.
+**Test.** `BackfillRerunsTest.newerFilesDoNotTakeUpTheLockOfAnInterruptedBackfill`.

@@ -6,6 +6,7 @@
 
 **Fix.** It always takes a new lock. If the earlier export did not finish, no backfill can have used its lock, which is given up. If it did finish, the command is refused. Someone may be correcting those rows, and under a newer lock their backfill would discard all that came since.
 
-**Test.** `RerunsTest.aLockedExportNeverHasTheRowsOfAnEarlierLock`.
+**Test.** `LockedExportTest.aLockedExportNeverHasTheRowsOfAnEarlierLock`.
 
-**Still open (W70),** as an independent tester of the fix found. `Export.unlocked` never looks at a lock's file, so it can overwrite a locked export. `RerunsTest` has a case that is expected to fail.
+**What the first fix missed,** as an independent tester found. An export without `--lock`, or of another interval, still overwrote the file, and the backfill then counted the newer rows twice.
+Every export now asks whether the lock beside its file is held. A `.lock` file that is not Varve's stops nothing, since `flock` is often given that name. The test is `LockedExportTest.noOtherExportOverwritesALockedOnesFile`.

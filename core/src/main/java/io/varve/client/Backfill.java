@@ -13,6 +13,7 @@ import io.varve.input.RowKind;
 import io.varve.input.TimeWindow;
 import io.varve.objects.LakeFolder;
 import io.varve.schema.Column;
+import io.varve.segment.column.RowBatch;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -104,7 +106,7 @@ public record Backfill(
           lockFile + " locks the table " + lock.table() + ", not " + table);
     }
     FileBatches batches = batchesFor(lock.interval());
-    var _ = check(batches);
+    var _ = check(batches, _ -> {});
     try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
       if (!isOf(lock.toString(), log)) {
         begin(lock.toString(), batches, log);
@@ -120,7 +122,8 @@ public record Backfill(
   /** Takes a lock of its own. Rows that it would hide stop it, unless told to overwrite them. */
   public void over(Interval interval, Consent consent) {
     FileBatches batches = batchesFor(interval);
-    long rows = check(batches);
+    RowsSum values = new RowsSum();
+    long rows = check(batches, values::add);
     TableNow now = TableNow.of(api, table);
     List<Path> paths = FileBatches.realPaths(files);
     List<String> digests = paths.parallelStream().map(file -> Disk.digest(file, "")).toList();
@@ -131,10 +134,11 @@ public record Backfill(
         subject -> Disk.stateFile("backfill", now.cluster(), table, interval, subject);
     var earlier =
         new EarlierBackfills(
-            Path.of(stateOf.apply(bytes) + ".done"),
-            Long.toString(now.id()),
-            Path.of(stateOf.apply(paths) + ".done"),
-            rows + " " + FileBatches.size(files));
+            Disk.stateFolder(),
+            subject -> Path.of(stateOf.apply(subject) + ".done"),
+            now.id(),
+            new EarlierBackfills.Given(
+                paths, FileBatches.size(files), bytes, rows, values.value()));
     Path lockFile = stateOf.apply(paths.stream().sorted().toList());
     try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
       Lock lock = Lock.resume(api, lockFile, table, interval);
@@ -161,7 +165,7 @@ public record Backfill(
           guards(lock).requireNoRows();
         }
         if (!consent.again()) {
-          earlier.rowsLeft(rows).ifPresent(guards(lock)::requireUnchanged);
+          earlier.rowsLeft().ifPresent(guards(lock)::requireUnchanged);
         }
         earlier.note(replace(lock, batches, log));
       } catch (VarveException failure) {
@@ -216,8 +220,8 @@ public record Backfill(
   }
 
   /** A part cannot be taken back, so every file is checked before the first is sent. */
-  private long check(FileBatches batches) {
-    return batches.check(FileBatches.realPaths(files), output);
+  private long check(FileBatches batches, Consumer<RowBatch> rows) {
+    return batches.check(FileBatches.realPaths(files), output, rows);
   }
 
   private BackfillGuards guards(Lock lock) {

@@ -54,11 +54,14 @@ final class Disk {
 
   /** A file in the user's state folder, named after what it is about. */
   static Path stateFile(String kind, Object... subject) {
+    return stateFolder().resolve(kind + "-" + digestOf(subject));
+  }
+
+  static Path stateFolder() {
     String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
     Path folder =
         Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", home + "/.local/state"), "varve");
-    return at(folder, () -> Files.createDirectories(folder))
-        .resolve(kind + "-" + digestOf(subject));
+    return at(folder, () -> Files.createDirectories(folder));
   }
 
   static String digestOf(Object... subject) {

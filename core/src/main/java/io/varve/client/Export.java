@@ -42,9 +42,12 @@ public final class Export {
 
   /** Exports the rows that a lock will hide, and leaves the lock for their backfill. */
   public void locked(Interval interval, Path path, Duration lease) {
-    Path lockFile = Path.of(path + ".lock");
+    Path lockFile = lockFileOf(path);
     try (ExportFile file = new ExportFile(path, table, schema)) {
-      endEarlierLock(lockFile, interval);
+      Lock unfinished = requireNotInUse(lockFile);
+      if (unfinished != null) {
+        Lock.release(api, unfinished.id());
+      }
       Lock lock = Lock.take(api, table, interval, lease, false);
       lock.write(lockFile, true);
       Disk.delete(Path.of(lockFile + ".sent"));
@@ -57,24 +60,31 @@ public final class Export {
     }
   }
 
-  /** It lacks the rows that came since. Once its export has finished, someone may be using it. */
-  private void endEarlierLock(Path lockFile, Interval interval) {
-    Lock earlier = Lock.resume(api, lockFile, table, interval);
-    if (earlier == null) {
-      return;
-    }
-    if (!Lock.isOfUnfinishedExport(lockFile)) {
+  private static Path lockFileOf(Path path) {
+    return Path.of(path + ".lock");
+  }
+
+  /**
+   * Refuses to overwrite a finished export whose lock is held, since a backfill would put other
+   * rows under that lock.
+   *
+   * @return the lock of an unfinished one, which no backfill takes
+   */
+  private @Nullable Lock requireNotInUse(Path lockFile) {
+    Lock earlier = Lock.stillHeld(api, lockFile);
+    if (earlier != null && !Lock.isOfUnfinishedExport(lockFile)) {
       throw new VarveException(
           ErrorCode.CONFLICT,
           "An earlier export to this file has finished, and still holds its lock. Backfill its rows with --lock %s, or first run: varve unlock %d"
               .formatted(lockFile, earlier.id()));
     }
-    Lock.release(api, earlier.id());
+    return earlier;
   }
 
   /** Exports without a lock, and fails if a replace could have mixed two versions into the file. */
   public void unlocked(@Nullable Interval asked, Path path) {
     try (ExportFile file = new ExportFile(path, table, schema)) {
+      var _ = requireNotInUse(lockFileOf(path));
       long rows = snapshot == null ? copyLatest(asked, file) : copySnapshot(snapshot, asked, file);
       file.publish();
       output.result("Exported " + Output.rows(rows) + " to " + path);

@@ -9,12 +9,14 @@ import io.varve.input.Partitions;
 import io.varve.input.Provenance;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
+import io.varve.input.TransformInputs;
 import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -63,6 +65,7 @@ final class FileBatches {
   private final TimeWindow window;
   private final FileSurvey survey;
   private final Set<Path> partitioned;
+  private final BitSet implied;
 
   FileBatches(TableSchema schema, Provenance provenance, TimeWindow window) {
     this(schema, provenance, window, Set.of());
@@ -75,6 +78,7 @@ final class FileBatches {
     this.window = window.checkingUnit();
     this.partitioned = partitioned;
     survey = new FileSurvey(schema);
+    implied = TransformInputs.implied(schema);
   }
 
   /** The files' real paths. Each must be readable twice, so a pipe is refused. */
@@ -109,6 +113,11 @@ final class FileBatches {
     return schema.columns().get(index);
   }
 
+  /** Whether an {@code expr} makes a column from other stored ones alone. */
+  boolean isImplied(int column) {
+    return implied.get(column);
+  }
+
   byte[] emptyBody() {
     return ColumnBatch.write(schema, RowBatch.empty(schema.types()));
   }
@@ -128,19 +137,18 @@ final class FileBatches {
   }
 
   /**
-   * Hands over the file's batches in order, and none after a bad row.
+   * Hands over the file's batches in order, and none after a bad row. They are those that the
+   * table's first {@code width} columns gave before it had others, but for those with values for
+   * the others.
    *
    * @param files how many are being read at a time, and share the cores
    */
-  void read(Path file, int files, Consumer<Batch> batches) {
-    read(file, files, width(), batches);
+  void read(Path file, int files, int width, Consumer<Batch> batches) {
+    read(file, files, width, _ -> {}, batches);
   }
 
-  /**
-   * Gives the batches that the table's first {@code width} columns gave before it had others, but
-   * for those with values for the others.
-   */
-  void read(Path file, int files, int width, Consumer<Batch> batches) {
+  private void read(
+      Path file, int files, int width, Consumer<RowBatch> seen, Consumer<Batch> batches) {
     long size = size(List.of(file));
     double[] lastShare = {0};
     survey.add(FileSurvey.Findings.none(file.toString()));
@@ -160,6 +168,7 @@ final class FileBatches {
             reading.start(() -> {
               RowFile.Rows rows = slice.get();
               survey.add(FileSurvey.Findings.of(file.toString(), rows));
+              seen.accept(rows.batch());
               return batchesOf(withoutEmptyColumns(rows.batch(), width), fileBytes);
             });
           });
@@ -212,8 +221,11 @@ final class FileBatches {
             first));
   }
 
-  /** Reads the files without sending them, and counts their rows. */
-  long check(List<Path> files, Output output) {
+  /**
+   * Reads the files without sending them, and counts their rows, which many threads show to {@code
+   * seen}.
+   */
+  long check(List<Path> files, Output output, Consumer<RowBatch> seen) {
     LongAdder rows = new LongAdder();
     try (var progress = new Progress(output, "Checking", size(files));
         var reading = new InFlight<Path>(filesAtATime(files), _ -> {})) {
@@ -222,6 +234,8 @@ final class FileBatches {
           read(
               file,
               filesAtATime(files),
+              width(),
+              seen,
               batch -> {
                 rows.add(batch.rows());
                 progress.advance(batch.fileBytes(), batch.rows());

@@ -248,7 +248,9 @@ final class FileLoad {
       // A table without the first batch must have no other.
       sending.finish();
       batch.firstRows().marks().forEach(this::mark);
-      FirstLines.of(file).marks().forEach(this::mark);
+      FirstLines lines = FirstLines.of(file);
+      LongerFiles.note(lines);
+      lines.marks().forEach(this::mark);
     }
   }
 
@@ -286,7 +288,7 @@ final class FileLoad {
     @Override
     public boolean hasRowWith(Map<Integer, Object> values) {
       Filter filter = new Filter("TRUE", List.of());
-      for (Map.Entry<Integer, Object> value : values.entrySet()) {
+      for (Map.Entry<Integer, Object> value : telling(values)) {
         filter = filter.andEquals(job.batches().column(value.getKey()), value.getValue());
       }
       return hasRow(filter);
@@ -295,7 +297,7 @@ final class FileLoad {
     @Override
     public boolean hasRowWithNullsOr(Map<Integer, Object> values) {
       Filter filter = new Filter("TRUE", List.of());
-      for (Map.Entry<Integer, Object> value : values.entrySet()) {
+      for (Map.Entry<Integer, Object> value : telling(values)) {
         Column column = job.batches().column(value.getKey());
         filter =
             value.getKey() == 0
@@ -303,6 +305,13 @@ final class FileLoad {
                 : filter.andNullOrEquals(column, value.getValue());
       }
       return hasRow(filter);
+    }
+
+    /** Without those that would only hide a row from before a change of their {@code expr}. */
+    private List<Map.Entry<Integer, Object>> telling(Map<Integer, Object> values) {
+      return values.entrySet().stream()
+          .filter(it -> !job.batches().isImplied(it.getKey()))
+          .toList();
     }
 
     private boolean hasRow(Filter filter) {
@@ -319,13 +328,17 @@ final class FileLoad {
     if (rival != null && rival.bytes().equals(ofTheseBytes)) {
       return;
     }
-    if (rival != null && rival.firstRows().overlaps(first)) {
+    FirstLines lines = FirstLines.of(file);
+    if (rival != null
+        && (rival.firstRows().overlaps(first) || FirstLines.of(rival.file()).overlaps(lines))) {
       throw repeats("it begins with the same rows as " + rival.file() + ", so they would");
     }
     var loads = new Loads();
     boolean known =
         first.repeatsRowsOf(loads)
-            || FirstLines.of(file).repeatsLinesOf(loads)
+            || lines.repeatsLinesOf(loads)
+            || LongerFiles.anyBeginsWith(lines, loads)
+            || (lines.mayBeCut() && first.mayBeACutCopyOf(loads))
             || first.repeatsNarrowerRowsOf(loads);
     if ((known || (job.label().isEmpty() && rival == null && first.mayRepeatUnmarkedRowsOf(loads)))
         // Another command may have begun with these very bytes meanwhile.

@@ -98,9 +98,20 @@ record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
   }
 
   /**
-   * The same, from before some columns were added. Releases up to 0.4.0 left no marks of {@link
-   * FirstLines}, and a Parquet file has none. One query spares most files a question for each
-   * column.
+   * For a file whose last row may be half written: whether the table was given a file that opens
+   * like it, and has the row before that one and another at that one's time.
+   */
+  boolean mayBeACutCopyOf(Table table) {
+    return rows.size() > 1
+        && opensAFileOf(table)
+        && table.hasRowWith(rows.get(rows.size() - 2))
+        && table.hasRowWith(before(1).rows.getLast());
+  }
+
+  /**
+   * As {@link #repeatsRowsOf}, from before some columns were added. Releases up to 0.4.0 left no
+   * marks of {@link FirstLines}, and a Parquet file has none. One query spares most files a
+   * question for each column.
    */
   boolean repeatsNarrowerRowsOf(Table table) {
     return table.hasRowWithNullsOr(rows.getFirst())

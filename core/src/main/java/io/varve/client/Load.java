@@ -35,7 +35,7 @@ public final class Load {
   }
 
   public void check(List<Path> files) {
-    long rows = batches.check(FileBatches.realPaths(files), output);
+    long rows = batches.check(FileBatches.realPaths(files), output, _ -> {});
     batches.warnOfGaps(output);
     output.result(
         "The files hold " + Output.rows(rows) + " that fit " + table + ". Nothing was loaded.");

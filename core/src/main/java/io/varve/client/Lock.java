@@ -75,6 +75,14 @@ public record Lock(long id, String table, Interval interval) {
   }
 
   private static Saved load(Path file) {
+    Saved saved = parse(file);
+    if (saved == null) {
+      throw VarveException.badInput(file + " is not the .lock file of an export");
+    }
+    return saved;
+  }
+
+  private static @Nullable Saved parse(Path file) {
     byte[] bytes =
         Disk.at(
             file,
@@ -92,7 +100,7 @@ public record Lock(long id, String table, Interval interval) {
               new Interval(lock.get("start").number(), lock.get("end").number())),
           "true".equals(lock.get("unfinished").textOrNull()));
     } catch (VarveException | NumberFormatException _) {
-      throw VarveException.badInput(file + " is not the .lock file of an export");
+      return null;
     }
   }
 
@@ -105,6 +113,26 @@ public record Lock(long id, String table, Interval interval) {
             && lock.isHeld(api)
         ? lock
         : null;
+  }
+
+  /** The lock in the file, on any rows. A file of that name may also be {@code flock}'s. */
+  static @Nullable Lock stillHeld(Api api, Path file) {
+    Saved saved = Files.isRegularFile(file) ? parse(file) : null;
+    try {
+      return saved != null && saved.lock.isHeld(api) ? saved.lock : null;
+    } catch (VarveException failure) {
+      return switch (failure.code()) {
+        case NOT_FOUND -> null;
+        case FORBIDDEN ->
+            throw new VarveException(
+                ErrorCode.FORBIDDEN,
+                "This token cannot see whether the lock in "
+                    + file
+                    + " has ended. If it has, delete that file",
+                failure);
+        default -> throw failure;
+      };
+    }
   }
 
   public static void release(Api api, long id) {

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Which fields a table's {@code expr} and {@code where} read, also through derived columns. */
-final class TransformInputs {
+public final class TransformInputs {
   private final Map<Integer, BitSet> byStep = new HashMap<>();
   private final BitSet all = new BitSet();
 
@@ -20,6 +20,20 @@ final class TransformInputs {
       byStep.put(step.column(), read);
       all.or(read);
     }
+  }
+
+  /** The derived columns that tell no rows apart, since all their inputs are stored too. */
+  public static BitSet implied(TableSchema table) {
+    BitSet implied = new BitSet();
+    if (table.transform() != null) {
+      new TransformInputs(table)
+          .byStep.forEach((column, read) -> {
+            if (column != TransformStep.WHERE && read.length() <= table.columns().size()) {
+              implied.set(column);
+            }
+          });
+    }
+    return implied;
   }
 
   /** The columns whose fields make a column: itself, unless it is derived. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +43,24 @@ class FirstLinesTest {
       assertThat(FirstLines.of(dir.resolve("log.gz")).repeatsLinesOf(new Table(marks)))
           .isEqualTo(known);
     }
+  }
+
+  @Test
+  void aFileIsKnownWhereverItWasCut() throws IOException {
+    String text = "ts,n\r\n1,100\r\n2,200\r\n3,300\r\n";
+    for (int end = text.indexOf('1') + 1; end < text.length(); end++) {
+      String start = text.substring(0, end);
+      var loaded = new Table(of(start).marks());
+
+      assertThat(of(text).repeatsLinesOf(loaded)).as(start).isTrue();
+      assertThat(of(text).overlaps(of(start))).as(start).isTrue();
+      String other = start.strip().replaceFirst(".$", "x") + text.substring(end);
+      assertThat(of(other).repeatsLinesOf(loaded)).as(other).isFalse();
+    }
+  }
+
+  private FirstLines of(String text) throws IOException {
+    return FirstLines.of(Files.writeString(dir.resolve("log"), text));
   }
 
   private static String lines(int count, int shared) {

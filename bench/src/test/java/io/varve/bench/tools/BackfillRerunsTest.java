@@ -1,0 +1,130 @@
+package io.varve.bench.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.Mappers;
+import io.varve.bench.rig.Processes;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A backfill over earlier rows discards only what it was asked to. */
+final class BackfillRerunsTest extends Reruns {
+  @Test
+  void aRepeatedBackfillIsKnownWithItsFilesInAnotherOrderOrPlace() throws Exception {
+    createTable("reordered", "millis");
+    ids("a.csv", 1);
+    Files.copy(ids("b.csv", 2), dir.resolve("c.csv"));
+    String hour = "--interval=" + INTERVAL;
+    varve("backfill", "reordered", "a.csv", "b.csv", hour, "--overwrite").succeeded();
+    client.append("reordered", "{\"ts\": " + HOUR + "}");
+
+    assertThat(varve("backfill", "reordered", "c.csv", "a.csv", hour, "--overwrite").failed())
+        .contains("left 3 rows", "--again");
+  }
+
+  @Test
+  void aRepeatedBackfillIsKnownWithItsFilesSavedAgainInAnotherOrder() throws Exception {
+    createTable("resaved", "millis");
+    Path first = ids("resaved-1.csv", 1);
+    ids("resaved-2.csv", 2);
+    String hour = "--interval=" + INTERVAL;
+    varve("backfill", "resaved", "resaved-1.csv", "resaved-2.csv", hour, "--overwrite").succeeded();
+    client.append("resaved", "{\"ts\": " + HOUR + "}");
+    edit(first, "\n", "\r\n");
+
+    Ran again = varve("backfill", "resaved", "resaved-2.csv", "resaved-1.csv", hour, "--overwrite");
+    assertThat(again.exit()).as("the same rows in other bytes").isNotZero();
+  }
+
+  @Test
+  void newerFilesDoNotTakeUpTheLockOfAnInterruptedBackfill() throws Exception {
+    createTable("remade", "millis");
+    ids("remade.csv", MANY);
+    String[] backfill = {
+      "backfill", "remade", "remade.csv", "--interval=" + INTERVAL, "--overwrite"
+    };
+    Map<String, String> state = Map.of("XDG_STATE_HOME", dir.resolve("remade").toString());
+    ProcessBuilder command = command(backfill);
+    command.environment().putAll(state);
+    Path records = Files.createDirectories(dir.resolve("remade/varve"));
+    Process first = command.start();
+    Processes.await(
+        "its lock file",
+        Duration.ofMinutes(5),
+        Duration.ofMillis(10),
+        () -> records.toFile().list((_, name) -> !name.contains(".")).length > 0);
+    first.destroyForcibly().waitFor();
+    client.append("remade", "{\"ts\": %d, \"id\": %d}".formatted(HOUR + MANY, MANY));
+    ids("remade.csv", MANY + 1);
+
+    // It is refused, unless the first had committed before it was killed.
+    Ran second = varve(state, backfill);
+    if (second.exit() != 0) {
+      varve("unlock", second.failed().replaceAll("(?s).*varve unlock (\\d+).*", "$1")).succeeded();
+      varve(state, backfill).succeeded();
+    }
+
+    assertThat(row(TOTALS + "remade")).isEqualTo(totalsOf(MANY + 1));
+  }
+
+  @Test
+  void aBackfillOverRowsNeedsALockOrConsent() throws Exception {
+    createTable("guarded", "millis");
+    ids("ten.csv", 10);
+    ids("three.csv", 3);
+    varve("backfill", "guarded", "ten.csv", "--interval", INTERVAL).succeeded();
+
+    assertThat(varve("backfill", "guarded", "three.csv", "--interval", INTERVAL).failed())
+        .contains("10 rows", "--lock", "--overwrite");
+    assertThat(varve("backfill", "guarded", "three.csv", "--interval=2027-01-06/P1D").failed())
+        .contains("line 2", "outside");
+    assertThat(row(TOTALS + "guarded")).isEqualTo(totalsOf(10));
+    varve("backfill", "guarded", "three.csv", "--interval", INTERVAL, "--overwrite").succeeded();
+    assertThat(row(TOTALS + "guarded")).isEqualTo(totalsOf(3));
+
+    varve("export", "guarded", "given-up.csv", "--lock", "--interval", INTERVAL).succeeded();
+    Files.createFile(dir.resolve("empty.csv"));
+    assertThat(varve("backfill", "guarded", "empty.csv", "--lock=given-up.csv.lock").failed())
+        .contains("no rows");
+    varve("unlock", Mappers.JSON.readTree(dir.resolve("given-up.csv.lock")).path("id").asString())
+        .succeeded();
+    assertThat(varve("backfill", "guarded", "ten.csv", "--lock=given-up.csv.lock").failed())
+        .contains("given up", "again");
+  }
+
+  @Test
+  void aBackfillLosesAColumnOrAllRowsOnlyWhenAskedAndALoadSaysWhatItSkipped() throws Exception {
+    createTable("lossy", "millis");
+    ids("lossy.csv", 10);
+    varve("load", "lossy", "lossy.csv").succeeded();
+    varve("export", "lossy", "fix.csv", "--lock", "--interval", INTERVAL).succeeded();
+    edit(dir.resolve("fix.csv"), "price", "cost");
+    Files.writeString(dir.resolve("none.csv"), "ts,id,price\n");
+
+    assertThat(varve("backfill", "lossy", "fix.csv", "--lock=fix.csv.lock").failed())
+        .contains("fix.csv has no column price", "10 rows", "--allow-null price");
+    assertThat(varve("backfill", "lossy", "lossy.csv", "fix.csv", "--lock=fix.csv.lock").failed())
+        .contains("fix.csv has no column price");
+    assertThat(varve("backfill", "lossy", "lossy.csv", "none.csv", "--lock=fix.csv.lock").failed())
+        .contains("none.csv holds no rows");
+    assertThat(row(TOTALS + "lossy")).isEqualTo(totalsOf(10));
+    varve("backfill", "lossy", "fix.csv", "--lock=fix.csv.lock", "--allow-null=price").succeeded();
+    assertThat(row("SELECT COUNT(*), COUNT(price) FROM lossy")).isEqualTo("10,0");
+    assertThat(
+            varve("backfill", "lossy", "none.csv", "--interval", INTERVAL, "--overwrite").failed())
+        .contains("--allow-empty");
+    varve("backfill", "lossy", "none.csv", "--interval", INTERVAL, "--overwrite", "--allow-empty")
+        .succeeded();
+
+    assertThat(varve("load", "lossy", "lossy.csv").exited(3))
+        .contains("Nothing was loaded", "no longer has", "--as");
+    ids("new.csv", 2);
+    assertThat(varve("load", "lossy", "lossy.csv", "new.csv").exited(3))
+        .contains("lossy.csv was loaded before");
+    varve("load", "lossy", "lossy.csv", "--as=again").succeeded();
+    assertThat(row("SELECT COUNT(*) FROM lossy")).isEqualTo("12");
+  }
+}
