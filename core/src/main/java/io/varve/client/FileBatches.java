@@ -38,6 +38,9 @@ final class FileBatches {
   /** Reading a slice takes up to about this much heap. */
   private static final long HEAP_A_READER = 80 << 20;
 
+  /** The command itself and its last few requests take about this much beside the readers. */
+  private static final long HEAP_OF_THE_REST = 30 << 20;
+
   /** A shell's {@code *} names it along with the finished files. */
   private static final Pattern EXPORTS_DRAFT =
       Pattern.compile("(?i)\\.(csv|json|jsonl|ndjson|parquet|gz)\\.part$");
@@ -126,13 +129,17 @@ final class FileBatches {
     return Math.clamp(files.size(), 1, Math.min(MAX_FILES_AT_A_TIME, readers()));
   }
 
+  private static long heapForReaders() {
+    return Runtime.getRuntime().maxMemory() - HEAP_OF_THE_REST;
+  }
+
   private static int readers() {
-    return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_A_READER, 1, Pools.CORES);
+    return Math.clamp(heapForReaders() / HEAP_A_READER, 1, Pools.CORES);
   }
 
   /** The bytes are an upper bound, which is far too high for a file of small pages. */
   private static int readersBeside(long heldBytes) {
-    long room = Runtime.getRuntime().maxMemory() - 2 * heldBytes;
+    long room = heapForReaders() - 2 * heldBytes;
     return Math.clamp(room / HEAP_A_READER, readers() / 4, readers());
   }
 
