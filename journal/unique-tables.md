@@ -18,13 +18,13 @@ Undo, loads from the lake and `"keep": "unmatched"` use the same carry, so the [
 
 ## A lost file
 
-In 0.4.0, one new row of an hour that had lost a file [stopped the whole table](bugs/N1382-one-lost-file-stops-a-unique-table.md), since seals take appends in order. Only the last option was built.
+In 0.4.0, one new row of an hour that had lost a file [stopped the whole table](bugs/N1382-one-lost-file-stops-a-unique-table.md), since seals take appends in order. The last option was built first, and the third then took its place.
 
-| Option | Why it lost |
+| Option | Verdict |
 | --- | --- |
 | Take the file for empty | Events count twice once it is put back. |
 | Let other sources' appends pass | Most tables have one stream, and late rows come in all its partitions. |
-| Seal the other hours, and leave that hour's rows in the inbox | No offset then parts sealed rows from the others, so `committed` and locks' positions would freeze. |
+| Seal the other hours, and leave that hour's rows in the inbox | Chosen. No offset then parts sealed rows from the others, so `committed` freezes and some locks must be refused. We first rejected it for that, but it costs only time, and each row is still either sealed or in the inbox. |
 | Acknowledge those rows, and keep them aside | Deletes, erasures, undo and snapshots would all need rules for a third kind of row. |
 | Close the hour, and let streams reject its records | Built, since offsets keep their meaning, and rejected records already have storage, a bound and a replay. It was [undone](bugs/N1382-one-lost-file-stops-a-unique-table.md), as it lost rows. |
 
@@ -77,7 +77,7 @@ An independent tester, which was a model, compared about 600 random steps with i
 
 ## Left open
 
-- One lost file can stop a whole table's ingestion.
+- Streams still stop once 4 million rows are set aside, which takes seconds if a busy table loses a file of its current hour.
 - One worker seals a table, and one runs each carry.
 - Cold probes share the queries' page pool.
 - Merges do not check that their rows are unique.

@@ -1,4 +1,4 @@
-# N1382: one lost file stops all of a unique table's ingestion (open)
+# N1382: one lost file stops all of a unique table's ingestion
 
 **Found by** the feature's author. The manual of 0.4.0 described it.
 
@@ -13,6 +13,18 @@ records meanwhile, and the operator replayed them. Commit cb05e763 has the code.
 - Once the file was back, the stream counted as caught up while its records lay rejected. A snapshot then succeeded with 10 of 30 rows, and a later replay brought back rows that a replace had left out.
 
 The old bug only costs time, so the attempt was undone. The simulation never closed a bucket, which is why it saw neither fault.
-Another attempt must park the bucket's rows without taking any append back, and count parked rows as unread for locks and snapshots.
 
-**Test.** `UniqueTablesTest.aLostFileHoldsUpOnlyItsOwnHour`, which is expected to fail.
+**Fix.** A seal [sets aside](../../docs/protocol.md#closed-buckets) the streams' rows of that bucket, and seals the rest. They stay an append of the inbox, so backups, drops, resets and positions needed no new rule.
+No stream's append is taken back, and no offset past those rows is reported. A pushed batch of that bucket is refused at once, since its retries would otherwise fill the inbox.
+
+**What we did not choose.** A lock of healthy hours could get the positions that the streams have really reached. But a second lost file would then rewind behind positions that a user had relied on.
+One append for all closed buckets was simpler, but if the second bucket had taken rows in between, neither order of replacing them would have been allowed.
+
+**What failed.** The simulation's seed 2111062325330777 lost one of two buckets' rows that were set aside, after a reset. The offsets had lain only with the lost one, so a lock's positions passed the other's rows.
+They are now handed on in that case too.
+
+**Cost.** While rows are set aside, an external replace of a bucket with newer rows is refused. Streams still wait once 4 million rows are set aside. Repeats among such rows count for one of the table's streams, whichever read them.
+If their own file is lost too, the streams read again what they have passed, so an event that was deleted meanwhile comes back. All of this needs the upgrade to be finalized.
+
+**Tests.** `UniqueTablesTest.aLostFileHoldsUpOnlyItsOwnHour` and `aStreamSetsAsideTheRowsOfAnHourThatHasLostAFile`, and two in `InboxRulesTest`. The simulation's seeds from 15 × 2^47 hide sealed files from seals,
+beside resets, lost inbox files and locks. Its queries and jobs still see those files. `BrokenWorkerRulesTest` takes out the holding back of offsets and the refusal of locks, and a seed fails for each.

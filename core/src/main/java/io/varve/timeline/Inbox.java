@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a unique table that no query reads. Every other table has {@link #NONE}.
  *
- * @param appends those that wait for a seal, oldest first
+ * @param appends those that are set aside, and then those that wait for a seal, each oldest first
  * @param spares repeats that an undo may need, because it could take the rows that they lost to.
  *     The {@link Entry#firstVersion} of each is the version of the bucket that it arrived in.
  * @param changedAt the latest commit that may have changed which identities the table shows
@@ -38,26 +38,41 @@ public record Inbox(
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable Map<String, Map<Integer, Long>> sealed,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stallsAt) {
-  private static final Order<Long, Append> APPENDS = Order.byLong(Append::firstOrigin);
+  private static final Order<Long, Append> APPENDS = Order.byLong(Append::place);
   private static final Order<Long, Carry> CARRIES = Order.byLong(Carry::lock);
 
   public static final Inbox NONE =
       new Inbox(List.of(), List.of(), List.of(), 0, Map.of(), null, null, null, 0);
 
-  /** One batch, or one commit of a stream's task. It has at least one entry. */
+  /**
+   * One batch, one commit of a stream's task, or a bucket's rows that are set aside. It has at
+   * least one entry.
+   */
   public record Append(
       long commit,
       List<Entry> entries,
       @Nullable Read read,
       @Nullable Sent sent,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Rewind rewind,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Replay replay) {
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Replay replay,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Aside aside) {
     public Append with(Rewind other) {
-      return new Append(commit, entries, read, sent, other, replay);
+      return new Append(commit, entries, read, sent, other, replay, aside);
     }
 
     public Append with(Replay other) {
-      return new Append(commit, entries, read, sent, rewind, other);
+      return new Append(commit, entries, read, sent, rewind, other, aside);
+    }
+
+    public Append settingAside(List<Entry> all, String object) {
+      Aside old = Objects.requireNonNull(aside);
+      var now = new Aside(old.id, old.bucket, old.since, object);
+      return new Append(commit, List.copyOf(all), read, sent, rewind, replay, now);
+    }
+
+    /** Its key in the inbox. */
+    public long place() {
+      return aside == null ? firstOrigin() : Long.MIN_VALUE + aside.id;
     }
 
     public long firstOrigin() {
@@ -68,6 +83,15 @@ public record Inbox(
       return entries.stream().mapToLong(entry -> entry.stored().summary().rows()).sum();
     }
   }
+
+  /**
+   * Marks streams' rows that seals have passed, because their bucket has lost a file.
+   *
+   * @param since the first of those seals
+   * @param object the key of one that is lost
+   */
+  @Since(5)
+  public record Aside(long id, long bucket, long since, String object) {}
 
   /** Where a stream's rows begin in each partition. */
   public record Read(String stream, String topicId, Map<Integer, Long> from) {}
@@ -83,6 +107,22 @@ public record Inbox(
     appends = Index.of(APPENDS, appends);
     spares = Index.of(Bucket.ORDER, spares);
     carries = Index.of(CARRIES, carries);
+  }
+
+  public List<Append> asides() {
+    return appends.stream().takeWhile(append -> append.aside != null).toList();
+  }
+
+  public @Nullable Append asideOf(long bucket) {
+    return asides().stream()
+        .filter(append -> Objects.requireNonNull(append.aside).bucket == bucket)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The appends that are not set aside. */
+  public List<Append> waiting() {
+    return appends.subList(asides().size(), appends.size());
   }
 
   public @Nullable Carry carry(long lock) {
@@ -112,7 +152,7 @@ public record Inbox(
 
   public Inbox without(Append append) {
     return changed(copy -> {
-      copy.appends = appendIndex().without(append.firstOrigin());
+      copy.appends = appendIndex().without(append.place());
       copy.problem = null;
       copy.reserved = null;
     });

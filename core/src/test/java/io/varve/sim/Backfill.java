@@ -122,7 +122,8 @@ final class Backfill {
 
   private void load(Positions positions) {
     if (cluster.ledger.repeats != null) {
-      cluster.ledger.repeats.checkPositions(lock, source -> nextPosition(positions, source));
+      cluster.ledger.repeats.checkPositions(
+          lock, correction.interval(), source -> nextPosition(positions, source));
       load(
           cluster.ledger.rows().stream()
               .filter(row -> correction.interval().contains(row.time) && row.storedAt(lock))

@@ -234,6 +234,16 @@ final class BrokenRulesTest {
         "dropSince(name, Long.MAX_VALUE)"),
     SETBACK_A_LOSS_UNDOES_A_RESET(
         Promise.NO_ROW_COUNTS_TWICE, "timeline/catalog/TakeBackRules", "!then.outranked()", "true"),
+    SETBACK_ASIDE_OFFSETS_PASS_THE_ROWS(
+        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+        "timeline/catalog/AsideRules",
+        "last.with(both)",
+        "last"),
+    SETBACK_ASIDE_ANY_LOCK_IS_GRANTED(
+        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+        "timeline/catalog/LockRules",
+        "misplaced != null && job == 0",
+        "misplaced != null && job < 0"),
     UNIQUE_ONE_ROUND_IS_ENOUGH(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/catalog/CarryRules",
@@ -267,6 +277,9 @@ final class BrokenRulesTest {
     }
 
     long firstSeed() {
+      if (name().startsWith("SETBACK_ASIDE")) {
+        return Simulation.FIRST_MISLAYING_SEED;
+      }
       if (name().startsWith("SETBACK")) {
         return Simulation.FIRST_SETBACK_SEED;
       }

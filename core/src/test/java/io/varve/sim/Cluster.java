@@ -50,6 +50,8 @@ final class Cluster {
   /** The objects that storage cannot find just now. */
   Predicate<String> lost = _ -> false;
 
+  final MislaidFiles mislaid = new MislaidFiles(this);
+
   private final Map<String, Member> members = new TreeMap<>();
 
   /** Returns once every node has its session and the stream is being read. */

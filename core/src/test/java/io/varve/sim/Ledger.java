@@ -182,7 +182,7 @@ final class Ledger {
           commitFromLake(commit, requireNonNull(lakeAttempts.get(done.lock())));
       case Command.SubmitJob submit ->
           byJob.put(commit, requireNonNull(byRequest.get(submit.request())));
-      case Command.Seal seal -> requireNonNull(repeats).seal(commit, seal.through());
+      case Command.Seal seal -> requireNonNull(repeats).seal(commit, seal);
       case Command.ResetStream reset -> requireNonNull(repeats).reset(commit, reset.offsets());
       case Command.RewriteRejects replay ->
           requireNonNull(repeats).replay(commit, replay.request());

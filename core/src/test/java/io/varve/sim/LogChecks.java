@@ -131,7 +131,7 @@ final class LogChecks {
           && command instanceof Command.DiscardAppend discard) {
         before.requireTable(Table.NAME).inbox().appends().stream()
             .filter(each -> each.entries().stream().anyMatch(it -> it.origin() == discard.origin()))
-            .forEach(requireNonNull(ledger.repeats)::lose);
+            .forEach(each -> requireNonNull(ledger.repeats).lose(commit, each));
       }
       checkOutcome(command, outcome);
       countLockedMerges(before, command, outcome);

@@ -1,16 +1,23 @@
 package io.varve.sim;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.varve.base.Interval;
 import io.varve.cluster.api.WriterApi;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.command.Command;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -41,7 +48,7 @@ final class Repeats {
     /** The reset since which another copy stands for its record. */
     long succeededAt = Row.NEVER;
 
-    /** A reset that came while it was unsealed. If it is then lost, it is not read again. */
+    /** A reset that came after it was read. If it is then lost, it is not read again. */
     long outrankedAt = Row.NEVER;
 
     Copy(Row row, int source, long position, long revision) {
@@ -70,6 +77,13 @@ final class Repeats {
   private final double share;
   private final List<Copy> copies = new ArrayList<>();
   private final Deque<Copy> inbox = new ArrayDeque<>();
+
+  /** By bucket, in the order in which they were closed. */
+  private final SequencedMap<Long, List<Copy>> asides = new LinkedHashMap<>();
+
+  /** From each commit on, whether any rows were set aside. */
+  private final NavigableMap<Long, Boolean> anyAside = new TreeMap<>(Map.of(0L, false));
+
   private final Map<Long, Row> replays = new HashMap<>();
   private final Map<Long, Switch> switches = new HashMap<>();
 
@@ -125,12 +139,31 @@ final class Repeats {
     }
   }
 
-  void seal(long commit, long through) {
+  void seal(long commit, Command.Seal seal) {
     world.count("seals");
-
-    while (!inbox.isEmpty() && inbox.getFirst().pushedAt <= through) {
-      seal(commit, inbox.removeFirst());
+    for (long bucket : requireNonNullElse(seal.reopened(), List.<Long>of())) {
+      world.count("buckets that opened again");
+      requireNonNull(asides.remove(bucket)).forEach(copy -> seal(commit, copy));
     }
+    for (Command.Closed closed : requireNonNullElse(seal.closed(), List.<Command.Closed>of())) {
+      world.count(closed.merged() > 0 ? "merges of rows set aside" : "seals that set rows aside");
+      asides.putIfAbsent(closed.bucket(), new ArrayList<>());
+    }
+    while (seal.reopened() == null
+        && !inbox.isEmpty()
+        && inbox.getFirst().pushedAt <= seal.through()) {
+      Copy copy = inbox.removeFirst();
+      List<Copy> aside = asides.get(Math.floorDiv(copy.row.time, Table.HOUR) * Table.HOUR);
+      if (aside != null) {
+        aside.add(copy);
+      } else {
+        seal(commit, copy);
+        if (!asides.isEmpty()) {
+          world.count("rows sealed beside a closed bucket");
+        }
+      }
+    }
+    anyAside.put(commit, !asides.isEmpty());
   }
 
   private void seal(long commit, Copy copy) {
@@ -156,7 +189,10 @@ final class Repeats {
   }
 
   /** An append's file is lost. A producer has only one batch on its way. */
-  void lose(Inbox.Append append) {
+  void lose(long commit, Inbox.Append append) {
+    if (append.aside() != null) {
+      loseAside(commit, append.aside().bucket(), append.commit());
+    }
     if (append.sent() == null) {
       world.count("lost files of streams");
       readAgain(append.commit());
@@ -168,6 +204,30 @@ final class Repeats {
     takeBack(copy -> copy.source == source && copy.pushedAt == append.commit());
   }
 
+  /** The buckets that were closed later lose theirs too, and all that has passed is due again. */
+  private void loseAside(long commit, long bucket, long since) {
+    world.count("lost files of rows set aside");
+    while (asides.containsKey(bucket)) {
+      inbox.addAll(requireNonNull(asides.pollLastEntry()).getValue());
+    }
+    anyAside.put(commit, !asides.isEmpty());
+    for (Copy copy : List.copyOf(copies)) {
+      if (copy.source < Row.FIRST_PRODUCER
+          && copy.pushedAt >= since
+          && copy.pushedAt != Row.NEVER
+          && Math.min(copy.succeededAt, copy.outrankedAt) == Row.NEVER
+          && !inbox.contains(copy)) {
+        makeDueAgain(commit, copy);
+      }
+    }
+  }
+
+  private void makeDueAgain(long commit, Copy copy) {
+    copy.succeededAt = commit;
+    copies.add(new Copy(copy.row, copy.source, copy.position, copy.revision));
+    copies.getLast().dueAt = commit;
+  }
+
   private void readAgain(long since) {
     reads.takeBack(since);
     takeBack(copy -> copy.source < Row.FIRST_PRODUCER && copy.pushedAt >= since);
@@ -177,7 +237,7 @@ final class Repeats {
     for (Copy copy : inbox.stream().filter(chosen).toList()) {
       inbox.remove(copy);
       copy.pushedAt = Row.NEVER;
-      copy.skippedAt = copy.outrankedAt;
+      copy.skippedAt = Math.min(copy.outrankedAt, copy.succeededAt);
       if (copy.source == Row.REPLAYED) {
         copies.remove(copy);
       }
@@ -194,15 +254,15 @@ final class Repeats {
       }
       if (inbox.contains(copy)) {
         world.count("resets beside unsealed rows");
+      }
+      if (copy.pushedAt != Row.NEVER) {
         copy.outrankedAt = commit;
       }
       boolean due = copy.pushedAt == Row.NEVER && copy.skippedAt == Row.NEVER;
       if (copy.position < offset && due) {
         copy.skippedAt = commit;
       } else if (copy.position >= offset && !due) {
-        copy.succeededAt = commit;
-        copies.add(new Copy(copy.row, copy.source, copy.position, copy.revision));
-        copies.getLast().dueAt = commit;
+        makeDueAgain(commit, copy);
       }
     }
   }
@@ -294,9 +354,18 @@ final class Repeats {
     return batch.getFirst().sealedAt <= ack.commit() && lost.equals(ack.repeated());
   }
 
-  /** A lock's positions must part the rows that were sealed by then from all others. */
-  void checkPositions(long lock, IntToLongFunction nextOfSource) {
+  /**
+   * A lock's positions must part the rows that were sealed by then from all others. While rows are
+   * set aside, they may stand before a sealed row that the replace cannot take away.
+   */
+  void checkPositions(long lock, Interval locked, IntToLongFunction nextOfSource) {
+    boolean heldBack = requireNonNull(anyAside.floorEntry(lock)).getValue();
     for (Copy copy : copies) {
+      if (heldBack
+          && copy.sealedAt < lock
+          && (copy.lost || !locked.contains(copy.row.time) || !copy.row.storedAt(lock))) {
+        continue;
+      }
       if (copy.source < Row.REPLAYED
           && copy.dueAt < lock
           && lock < Math.min(copy.succeededAt, copy.skippedAt)

@@ -29,6 +29,9 @@ final class Simulation {
   /** In the upper half of those, unsealed files are lost, streams reset and records replayed. */
   static final long FIRST_SETBACK_SEED = 7L << 48;
 
+  /** In the upper half of those, seals also find sealed files missing for a while. */
+  static final long FIRST_MISLAYING_SEED = 15L << 47;
+
   private static final int GRACE_TICKS = 31;
 
   private final World world;

@@ -123,8 +123,24 @@ final class SimulationTest {
             "resets beside unsealed rows");
   }
 
+  @Test
+  void everyPromiseHoldsWhileSealsFindFilesMissing() {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    Seeds.Report report = Seeds.run(Simulation.FIRST_MISLAYING_SEED, 120);
+    Seeds.Report remote = Seeds.run(-Simulation.FIRST_MISLAYING_SEED - 30, 30);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(remote.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally())
+        .containsKeys(
+            "rows sealed beside a closed bucket",
+            "merges of rows set aside",
+            "lost files of rows set aside",
+            "buckets that opened again");
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {40205754, -68094454, -44099075, 1099521631732L})
+  @ValueSource(longs = {40205754, -68094454, -44099075, 1099521631732L, 2111062325330777L})
   void everyPromiseHoldsUnderSeedsThatOnceFailed(long seed) {
     new Simulation(new World(seed)).run();
   }

@@ -53,10 +53,14 @@ final class Users {
     if (Setbacks.areIn(world)) {
       repeat(world.oneOf(List.of(100, 300)), setbacks::act);
     }
+    if (MislaidFiles.areIn(world)) {
+      repeat(world.oneOf(List.of(300, 1_000)), cluster.mislaid::act);
+    }
   }
 
   void stop() {
     stopped = true;
+    cluster.mislaid.putAllBack();
   }
 
   boolean idle() {

@@ -2,6 +2,7 @@ package io.varve.sim;
 
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WorkerApi;
+import io.varve.objects.ObjectStore;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
 import io.varve.worker.env.Capacity;
@@ -14,6 +15,7 @@ import io.varve.worker.job.PartStager;
 import io.varve.worker.job.ReaderLane;
 import io.varve.worker.merge.MergeScheduler;
 import io.varve.worker.rollup.RollupScheduler;
+import io.varve.worker.unique.Prober;
 import io.varve.worker.unique.SealScheduler;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,12 +45,19 @@ final class WorkerMember extends Member {
             feed.await(part.lock(), Duration.ofSeconds(5))
                 .thenCompose(timeline -> parts.stage(part, timeline)));
     MergeScheduler merges = new MergeScheduler(context);
-    SealScheduler seals = new SealScheduler(context, host);
+    boolean mislays = MislaidFiles.areIn(host.world);
+    SealScheduler seals =
+        mislays
+            ? new SealScheduler(
+                contextOf(this, cluster, cluster.mislaid.hiddenFrom(cluster.objects)),
+                cluster.mislaid.hiddenFrom(host))
+            : new SealScheduler(context, host);
+    Prober prober = mislays ? new Prober(host, host) : seals.prober();
     JobScheduler jobs =
         new JobScheduler(
             context,
             JobScheduler.Peers.over(host),
-            seals.prober(),
+            prober,
             cluster.lake,
             JobScheduler.Streams.NONE,
             new ReaderLane(new WorkerPool(host.blockingPool(), 1), ReaderLane.USUAL_TIME_LIMIT));
@@ -67,13 +76,20 @@ final class WorkerMember extends Member {
     merges.start();
     rollups.start();
     session.subscribe(_ -> jobs.claimWhatIsFree());
-    feed.subscribe(seals::onTimeline);
+    feed.subscribe(timeline -> {
+      prober.onTimeline(timeline);
+      seals.onTimeline(timeline);
+    });
     feed.subscribe(merges::onTimeline);
     feed.subscribe(rollups::onTimeline);
     feed.subscribe(jobs::onTimeline);
   }
 
   static WorkerContext contextOf(Member member, Cluster cluster) {
+    return contextOf(member, cluster, cluster.objects);
+  }
+
+  private static WorkerContext contextOf(Member member, Cluster cluster, ObjectStore objects) {
     Host host = member.host;
     WorkerContext.Stores stores =
         segments ->
@@ -84,7 +100,7 @@ final class WorkerMember extends Member {
         host.world.random.split(),
         member.metadata,
         member.session,
-        cluster.objects,
+        objects,
         stores,
         new WorkerPool(host.blockingPool(), 2),
         new WorkerPool(host.blockingPool(), 2),

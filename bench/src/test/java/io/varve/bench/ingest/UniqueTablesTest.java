@@ -12,7 +12,6 @@ import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
-import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -144,7 +143,6 @@ class UniqueTablesTest {
   }
 
   @Test
-  @KnownBug(id = "N1382", failsWith = "an append to another hour")
   void aLostFileHoldsUpOnlyItsOwnHour() throws IOException {
     push(0, rows(0, 5, 1).replace("\"e", "\"mislaid")).orThrow();
     Path aside = Files.createDirectory(dir.resolve("aside"));
@@ -159,6 +157,40 @@ class UniqueTablesTest {
       for (Path object : lost) {
         Files.move(aside.resolve(object.getFileName()), object);
       }
+    }
+  }
+
+  @Test
+  void aStreamSetsAsideTheRowsOfAnHourThatHasLostAFile() throws IOException {
+    push(0, rows(0, 5, 1).replace("\"e", "\"mislaid")).orThrow();
+    Path aside = Files.createDirectory(dir.resolve(name + "-aside"));
+    List<Path> lost = mislay(aside);
+    try (KafkaBroker kafka = KafkaBroker.start(dir.resolve(name));
+        var producer = producerFor(kafka)) {
+      kafka.createTopic(name, 1);
+      String records = rows(3, 7, 10).replace("\"e", "\"mislaid") + later(rows(0, 6, 100));
+      for (String row : records.lines().toList()) {
+        assertThat(producer.send(new ProducerRecord<>(name, row))).succeedsWithin(PATIENCE);
+      }
+      varve.putStream(name, "s", kafka.address(), name, 1);
+      Processes.await(
+          "rows to be set aside",
+          PATIENCE,
+          () -> varve.status().toString().contains("set aside: 4 so far"));
+      refused(push(1, rows(10, 11, 1)), 503, "missing or damaged");
+      assertThat(repeated(push(1, later(rows(5, 7, 100))))).isEqualTo(1);
+      assertThat(varve.stream(name, "s").at("/partitions/0/committed").asLong()).isZero();
+
+      for (Path object : lost) {
+        Files.move(aside.resolve(object.getFileName()), object);
+      }
+      Processes.await(
+          "the stream's commits",
+          PATIENCE,
+          () -> varve.stream(name, "s").at("/partitions/0/committed").asLong(0) == 10);
+      assertThat(totals()).containsExactly(14L, 725L);
+      assertThat(varve.stream(name, "s").path("repeated").asLong()).isEqualTo(2);
+      varve.send("DELETE", table + "/streams/s", "").orThrow();
     }
   }
 

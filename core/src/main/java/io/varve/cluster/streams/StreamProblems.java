@@ -1,9 +1,11 @@
 package io.varve.cluster.streams;
 
+import io.varve.timeline.Inbox;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +22,9 @@ public final class StreamProblems {
     for (TableView table : timeline.tables()) {
       if (table.inbox().problem() != null && table.streams().isEmpty()) {
         problems.add("Table " + table.name() + " has stalled: " + table.inbox().problem());
+      }
+      if (table.streams().isEmpty() && rowsAside(table) != null) {
+        problems.add("Table " + table.name() + ": " + rowsAside(table));
       }
       for (StreamView stream : table.streams()) {
         String name = "Stream " + stream.name() + " of table " + table.name();
@@ -59,20 +64,36 @@ public final class StreamProblems {
   /** Why waiting will not get all of a stream's rows committed. */
   static @Nullable String whyStuck(TableView table, StreamView stream) {
     String obstacle = obstacle(table, stream);
-    return obstacle != null ? obstacle : strandedDebt(table, stream);
+    return obstacle != null ? obstacle : uncommittable(table, stream);
   }
 
-  private static @Nullable String strandedDebt(TableView table, StreamView stream) {
+  /** Why some rows of a stream that is being read cannot be committed. */
+  private static @Nullable String uncommittable(TableView table, StreamView stream) {
     for (Task task : table.tasks()) {
       if (task.standsIn() && task.stream().equals(stream.name())) {
         return task.error();
       }
     }
-    return null;
+    return rowsAside(table);
+  }
+
+  private static @Nullable String rowsAside(TableView table) {
+    List<Inbox.Append> asides = table.inbox().asides();
+    if (asides.isEmpty()) {
+      return null;
+    }
+    Inbox.Aside first = Objects.requireNonNull(asides.getFirst().aside());
+    return ("New rows of %s can't be checked for repeats, because object %s is missing or damaged."
+            + " Put that back, or replace the bucket with \"caughtUp\": false. Until then the"
+            + " committed offsets stand still, and rows are set aside: %d so far.")
+        .formatted(
+            Instant.ofEpochMilli(first.bucket()),
+            first.object(),
+            asides.stream().mapToLong(Inbox.Append::rows).sum());
   }
 
   public static @Nullable String warning(TableView table, StreamView stream) {
-    String debt = strandedDebt(table, stream);
+    String debt = uncommittable(table, stream);
     if (debt != null) {
       return debt;
     }

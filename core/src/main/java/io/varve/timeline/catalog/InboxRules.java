@@ -76,7 +76,8 @@ record InboxRules(State state, FileRules files) {
       Inbox.@Nullable Read read,
       Inbox.@Nullable Sent sent) {
     TableView table = state.table(name);
-    List<Inbox.Append> waiting = table.inbox().appends();
+    // Only streams add to the rows that are set aside, so only they wait for those.
+    List<Inbox.Append> waiting = read == null ? table.inbox().waiting() : table.inbox().appends();
     if (waiting.stream().mapToLong(Inbox.Append::rows).sum() >= MAX_ROWS
         || waiting.stream().mapToInt(append -> append.entries().size()).sum() >= MAX_ENTRIES) {
       throw new Refusal(
@@ -91,7 +92,7 @@ record InboxRules(State state, FileRules files) {
       entries.add(take(segment, 0));
     }
     Inbox inbox =
-        table.inbox().with(new Inbox.Append(state.commit, entries, read, sent, null, null));
+        table.inbox().with(new Inbox.Append(state.commit, entries, read, sent, null, null, null));
     state.put(table.with(inbox.stallsAt() == 0 ? moved(inbox) : inbox));
   }
 
@@ -116,10 +117,7 @@ record InboxRules(State state, FileRules files) {
   Outcome seal(Command.Seal command) {
     TableView table = state.table(command.table());
     long probedAt = command.probedAt();
-    List<Inbox.Append> appends =
-        table.inbox().appends().stream()
-            .takeWhile(append -> append.commit() <= command.through())
-            .toList();
+    List<Inbox.Append> appends = takenBy(command, table);
     // The appends through a commit only ever get fewer.
     boolean sameAppends = appends.size() == command.repeated().size();
     boolean changed = probedAt < table.inbox().changedAt();
@@ -131,20 +129,29 @@ record InboxRules(State state, FileRules files) {
       throw Refusal.invalid("A seal must count the repeats of each append");
     }
     List<Entry> inputs = appends.stream().flatMap(append -> append.entries().stream()).toList();
+    Map<Long, Command.Closed> closed =
+        Objects.requireNonNullElse(command.closed(), List.<Command.Closed>of()).stream()
+            .collect(toMap(Command.Closed::bucket, each -> each));
     if (state.rules.since(Rules.V5)) {
       NavigableSet<Long> starts = new TreeSet<>();
       inputs.forEach(entry -> starts.add(BucketEditor.bucketOf(table.schema(), entry.stored())));
+      starts.removeAll(closed.keySet());
       for (long start : starts) {
+        if (command.reopened() == null && table.inbox().asideOf(start) != null) {
+          throw Refusal.conflict(
+              "Earlier rows of " + Instant.ofEpochMilli(start) + " are set aside");
+        }
         if (table.inbox().isHeld(start) || (changed && hasChanged(table, start, probedAt))) {
           return reserve(table, starts, start);
         }
       }
     }
-    long lost = show(table, inputs, command.rewritten());
+    long lost = show(table, appends, command, closed);
     if (lost != command.repeated().stream().mapToLong(Long::longValue).sum()) {
       throw new Refusal(Outcome.Reason.MISMATCH, "The seal drops other rows than it counts");
     }
     for (int i = 0; i < appends.size(); i++) {
+      new AsideRules(state, files).holdBack(table.name(), appends.get(i));
       acknowledge(table.name(), appends.get(i), command.repeated().get(i), state.done());
       Inbox.Replay replay = appends.get(i).replay();
       if (replay != null) {
@@ -154,6 +161,17 @@ record InboxRules(State state, FileRules files) {
     publishOffsets(table.name());
     files.sweep(2 * inputs.size());
     return state.done();
+  }
+
+  private static List<Inbox.Append> takenBy(Command.Seal command, TableView table) {
+    List<Long> reopened = command.reopened();
+    return reopened == null
+        ? table.inbox().waiting().stream()
+            .takeWhile(append -> append.commit() <= command.through())
+            .toList()
+        : reopened.stream()
+            .map(bucket -> AsideRules.unchanged(table, bucket, command.probedAt()))
+            .toList();
   }
 
   private boolean hasChanged(TableView table, long start, long since) {
@@ -190,22 +208,38 @@ record InboxRules(State state, FileRules files) {
     state.put(table.with(table.inbox().withSealed(offsets)));
   }
 
-  /** Adds the winners to their buckets, and gives the number of the other rows. */
-  private long show(TableView table, List<Entry> inputs, List<Command.Sifted> rewritten) {
+  /**
+   * Adds the winners to their buckets or sets them aside, and gives the number of the other rows.
+   */
+  private long show(
+      TableView table,
+      List<Inbox.Append> appends,
+      Command.Seal command,
+      Map<Long, Command.Closed> closed) {
     BucketEditor buckets = new BucketEditor(state, table.name());
     Map<Long, List<Entry>> byBucket =
-        inputs.stream()
+        appends.stream()
+            .flatMap(append -> append.entries().stream())
             .collect(groupingBy(entry -> buckets.bucketOf(entry.stored()), TreeMap::new, toList()));
     Map<Long, Command.Sifted> sifted =
-        rewritten.stream().collect(toMap(Command.Sifted::bucket, each -> each));
+        command.rewritten().stream().collect(toMap(Command.Sifted::bucket, each -> each));
     long lost = 0;
     for (Map.Entry<Long, List<Entry>> each : byBucket.entrySet()) {
       long start = each.getKey();
-      if (table.inbox().isHeld(start)) {
+      Command.Closed closure = closed.get(start);
+      if (closure == null && table.inbox().isHeld(start)) {
         throw Refusal.conflict("A job is about to commit " + Instant.ofEpochMilli(start));
       }
       List<StoredSegment> own = each.getValue().stream().map(Entry::stored).toList();
       Command.Sifted rows = sifted.getOrDefault(start, new Command.Sifted(start, own, List.of()));
+      if (closure != null) {
+        List<Entry> read = new ArrayList<>(AsideRules.merged(table, closure, command.probedAt()));
+        read.addAll(each.getValue());
+        // A loser needs no spare, since the row that it lost to is sealed later.
+        lost += requireAccounted(buckets, read, rows, false);
+        new AsideRules(state, files).add(table.name(), appends, closure, rows.winners());
+        continue;
+      }
       Bucket bucket = buckets.open(start);
       lost += requireAccounted(buckets, each.getValue(), rows, bucket.undoCut() != 0);
       for (StoredSegment winners : rows.winners()) {
@@ -269,7 +303,7 @@ record InboxRules(State state, FileRules files) {
   }
 
   private Inbox moved(Inbox inbox) {
-    boolean waits = state.rules.since(Rules.V5) && !inbox.appends().isEmpty();
+    boolean waits = state.rules.since(Rules.V5) && !inbox.waiting().isEmpty();
     return inbox.stallingAt(waits ? state.now + STALL_MILLIS : 0);
   }
 
@@ -294,8 +328,8 @@ record InboxRules(State state, FileRules files) {
       return expired("Table " + request.table() + " was dropped during the append");
     }
     // A batch without rows waits here too, since it falls with any earlier one of its producer.
-    Inbox inbox = table.inbox();
-    if (!inbox.appends().isEmpty() && inbox.appends().getFirst().commit() <= request.pushedAt()) {
+    List<Inbox.Append> waiting = table.inbox().waiting();
+    if (!waiting.isEmpty() && waiting.getFirst().commit() <= request.pushedAt()) {
       return Receipt.WAITING;
     }
     if (memo == null) {

@@ -41,6 +41,10 @@ record LockPositions(
     return new LockPositions(lock, streams, producers, retained);
   }
 
+  LockPositions withoutStreams() {
+    return new LockPositions(lock, Map.of(), producers, retainedFrom);
+  }
+
   long size() {
     return producers.size() + streams.values().stream().mapToLong(Map::size).sum();
   }

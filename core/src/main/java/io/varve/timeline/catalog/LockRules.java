@@ -115,11 +115,15 @@ final class LockRules {
             state.backdatedLocks.with(state.commit, table.id(), new Outcome.Done(exportedAt));
       }
     }
+    String misplaced =
+        AsideRules.whyNoPositions(table, interval.equals(Interval.NONE) ? Interval.ALL : interval);
+    if (misplaced != null && job == 0) {
+      throw Refusal.conflict(misplaced);
+    }
     long id = state.commit;
     add(table, interval, exportedAt == null ? id : exportedAt, job, leaseMillis);
-    keep(
-        LockPositions.of(state.rules, id, table, TakeBackRules.sealedBook(state, name))
-            .reading(retainedFor(job)));
+    var positions = LockPositions.of(state.rules, id, table, TakeBackRules.sealedBook(state, name));
+    keep((misplaced == null ? positions : positions.withoutStreams()).reading(retainedFor(job)));
     state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();
   }

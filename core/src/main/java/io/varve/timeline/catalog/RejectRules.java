@@ -252,6 +252,7 @@ final class RejectRules {
       List<RejectFile> due =
           book.files().stream()
               .takeWhile(file -> state.now - file.at() > KEPT_MILLIS)
+              .takeWhile(file -> file.commit() < TakeBackRules.unsealedSince(state, table))
               .limit(FILES_EXPIRED_A_TICK)
               .toList();
       if (!due.isEmpty() && beingReplayed(book).isEmpty()) {

@@ -67,7 +67,7 @@ record TakeBackRules(State state, FileRules files) {
   }
 
   /** The rules before version 5 kept only the offsets. */
-  private static Rewind rewindOf(Inbox.Append append) {
+  static Rewind rewindOf(Inbox.Append append) {
     if (append.rewind() != null) {
       return append.rewind();
     }
@@ -114,8 +114,7 @@ record TakeBackRules(State state, FileRules files) {
   Outcome discard(Command.DiscardAppend command, StreamRules streams) {
     Predicate<Inbox.Append> lost =
         each -> each.entries().stream().anyMatch(entry -> entry.origin() == command.origin());
-    List<Inbox.Append> undone =
-        takeBack(command.table(), lost, command.tooLarge() ? TOO_LARGE : LOST);
+    List<Inbox.Append> undone = takeBack(command.table(), lost, answerTo(command));
     if (undone.isEmpty()) {
       throw Refusal.conflict("That append has left the inbox");
     }
@@ -123,6 +122,16 @@ record TakeBackRules(State state, FileRules files) {
       streams.replaceTasks(command.table());
     }
     return state.done();
+  }
+
+  private static Outcome.Refused answerTo(Command.DiscardAppend command) {
+    if (command.unchecked() == null) {
+      return command.tooLarge() ? TOO_LARGE : LOST;
+    }
+    return new Outcome.Refused(
+        Outcome.Reason.NOT_READY,
+        "This batch, or an earlier one of its producer, can't be checked for repeats, because object %s is missing or damaged. Put that back or replace its bucket, and send the batch again"
+            .formatted(command.unchecked()));
   }
 
   /** A reset outranks every earlier append. Their rows stay, since Kafka may have them no more. */
@@ -149,6 +158,9 @@ record TakeBackRules(State state, FileRules files) {
     }
     InboxRules inbox = new InboxRules(state, files);
     for (Inbox.Append append : undone) {
+      if (append.aside() != null) {
+        new AsideRules(state, files).holdBack(name, append);
+      }
       inbox.acknowledge(name, append, 0, answer);
       if (append.replay() != null && append.replay().rest() != null) {
         files.hideRejects(List.of(append.replay().rest()));
@@ -222,8 +234,13 @@ record TakeBackRules(State state, FileRules files) {
 
   /** The files that users are told of. So no merge or replay takes the others. */
   static List<RejectFile> sealedFiles(State state, RejectBook book) {
-    long unsealed = firstCommitOf(state.table(book.table()).inbox().appends());
+    long unsealed = unsealedSince(state, book.table());
     return book.files().stream().takeWhile(file -> file.commit() < unsealed).toList();
+  }
+
+  /** The first commit of the table's streams that users are not told of. */
+  static long unsealedSince(State state, String table) {
+    return firstCommitOf(state.table(table).inbox().appends());
   }
 
   private static long firstCommitOf(List<Inbox.Append> appends) {

@@ -377,6 +377,8 @@ public sealed interface Command {
    * @param probedAt the commit whose rows they were compared with
    * @param repeated how many rows of each append lost
    * @param rewritten in any other bucket, the appends' own files are taken
+   * @param closed the buckets whose winners are set aside, and were compared only with each other
+   * @param reopened if given, it seals no appends but the rows that these buckets have set aside
    */
   record Seal(
       long request,
@@ -384,8 +386,28 @@ public sealed interface Command {
       long probedAt,
       long through,
       List<Long> repeated,
-      List<Sifted> rewritten)
-      implements Identified {}
+      List<Sifted> rewritten,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Closed> closed,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> reopened)
+      implements Identified {
+    public Seal(
+        long request,
+        String table,
+        long probedAt,
+        long through,
+        List<Long> repeated,
+        List<Sifted> rewritten) {
+      this(request, table, probedAt, through, repeated, rewritten, null, null);
+    }
+  }
+
+  /**
+   * A bucket that has lost an object.
+   *
+   * @param merged how many of the last entries that it has set aside are among the seal's input
+   */
+  @Since(5)
+  record Closed(long bucket, String object, int merged) {}
 
   /**
    * What becomes of some rows of a bucket.
@@ -400,14 +422,17 @@ public sealed interface Command {
   /**
    * Takes back an append whose file is lost or whose seal fits no command, and those that follow it
    * in its source. {@link Outcome.Done}.
+   *
+   * @param unchecked if given, the cause is the loss of this object, with which it must be compared
    */
   record DiscardAppend(
       String table,
       long origin,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tooLarge)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tooLarge,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String unchecked)
       implements Command {
     public DiscardAppend(String table, long origin) {
-      this(table, origin, false);
+      this(table, origin, false, null);
     }
   }
 

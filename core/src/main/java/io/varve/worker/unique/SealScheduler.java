@@ -39,7 +39,8 @@ public final class SealScheduler {
   private static final int FAILURES_REPORTED = 10;
 
   /** What this worker knows of one table's seals. */
-  private static final class Progress {
+  private final class Progress {
+    final LostFiles lostFiles = new LostFiles(context, () -> onTimeline(timeline));
     boolean busy;
 
     /** The next seal must see this commit. */
@@ -83,53 +84,70 @@ public final class SealScheduler {
   private void tend(TableView table) {
     spares.tend(table);
     Progress progress = tables.computeIfAbsent(table.id(), _ -> new Progress());
-    List<Inbox.Append> waiting = table.inbox().appends();
-    if (!progress.busy && !waiting.isEmpty() && timeline.commit() >= progress.sealedAt) {
+    List<Inbox.Append> waiting = table.inbox().waiting();
+    boolean mended = !SealPlan.mended(table, progress.lostFiles.closedBuckets(table)).isEmpty();
+    if (!progress.busy
+        && (mended || !waiting.isEmpty())
+        && timeline.commit() >= progress.sealedAt) {
       progress.busy = true;
       boolean othersFollow =
-          waiting.getFirst().read() != null && waiting.size() < table.tasks().size();
+          !mended && waiting.getFirst().read() != null && waiting.size() < table.tasks().size();
       loop.schedule(othersFollow ? GATHER : Duration.ZERO, () -> seal(table.name(), progress));
     }
   }
 
   private void seal(String name, Progress progress) {
     TableView table = timeline.table(name);
-    SealTask task =
-        table == null || table.inbox().appends().isEmpty()
-            ? null
-            : new SealTask(context, pool, prober, timeline, table);
-    if (task == null || task.isHeld()) {
+    if (table == null) {
+      progress.busy = false;
+      return;
+    }
+    int outputRows = context.capacity().outputRows(table.schema());
+    var plan = new SealPlan(table, progress.lostFiles.closedBuckets(table), outputRows);
+    if ((plan.appends.isEmpty() && plan.refusals.isEmpty()) || plan.isHeld()) {
       progress.busy = false;
       return;
     }
     long start = loop.nanos();
     loop.await(
-        task.run(),
+        new SealTask(context, pool, prober, timeline, table, plan).run(),
         outcome -> {
           if (outcome instanceof Outcome.Refused refused
               && refused.reason() != Outcome.Reason.CONFLICT) {
-            fail(name, task, progress, refused.toException());
+            fail(table, progress, refused.toException());
             return;
           }
           progress.failures = 0;
           progress.sealedAt = outcome instanceof Outcome.Done done ? done.commit() : 0;
           goOnAfter(MIN_GAP.minusNanos(loop.nanos() - start), progress);
         },
-        failure -> fail(name, task, progress, failure));
+        failure -> {
+          progress.lostFiles.suspect(plan.probed(), failure);
+          fail(table, progress, failure);
+        });
   }
 
-  private void fail(String table, SealTask task, Progress progress, VarveException failure) {
+  private void fail(TableView table, Progress progress, VarveException failure) {
     if (++progress.failures % FAILURES_REPORTED == 1) {
       LOG.atWarn()
           .setCause(failure.code() == ErrorCode.INTERNAL ? failure : null)
           .log(
               "A seal of table {} failed, and will be tried again: {}",
-              table,
+              table.name(),
               failure.getMessage());
     }
     if (progress.failures % FAILURES_REPORTED == 0) {
       String problem = "New rows can't be checked for repeats: " + failure.getMessage();
-      var _ = context.metadata().submit(new Command.ReportSeal(table, task.firstAppend(), problem));
+      // Until an upgrade is finalized, the failure is only that no row can be set aside.
+      String lost =
+          progress.lostFiles.closedBuckets(table).values().stream()
+              .findFirst()
+              .map(" (object %s is missing or damaged)"::formatted)
+              .orElse("");
+      List<Inbox.Append> waiting = table.inbox().waiting();
+      long first = (waiting.isEmpty() ? table.inbox().asides() : waiting).getFirst().commit();
+      var _ =
+          context.metadata().submit(new Command.ReportSeal(table.name(), first, problem + lost));
     }
     goOnAfter(RETRY_AFTER, progress);
   }

@@ -28,9 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,11 +38,6 @@ import org.slf4j.LoggerFactory;
 /** Seals the oldest appends of one table's inbox, as one timeline shows them. */
 final class SealTask {
   private static final Logger LOG = LoggerFactory.getLogger(SealTask.class);
-
-  /** With these bounds, a seal fits a command unless its first append nearly fills one. */
-  private static final int MAX_BUCKET_COLUMNS = 50_000;
-
-  private static final int MAX_ENTRIES = 10_000;
 
   /** Slices are small, so that a second's rows are spread over several threads and stores. */
   private static final int SLICES_AN_OUTPUT = 16;
@@ -58,44 +51,37 @@ final class SealTask {
   private final Timeline timeline;
   private final TableView table;
   private final TableSchema schema;
-  private final List<Inbox.Append> appends = new ArrayList<>();
-  private final List<Entry> inputs = new ArrayList<>();
-  private final SortedSet<Long> buckets = new TreeSet<>();
+  private final SealPlan plan;
+  private final List<Entry> inputs;
 
   SealTask(
-      WorkerContext context, WorkerPool pool, Prober prober, Timeline timeline, TableView table) {
+      WorkerContext context,
+      WorkerPool pool,
+      Prober prober,
+      Timeline timeline,
+      TableView table,
+      SealPlan plan) {
     this.context = context;
     this.pool = pool;
     this.prober = prober;
     this.timeline = timeline;
     this.table = table;
     schema = table.schema();
-    long rows = 0;
-    for (Inbox.Append append : table.inbox().appends()) {
-      boolean full =
-          rows >= context.capacity().outputRows(schema)
-              || inputs.size() >= MAX_ENTRIES
-              || buckets.size() * schema.columns().size() >= MAX_BUCKET_COLUMNS;
-      if (full && append.commit() > appends.getLast().commit()) {
-        break;
-      }
-      rows += append.rows();
-      appends.add(append);
-      inputs.addAll(append.entries());
-      append.entries().forEach(entry -> buckets.add(bucketOf(entry)));
-    }
-  }
-
-  long firstAppend() {
-    return appends.getFirst().commit();
-  }
-
-  /** Whether it must wait for a job that is about to commit. */
-  boolean isHeld() {
-    return buckets.stream().anyMatch(table.inbox()::isHeld);
+    this.plan = plan;
+    inputs = plan.inputs();
   }
 
   CompletableFuture<Outcome> run() {
+    List<CompletableFuture<Outcome>> steps = new ArrayList<>();
+    plan.refusals.forEach(refusal -> steps.add(context.settle(refusal)));
+    if (!inputs.isEmpty()) {
+      steps.add(fetchAndSeal());
+    }
+    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> steps.getLast());
+  }
+
+  private CompletableFuture<Outcome> fetchAndSeal() {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     return new Passes(context, pool, context.fetches(), -1, true)
         .runInOne(
@@ -115,8 +101,7 @@ final class SealTask {
         return context.settle(new Command.DiscardAppend(table.name(), input.origin()));
       }
     }
-    List<Entry> visible =
-        Bucket.committedOf(buckets.stream().map(table::bucket).filter(Objects::nonNull).toList());
+    List<Entry> visible = plan.probed();
     int sliceRows = Math.ceilDiv(context.capacity().outputRows(schema), SLICES_AN_OUTPUT);
     return new Sieve(context, pool, schema, sliceRows)
         .sift(
@@ -129,22 +114,29 @@ final class SealTask {
             pool.executor());
   }
 
-  /** An object with a repeat in it is not kept, since an erasure could not find that copy. */
+  /**
+   * An object with a repeat or with rows that are set aside is not kept, since an erasure could not
+   * find that copy.
+   */
   private CompletableFuture<List<Command.Sifted>> write(List<Sieve.Verdict> verdicts) {
     SortedMap<Long, List<Sieve.Verdict>> byBucket = new TreeMap<>();
-    Map<Long, List<Entry>> entries = inputs.stream().collect(Collectors.groupingBy(this::bucketOf));
+    Map<Long, List<Entry>> entries = inputs.stream().collect(Collectors.groupingBy(plan::bucketOf));
     for (int i = 0; i < inputs.size(); i++) {
       byBucket
-          .computeIfAbsent(bucketOf(inputs.get(i)), _ -> new ArrayList<>())
+          .computeIfAbsent(plan.bucketOf(inputs.get(i)), _ -> new ArrayList<>())
           .add(verdicts.get(i));
     }
-    if (verdicts.stream().noneMatch(Sieve.Verdict::hasLosers)) {
+    if (plan.closed.isEmpty() && verdicts.stream().noneMatch(Sieve.Verdict::hasLosers)) {
       byBucket.values().removeIf(own -> own.size() == 1);
     }
     Team team = Team.forMerges(timeline, context.session().id());
     var grouping = new Grouping(schema, table.width(), context.capacity(), team);
     var writer = new SealWriter(context, pool, schema);
     byBucket.forEach((start, own) -> {
+      if (plan.closed.containsKey(start)) {
+        writer.setAside(start, own);
+        return;
+      }
       Bucket bucket = Objects.requireNonNullElse(table.bucket(start), Bucket.empty(start, 0));
       int groups = grouping.groupsFor(entries.getOrDefault(start, List.of()), bucket.committed());
       writer.add(bucket, own, groups);
@@ -156,25 +148,32 @@ final class SealTask {
       List<Sieve.Verdict> verdicts, List<Command.Sifted> rows) {
     List<Long> repeated = new ArrayList<>();
     int from = 0;
-    for (Inbox.Append append : appends) {
-      int to = from + append.entries().size();
-      repeated.add(
-          verdicts.subList(from, to).stream().mapToLong(each -> each.losers().cardinality()).sum());
+    int to = plan.merged.size();
+    long amongMerged = losersIn(verdicts.subList(from, to));
+    for (Inbox.Append append : plan.appends) {
       from = to;
+      to += append.entries().size();
+      long earlier = append.read() == null ? 0 : amongMerged;
+      amongMerged -= earlier;
+      repeated.add(earlier + losersIn(verdicts.subList(from, to)));
     }
     var seal =
         new Command.Seal(
             context.random().nextLong(),
             table.name(),
             timeline.commit(),
-            appends.getLast().commit(),
+            plan.appends.getLast().commit(),
             repeated,
-            rows);
+            rows,
+            plan.closed.isEmpty() ? null : List.copyOf(plan.closed.values()),
+            plan.reopened().isEmpty() ? null : plan.reopened());
+    List<Entry> checked =
+        inputs.stream().filter(each -> !plan.closed.containsKey(plan.bucketOf(each))).toList();
     return context
         .settle(seal)
         .thenApply(outcome -> {
           if (outcome instanceof Outcome.Done) {
-            context.metrics().rowsSealed().increment((double) Run.rowsOf(inputs));
+            context.metrics().rowsSealed().increment((double) Run.rowsOf(checked));
             repeated.forEach(count -> context.metrics().rowsRepeated().increment((double) count));
           } else {
             condemn(rows);
@@ -182,7 +181,7 @@ final class SealTask {
           return outcome;
         })
         .exceptionallyCompose(failure -> {
-          if (VarveException.of(failure).code() != ErrorCode.TOO_LARGE) {
+          if (VarveException.of(failure).code() != ErrorCode.TOO_LARGE || seal.reopened() != null) {
             return CompletableFuture.failedFuture(failure);
           }
           condemn(rows);
@@ -193,8 +192,9 @@ final class SealTask {
   /** An append is sealed whole, so one whose seal fits no command would stop all that follow it. */
   private CompletableFuture<Outcome> refuseLargestAppend() {
     Inbox.Append largest =
-        Collections.max(appends, Comparator.comparingInt(each -> each.entries().size()));
-    return context.settle(new Command.DiscardAppend(table.name(), largest.firstOrigin(), true));
+        Collections.max(plan.appends, Comparator.comparingInt(each -> each.entries().size()));
+    return context.settle(
+        new Command.DiscardAppend(table.name(), largest.firstOrigin(), true, null));
   }
 
   /** They may hold rows that an erasure has hidden since. */
@@ -208,7 +208,7 @@ final class SealTask {
     var _ = context.metadata().submit(new Command.CondemnOrphans(keys));
   }
 
-  private long bucketOf(Entry entry) {
-    return Run.bucketOf(schema, List.of(entry));
+  private static long losersIn(List<Sieve.Verdict> verdicts) {
+    return verdicts.stream().mapToLong(each -> each.losers().cardinality()).sum();
   }
 }

@@ -42,6 +42,7 @@ final class SealWriter {
   private final List<Long> buckets = new ArrayList<>();
   private final List<Output> winners = new ArrayList<>();
   private final List<Output> spares = new ArrayList<>();
+  private final List<Output> asides = new ArrayList<>();
 
   SealWriter(WorkerContext context, WorkerPool pool, TableSchema schema) {
     this.context = context;
@@ -58,6 +59,12 @@ final class SealWriter {
     if (bucket.undoCut() != 0) {
       spares.addAll(outputsOf(verdicts.stream().map(Sieve.Verdict::losingRows)));
     }
+  }
+
+  /** Takes a closed bucket's rows. They share no object, since no erasure would rewrite that. */
+  void setAside(long bucket, List<Sieve.Verdict> verdicts) {
+    buckets.add(bucket);
+    asides.addAll(outputsOf(verdicts.stream().map(Sieve.Verdict::winningRows)));
   }
 
   private void divide(BlockView rows, int groups, Map<Integer, List<BlockView>> byGroup) {
@@ -86,7 +93,9 @@ final class SealWriter {
   }
 
   CompletableFuture<List<Command.Sifted>> write() {
-    List<Pack> packs = Stream.concat(packsOf(winners, false), packsOf(spares, true)).toList();
+    List<Pack> packs =
+        new ArrayList<>(Stream.concat(packsOf(winners, false), packsOf(spares, true)).toList());
+    asides.forEach(output -> packs.add(new Pack(false, List.of(output), new ArrayList<>())));
     return pool.forEach(packs, this::upload).thenApply(_ -> byBucket(packs));
   }
 

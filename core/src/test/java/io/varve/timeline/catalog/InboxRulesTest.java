@@ -489,11 +489,61 @@ final class InboxRulesTest {
 
     world.done(
         new Command.DiscardAppend(
-            TABLE, world.table().inbox().appends().getFirst().firstOrigin(), true));
+            TABLE, world.table().inbox().appends().getFirst().firstOrigin(), true, null));
     world.done(sealOfAll());
 
     assertThatThrownBy(() -> receipt(large)).hasMessageContaining("split it by time");
     assertThat(world.rows()).isEqualTo(ids(5, 6));
+  }
+
+  @Test
+  void rowsThatAreSetAsideOutlastADropAndKeepTheirRejectedRecords() {
+    startStream(1);
+    commitRowsAndABadRecord();
+    world.done(sealThatClosesTheHour());
+    assertThat(world.offsets()).containsEntry(0, 0L);
+    world.pass(Duration.ofDays(8));
+    assertThat(world.table().inbox().problem()).isNull();
+    assertOnlyNeededFilesStay();
+    assertThat(NeededFile.in(world.catalog.image())).hasSize(2);
+
+    long drop = world.done(new Command.DropTable(world.request(), TABLE));
+    world.restart();
+    world.done(new Command.Undo(world.request(), TABLE, drop, "admin", true));
+    world.done(sealThatOpensTheHour());
+    assertThat(world.rows()).hasSize(10);
+    assertThat(world.offsets()).containsEntry(0, 13L);
+    assertOnlyNeededFilesStay();
+  }
+
+  @Test
+  void noSealPassesOrMissesRowsThatAreSetAside() {
+    startStream(1);
+    commitRowsAndABadRecord();
+    world.done(sealThatClosesTheHour());
+    Command.Seal early = sealThatOpensTheHour();
+    commitRowsAndABadRecord();
+    long now = world.follower.commit();
+    world.refuses(
+        new Command.Seal(world.request(), TABLE, now, now, List.of(0L), List.of()),
+        Reason.CONFLICT);
+    world.done(sealThatClosesTheHour());
+
+    world.refuses(early, Reason.CONFLICT);
+    world.done(sealThatOpensTheHour());
+    assertThat(world.rows()).hasSize(20);
+  }
+
+  private Command.Seal sealThatClosesTheHour() {
+    long now = world.follower.commit();
+    var closed = List.of(new Command.Closed(H, "data/1-1", 0));
+    return new Command.Seal(world.request(), TABLE, now, now, List.of(0L), List.of(), closed, null);
+  }
+
+  private Command.Seal sealThatOpensTheHour() {
+    long now = world.follower.commit();
+    return new Command.Seal(
+        world.request(), TABLE, now, now, List.of(0L), List.of(), null, List.of(H));
   }
 
   private long submit(JobSpec.Kind kind, Interval hours) {

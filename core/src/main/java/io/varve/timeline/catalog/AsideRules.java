@@ -1,0 +1,99 @@
+package io.varve.timeline.catalog;
+
+import io.varve.base.Interval;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Inbox;
+import io.varve.timeline.Rewind;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams' rows of a bucket that has lost a file stay in the inbox, while seals go on without them.
+ * They count as unread, so users get the offsets from before the first of them.
+ */
+record AsideRules(State state, FileRules files) {
+  private static final Rewind NOTHING = new Rewind(Long.MAX_VALUE, List.of(), List.of());
+
+  /** A bucket's rows that are set aside, which must be as a seal has read them. */
+  static Inbox.Append unchanged(TableView table, long bucket, long since) {
+    Inbox.Append aside = table.inbox().asideOf(bucket);
+    if (aside == null || aside.entries().getLast().lastCommit() > since) {
+      throw Refusal.conflict("Other rows are set aside than at commit " + since);
+    }
+    return aside;
+  }
+
+  /** The entries that a seal has merged with a closed bucket's new rows. */
+  static List<Entry> merged(TableView table, Command.Closed closed, long probedAt) {
+    if (closed.merged() == 0) {
+      return List.of();
+    }
+    List<Entry> all = unchanged(table, closed.bucket(), probedAt).entries();
+    return all.subList(all.size() - closed.merged(), all.size());
+  }
+
+  /** Keeps the rows that some appends, which are being sealed, have in a closed bucket. */
+  void add(
+      String name, List<Inbox.Append> appends, Command.Closed closed, List<StoredSegment> rows) {
+    TableView table = state.table(name);
+    if (appends.stream()
+        .filter(append -> append.read() == null)
+        .flatMap(append -> append.entries().stream())
+        .anyMatch(
+            each -> BucketEditor.bucketOf(table.schema(), each.stored()) == closed.bucket())) {
+      throw Refusal.invalid("Only streams' rows can be set aside");
+    }
+    Inbox.Append old = table.inbox().asideOf(closed.bucket());
+    if (old == null) {
+      Inbox.Append first =
+          appends.stream().filter(append -> append.read() != null).findFirst().orElseThrow();
+      var aside = new Inbox.Aside(state.nextId++, closed.bucket(), state.commit, "");
+      old = new Inbox.Append(first.commit(), List.of(), first.read(), null, NOTHING, null, aside);
+    }
+    List<Entry> entries = new ArrayList<>(old.entries());
+    List<Entry> merged = entries.subList(entries.size() - closed.merged(), entries.size());
+    files.hideUnseen(merged);
+    merged.clear();
+    rows.forEach(segment -> entries.add(new InboxRules(state, files).take(segment, 0)));
+    state.put(table.with(table.inbox().with(old.settingAside(entries, closed.object()))));
+  }
+
+  /** A stream's append that leaves the inbox hands its offsets to the rows that it passes. */
+  void holdBack(String name, Inbox.Append leaving) {
+    TableView table = state.table(name);
+    List<Inbox.Append> passed =
+        table.inbox().asides().stream().filter(each -> each.place() < leaving.place()).toList();
+    if (leaving.read() == null || passed.isEmpty()) {
+      return;
+    }
+    Inbox.Append last = passed.getLast();
+    Rewind both = TakeBackRules.rewindOf(last).and(TakeBackRules.rewindOf(leaving));
+    state.put(table.with(table.inbox().with(last.with(both))));
+  }
+
+  /** Why the streams' positions do not part the rows of some buckets from those yet to come. */
+  static @Nullable String whyNoPositions(TableView table, Interval interval) {
+    List<Inbox.Append> asides = table.inbox().asides();
+    if (asides.isEmpty()) {
+      return null;
+    }
+    Inbox.Aside first = Objects.requireNonNull(asides.getFirst().aside());
+    for (Bucket bucket : table.buckets(interval)) {
+      Inbox.Append own = table.inbox().asideOf(bucket.start());
+      boolean closedSince =
+          own != null && Objects.requireNonNull(own.aside()).since() == first.since();
+      if (!closedSince && !bucket.committedAfter(first.since() - 1).isEmpty()) {
+        return "The streams' positions are held back by the rows that are set aside in %s, and %s has newer rows. Mend the first of these buckets by itself, and then take this lock"
+            .formatted(Instant.ofEpochMilli(first.bucket()), Instant.ofEpochMilli(bucket.start()));
+      }
+    }
+    return null;
+  }
+}

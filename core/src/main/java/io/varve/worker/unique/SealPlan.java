@@ -1,0 +1,149 @@
+package io.varve.worker.unique;
+
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Inbox;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import io.varve.worker.env.Run;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** What the next seal takes from one table's inbox. */
+final class SealPlan {
+  /** With these bounds, a seal fits a command unless its first append nearly fills one. */
+  private static final int MAX_BUCKET_COLUMNS = 50_000;
+
+  private static final int MAX_ENTRIES = 10_000;
+
+  /**
+   * Rows that are set aside are merged up to this share of an output, which delays seals little.
+   */
+  private static final int MERGED_SHARE = 16;
+
+  final List<Inbox.Append> appends = new ArrayList<>();
+
+  /** Entries that were set aside earlier, and are written anew with their buckets' new rows. */
+  final List<Entry> merged = new ArrayList<>();
+
+  /** The buckets whose rows it sets aside. */
+  final Map<Long, Command.Closed> closed = new TreeMap<>();
+
+  /** For the batches with rows of a closed bucket. A batch is stored whole or not at all. */
+  final List<Command.DiscardAppend> refusals = new ArrayList<>();
+
+  private final TableView table;
+  private final int outputRows;
+  private final List<Entry> entries = new ArrayList<>();
+  private final SortedSet<Long> buckets = new TreeSet<>();
+
+  /** {@code lost} has an object's key for each bucket whose rows cannot be checked. */
+  SealPlan(TableView table, Map<Long, String> lost, int outputRows) {
+    this.table = table;
+    this.outputRows = outputRows;
+    List<Inbox.Append> mended = mended(table, lost);
+    take(mended.isEmpty() ? beforeAnyRefusal(lost) : mended);
+    lost.forEach((bucket, object) -> {
+      if (buckets.remove(bucket)) {
+        closed.put(bucket, new Command.Closed(bucket, object, mergeLastOf(bucket)));
+      }
+    });
+  }
+
+  /** The rows that were set aside, and can now be checked. They go before all others. */
+  static List<Inbox.Append> mended(TableView table, Map<Long, String> lost) {
+    return table.inbox().asides().stream()
+        .filter(each -> !lost.containsKey(Objects.requireNonNull(each.aside()).bucket()))
+        .toList();
+  }
+
+  private List<Inbox.Append> beforeAnyRefusal(Map<Long, String> lost) {
+    List<Inbox.Append> waiting = table.inbox().waiting();
+    SortedSet<Long> commits = new TreeSet<>();
+    for (Inbox.Append append : lost.isEmpty() ? List.<Inbox.Append>of() : waiting) {
+      append.entries().stream()
+          .map(entry -> lost.get(bucketOf(entry)))
+          .filter(object -> object != null && append.read() == null)
+          .findFirst()
+          .ifPresent(object -> {
+            commits.add(append.commit());
+            refusals.add(
+                new Command.DiscardAppend(table.name(), append.firstOrigin(), false, object));
+          });
+    }
+    return commits.isEmpty()
+        ? waiting
+        : waiting.stream().takeWhile(each -> each.commit() < commits.first()).toList();
+  }
+
+  private void take(List<Inbox.Append> candidates) {
+    long rows = 0;
+    for (Inbox.Append append : candidates) {
+      boolean full =
+          rows >= outputRows
+              || entries.size() >= MAX_ENTRIES
+              || buckets.size() * table.schema().columns().size() >= MAX_BUCKET_COLUMNS;
+      if (full && (append.aside() != null || append.commit() > appends.getLast().commit())) {
+        break;
+      }
+      rows += append.rows();
+      appends.add(append);
+      entries.addAll(append.entries());
+      append.entries().forEach(entry -> buckets.add(bucketOf(entry)));
+    }
+  }
+
+  /** Each entry that stays has over twice the rows of the next, so that few pile up. */
+  private int mergeLastOf(long bucket) {
+    Inbox.Append aside = table.inbox().asideOf(bucket);
+    List<Entry> old = aside == null ? List.of() : aside.entries();
+    long rows = Run.rowsOf(entries.stream().filter(each -> bucketOf(each) == bucket).toList());
+    int count = 0;
+    for (Entry entry : old.reversed()) {
+      long own = entry.stored().summary().rows();
+      if (own > 2 * rows || rows + own > outputRows / MERGED_SHARE) {
+        break;
+      }
+      rows += own;
+      count++;
+    }
+    merged.addAll(old.subList(old.size() - count, old.size()));
+    return count;
+  }
+
+  /** All that it reads. Of two rows with one identity, the earlier here wins. */
+  List<Entry> inputs() {
+    List<Entry> all = new ArrayList<>(merged);
+    all.addAll(entries);
+    return all;
+  }
+
+  /** The buckets whose rows it takes from aside. */
+  List<Long> reopened() {
+    return appends.stream()
+        .map(Inbox.Append::aside)
+        .filter(Objects::nonNull)
+        .map(Inbox.Aside::bucket)
+        .toList();
+  }
+
+  /** The table's entries with which it compares its rows. */
+  List<Entry> probed() {
+    return Bucket.committedOf(
+        buckets.stream().map(table::bucket).filter(Objects::nonNull).toList());
+  }
+
+  /** Whether it must wait for a job that is about to commit. */
+  boolean isHeld() {
+    return buckets.stream().anyMatch(table.inbox()::isHeld);
+  }
+
+  long bucketOf(Entry entry) {
+    return Run.bucketOf(table.schema(), List.of(entry));
+  }
+}
