@@ -9,8 +9,9 @@
 **Fix.** Every likely id is waited for. The 3 s count from when the task learned that the log reached past the record, so a backlog is waited for only once, and junk cannot make a stream fall further and further behind.
 An id is also likely if it is near one that the registry has served.
 
-**Left.** A task's first id from 2^24 on is taken for junk if the registry lacks it, with no wait.
+**Second fix.** A task's first id from 2^24 on was taken for junk with no wait, and after some junk it was not even asked for. Until the registry has served an id, one that over a quarter of a fetch's records have is now likely too.
+Waiting for every id was ruled out, since unframed records spell a new one each.
 
-**Test.** `SchemaRegistryTest.aNewSchemaIsWaitedForAlsoAfterBytesThatAreNoIds`.
+**Test.** `SchemaRegistryTest.aNewSchemaIsWaitedForAlsoAfterBytesThatAreNoIds` and `aLargeFirstIdIsWaitedForToo`.
 
 **Cost.** Junk that keeps spelling new likely ids delays a stream's rows by some seconds.

@@ -17,8 +17,12 @@ Asking a majority would not do, since it does not exist for two replicas, and Ka
 
 **Wrong at first.** We asked only the followers. Their answer can make the old leader a follower, which then counted as silent.
 
-**Left.** After an unclean election the successor need not be on the list. It is found only if a replica that is on it has heard of the election.
+**Second fix.** After an unclean election the successor is not on that list, and the deposed broker may not even know its address. So while any replica is out of sync, that replica, three other brokers and the
+bootstrap servers that are not listed as running are asked too. A wait for streams gives them 2 s, but does not need their answers: a broker that is down would otherwise stop every backfill.
 
-**Tests.** `DoubtfulLeadersTest`.
+**Left, with no fix.** If Varve can reach no broker that has heard of the unclean election, every answer is the one that it would get if those brokers were down and the old leader still led.
+Refusing whenever a replica is out of sync would close that, at the price of all backfills and snapshots during each broker's outage. Kafka's default, `unclean.leader.election.enable=false`, closes it too.
+
+**Tests.** `DoubtfulLeadersTest`, in which `soIsOneThatNoBrokerWithinReachKnowsOf` is marked.
 
 **Cost.** Tasks connect to their topic's followers too. While a dead replica still counts as in sync, which Kafka ends after about 9 s, waits for streams can be refused.

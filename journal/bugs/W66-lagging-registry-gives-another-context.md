@@ -11,7 +11,11 @@
 **Wrong at first.** Our first fix only delayed the request for the bare id, which does nothing against a registry that falls back by itself.
 It also waited only if the registry listed several contexts. Another tester showed that a lagging node lacks a new context in that list too.
 
-**Left.** A task whose first schema lags for over 3 s takes the default context's, as subjects that are not named after topics need.
+**Second fix.** A new task, or a replay, did not know the subject's context, so after a lag of over 3 s it took the default context's schema, and kept it for life.
+It now asks each context for the subject first, and takes no schema of a context that lacks the subject while another has it. A schema of another subject is also asked for again, at pauses that double, so a mistake lasts at most about twice the lag.
+
+**Left, with no fix.** A node that has not heard of the subject's very first schema for over 3 s answers exactly as a registry does whose subjects are not named after topics. Refusing that would stop all such streams, and those of mirrored topics.
+A `url` that ends in the context, such as `/contexts/.eu`, leaves nothing to guess.
 
 **Test.** `SchemaRegistryTest.aLaggingNodeGivesNoSchemaOfAnotherContext`. No real registry was run.
 

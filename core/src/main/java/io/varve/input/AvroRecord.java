@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.schema.FieldPaths;
@@ -257,9 +258,9 @@ final class AvroRecord {
     switch (type == null ? "" : type.getName()) {
       case "date" -> row.setDate(column, LocalDate.ofEpochDay(value));
       case "time-millis" ->
-          row.setTimeOfDay(column, LocalTime.MIDNIGHT.plus(value, ChronoUnit.MILLIS));
+          row.setTimeOfDay(column, timeOfDay(value, ChronoUnit.MILLIS));
       case "time-micros" ->
-          row.setTimeOfDay(column, LocalTime.MIDNIGHT.plus(value, ChronoUnit.MICROS));
+          row.setTimeOfDay(column, timeOfDay(value, ChronoUnit.MICROS));
       case "timestamp-millis" -> row.setInstant(column, Instant.ofEpochMilli(value));
       case "timestamp-micros" ->
           row.setInstant(column, Instant.EPOCH.plus(value, ChronoUnit.MICROS));
@@ -270,6 +271,10 @@ final class AvroRecord {
       case "local-timestamp-nanos" -> row.setLocalTime(column, Instant.EPOCH.plusNanos(value));
       default -> row.setInteger(column, value);
     }
+  }
+
+  private static LocalTime timeOfDay(long value, ChronoUnit unit) {
+    return LocalTime.ofNanoOfDay(Duration.of(value, unit).toNanos());
   }
 
   private void readBytes(int column, int length, @Nullable LogicalType type) throws IOException {

@@ -24,6 +24,9 @@ public final class AvroSchema extends WriterSchema {
     } catch (RuntimeException invalid) {
       throw VarveException.badInput(
           "it is not valid Avro: " + BadValue.quote(String.valueOf(invalid.getMessage())));
+    } catch (StackOverflowError _) {
+      // Avro's parser follows references to later types by recursion.
+      throw VarveException.badInput("its Avro types refer to each other too deeply");
     }
   }
 

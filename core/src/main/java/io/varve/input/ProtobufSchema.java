@@ -1,5 +1,7 @@
 package io.varve.input;
 
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -44,11 +46,22 @@ public final class ProtobufSchema extends WriterSchema {
 
   private static FileDescriptor build(FileDescriptorProto proto, List<FileDescriptor> known)
       throws DescriptorValidationException {
+    proto.getMessageTypeList().forEach(ProtobufSchema::requireSoundMaps);
     FileDescriptor[] imported =
         known.stream()
             .filter(each -> proto.getDependencyList().contains(each.getName()))
             .toArray(FileDescriptor[]::new);
     return FileDescriptor.buildFrom(proto, imported, /* allowUnknownDependencies= */ true);
+  }
+
+  /** Protobuf's compiler makes no others, but its library does not check that. */
+  private static void requireSoundMaps(DescriptorProto type) {
+    List<Integer> numbers = type.getFieldList().stream().map(FieldDescriptorProto::getNumber).toList();
+    if (type.getOptions().getMapEntry() && !numbers.equals(List.of(1, 2))) {
+      throw VarveException.badInput(
+          "its map entry " + BadValue.quote(type.getName()) + " must have a key and then a value");
+    }
+    type.getNestedTypeList().forEach(ProtobufSchema::requireSoundMaps);
   }
 
   @Override

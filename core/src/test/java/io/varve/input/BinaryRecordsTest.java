@@ -1,5 +1,11 @@
 package io.varve.input;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import io.varve.base.VarveException;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.Arrays.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -137,6 +143,50 @@ class BinaryRecordsTest {
     WriterSchema schema = new AvroSchema(AVRO.replace("timestamp-micros", "date"), List.of());
 
     assertThat(reader.add(avro("{\"int\": 7}"), schema)).contains("is not valid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "field {name: 'value' number: 2 type: TYPE_STRING} field {name: 'key' number: 1 type: TYPE_STRING}"})
+  void aProtobufMapNeedsAKeyAndThenAValue(String fields) throws IOException {
+    String proto = "message_type {name: 'M' nested_type {name: 'E' options {map_entry: true} %s}}";
+    byte[] file = TextFormat.parse(proto.formatted(fields), FileDescriptorProto.class).toByteArray();
+
+    assertThatThrownBy(() -> new ProtobufSchema(file, new LinkedHashMap<>()))
+        .hasMessageContaining("a key and then a value");
+  }
+
+  @Test
+  void anAvroTimeOfDayDoesNotWrapAround() {
+    var schema =
+        new AvroSchema(
+            """
+            {"type": "record", "name": "C", "fields": [{"name": "user", "type": {"type": "record", "name": "U", "fields": [
+              {"name": "geo", "type": {"type": "record", "name": "G", "fields": [
+                {"name": "name", "type": {"type": "int", "logicalType": "time-millis"}}]}}]}}]}
+            """,
+            List.of());
+    byte[] minusOne = {0, 0, 0, 0, 1, 1};
+
+    assertThat(reader.add(minusOne, schema)).contains("not one of its Avro type");
+  }
+
+  @Test
+  void aLongChainOfAvroTypesRejectsItsRecords() {
+    assertThatThrownBy(() -> new AvroSchema(chainOf(20_000), List.of()))
+        .isInstanceOf(VarveException.class)
+        .hasMessageContaining("too deeply");
+    assertThatCode(() -> new AvroSchema(chainOf(100), List.of())).doesNotThrowAnyException();
+  }
+
+  private static String chainOf(int types) {
+    return IntStream.range(0, types)
+        .mapToObj(n ->
+            """
+            {"name": "f%d", "type": {"type": "record", "name": "T%d", "fields": [{"name": "next", "type": ["null", "%s"]}]}}
+            """
+                .formatted(n, n, n + 1 == types ? "long" : "T" + (n + 1)))
+        .collect(Collectors.joining(",", "{\"type\": \"record\", \"name\": \"Top\", \"fields\": [", "]}"));
   }
 
   @Test

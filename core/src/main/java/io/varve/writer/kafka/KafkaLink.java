@@ -203,10 +203,17 @@ final class KafkaLink implements AutoCloseable {
     }
   }
 
-  /** Takes up any later leader that a replica knows of, and gives the replicas that did not say. */
-  List<Node> confirmLeaders() {
+  /**
+   * Takes up any later leader that a replica knows of, and gives those in sync that did not say.
+   *
+   * @param widely whether to wait also for brokers that could only know of an unclean election
+   */
+  List<Node> confirmLeaders(boolean widely) {
     long deadline = System.nanoTime() + WAIT_FOR_REPLICAS.toNanos();
     opinions.askAll();
+    if (widely) {
+      opinions.askOutsiders();
+    }
     opinions.advance();
     while (opinions.arePending() && System.nanoTime() - deadline < 0) {
       poll(RETRY);

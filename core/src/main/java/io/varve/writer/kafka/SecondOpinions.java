@@ -1,5 +1,10 @@
 package io.varve.writer.kafka;
 
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.Cluster;
+import java.util.LinkedHashSet;
+import java.util.Comparator;
+import static java.util.function.Predicate.not;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,24 +23,29 @@ import org.apache.kafka.common.utils.Time;
 /**
  * Asks a topic's replicas who leads its partitions. A broker that is cut off from its controller
  * goes on naming itself, and Kafka's client may ask no other. It cannot drop a replica from its
- * list of those in sync, so its successor is on that list.
+ * list of those in sync, so its successor is on that list, unless the election was unclean.
  */
 final class SecondOpinions {
+  private static final int MAX_BYSTANDERS = 3;
+
   private final KafkaLink link;
+  private final List<Node> bootstrap;
   private final Metadata metadata;
   private final Set<Node> unasked = new HashSet<>();
   private final Map<Node, CompletableFuture<ClientResponse>> asked = new HashMap<>();
   private final Set<Node> heard = new HashSet<>();
 
   SecondOpinions(KafkaLink link, Metadata metadata) {
+    bootstrap = metadata.fetch().nodes();
     this.link = link;
     this.metadata = metadata;
   }
 
   void askOne() {
-    List<Node> followers = followers();
-    if (!followers.isEmpty()) {
-      unasked.add(followers.get(ThreadLocalRandom.current().nextInt(followers.size())));
+    for (List<Node> brokers : List.of(followers(), outsiders())) {
+      if (!brokers.isEmpty()) {
+        unasked.add(brokers.get(ThreadLocalRandom.current().nextInt(brokers.size())));
+      }
     }
   }
 
@@ -49,6 +59,40 @@ final class SecondOpinions {
           .forEach(each -> unasked.addAll(List.of(each.inSyncReplicas())));
       unasked.removeIf(Node::isEmpty);
     }
+  }
+
+  /** Their answers are not needed, since they may well be down. */
+  void askOutsiders() {
+    unasked.addAll(outsiders());
+  }
+
+  /**
+   * Who may know of an unclean election, which takes a replica that is out of sync: that replica, a
+   * few other brokers, and the bootstrap servers that are not listed as running.
+   */
+  private List<Node> outsiders() {
+    Cluster cluster = metadata.fetch();
+    Set<Node> found = new LinkedHashSet<>();
+    for (PartitionInfo partition : cluster.partitionsForTopic(link.topic())) {
+      List<Node> inSync = List.of(partition.inSyncReplicas());
+      if (partition.replicas().length > inSync.size()) {
+        Stream.of(partition.replicas()).filter(not(inSync::contains)).forEach(found::add);
+        cluster.nodes().stream()
+            .filter(not(inSync::contains))
+            .sorted(Comparator.comparingInt(Node::id))
+            .limit(MAX_BYSTANDERS)
+            .forEach(found::add);
+      }
+    }
+    if (!found.isEmpty()) {
+      bootstrap.stream().filter(server -> !lists(cluster, server)).forEach(found::add);
+    }
+    return found.stream().filter(not(Node::isEmpty)).toList();
+  }
+
+  private static boolean lists(Cluster cluster, Node server) {
+    return cluster.nodes().stream()
+        .anyMatch(node -> node.host().equals(server.host()) && node.port() == server.port());
   }
 
   boolean arePending() {

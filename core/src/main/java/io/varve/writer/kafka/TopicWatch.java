@@ -48,7 +48,7 @@ record TopicWatch(KafkaLink link) {
    */
   Topic describe(boolean certain) {
     link.awaitRefresh();
-    List<Node> silent = link.confirmLeaders();
+    List<Node> silent = link.confirmLeaders(certain);
     if (certain && !silent.isEmpty()) {
       throw new KafkaException(
           "its replica at %s:%d does not confirm who leads its partitions."

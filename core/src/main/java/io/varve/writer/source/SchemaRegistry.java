@@ -1,5 +1,6 @@
 package io.varve.writer.source;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -72,6 +73,15 @@ public final class SchemaRegistry {
           .expireAfterAccess(Duration.ofMinutes(1))
           .build();
 
+  /** A schema that was taken though the topic's subject lacked it, and when it was last asked for. */
+  private record Guess(long madeAtNanos, long checkedAtNanos) {
+    boolean isDue(long nowNanos) {
+      return nowNanos - checkedAtNanos > checkedAtNanos - madeAtNanos + ASK_AGAIN.toNanos();
+    }
+  }
+
+  private final Map<Integer, Guess> guesses = new ConcurrentHashMap<>();
+
   /** The context in which the topic's subject was found. */
   private @Nullable String home;
 
@@ -105,22 +115,39 @@ public final class SchemaRegistry {
   List<SourceRecord> resolve(List<SourceRecord> records, long producedByNanos) {
     Map<Integer, UnaryOperator<SourceRecord>> verdicts = new HashMap<>();
     long deadline = producedByNanos + lag.toNanos();
+    // Until the registry has served an id, a large one is likely if many records agree on it.
+    Set<Integer> common = highestId == 0 ? commonIds(records) : Set.of();
+    guesses.keySet().retainAll(schemas.asMap().keySet());
+    guesses.forEach(this::checkIfDue);
     return records.stream()
         .map(record ->
             record.problem() != null
                 ? record
                 : verdicts
-                    .computeIfAbsent(WriterSchema.idOf(record.value()), id -> verdict(id, deadline))
+                    .computeIfAbsent(WriterSchema.idOf(record.value()), id -> verdict(id, common, deadline))
                     .apply(record))
         .toList();
   }
 
-  private UnaryOperator<SourceRecord> verdict(int id, long deadline) {
+  /** The node may only have lagged for longer. The pauses between these questions double. */
+  private void checkIfDue(int id, Guess guess) {
+    if (!guess.isDue(System.nanoTime())) {
+      return;
+    }
+    try {
+      schemas.put(id, load(id, true));
+    } catch (VarveException _) {
+      // A stream needs no registry for the schemas that it has.
+    }
+    guesses.put(id, new Guess(guess.madeAtNanos(), System.nanoTime()));
+  }
+
+  private UnaryOperator<SourceRecord> verdict(int id, Set<Integer> common, long deadline) {
     if (id < 0) {
       return record -> record.with(null, "it does not start with a zero and a schema's id");
     }
     try {
-      WriterSchema schema = schemas.get(id, _ -> await(id, deadline));
+      WriterSchema schema = schemas.get(id, _ -> await(id, id - highestId < FIRST_UNLIKELY_ID || common.contains(id), deadline));
       return record -> record.with(schema, null);
     } catch (VarveException failure) {
       if (failure.code() != ErrorCode.BAD_INPUT && failure.code() != ErrorCode.NOT_FOUND) {
@@ -130,12 +157,19 @@ public final class SchemaRegistry {
     }
   }
 
+  /** There are at most {@link #FEW_MISSES}. */
+  private static Set<Integer> commonIds(List<SourceRecord> records) {
+    Map<Integer, Integer> counts = new HashMap<>();
+    records.forEach(record -> counts.merge(WriterSchema.idOf(record.value()), 1, Integer::sum));
+    counts.values().removeIf(count -> count * (FEW_MISSES + 1) <= records.size());
+    return counts.keySet();
+  }
+
   /**
    * Records without the framing may start with a zero, and then each seems to name another schema.
    * So only likely ids are waited for, and after a few misses only those are asked for.
    */
-  private WriterSchema await(int id, long deadline) {
-    boolean likely = id - highestId < FIRST_UNLIKELY_ID;
+  private WriterSchema await(int id, boolean likely, long deadline) {
     boolean noisy = missed.asMap().keySet().stream().limit(FEW_MISSES).count() == FEW_MISSES;
     if (noisy && !likely) {
       throw VarveException.badInput(
@@ -175,7 +209,7 @@ public final class SchemaRegistry {
     String owner;
     try {
       found = get(path + "?subject=" + encoded(subject));
-      owner = found.hasNonNull("subject") || hasSeveralContexts() ? subjectOf(id, found) : subject;
+      owner = found.hasNonNull("subject") || contexts().size() > 1 ? subjectOf(id, found) : subject;
     } catch (VarveException failure) {
       if (failure.code() != ErrorCode.NOT_FOUND) {
         throw failure;
@@ -186,7 +220,9 @@ public final class SchemaRegistry {
     String context = contextOf(owner);
     if (owner.equals(context + subject)) {
       home = context;
-    } else if (home == null ? !last : !home.equals(context)) {
+    } else if (home == null && last && mayBeHome(context)) {
+      guesses.putIfAbsent(id, new Guess(System.nanoTime(), System.nanoTime()));
+    } else if (!context.equals(home)) {
       throw new VarveException(
           ErrorCode.NOT_FOUND,
           "the registry has it only outside the context of subject " + subject);
@@ -194,13 +230,35 @@ public final class SchemaRegistry {
     return found;
   }
 
-  private boolean hasSeveralContexts() {
-    HttpResponse<byte[]> reply = send("/contexts");
-    if (reply.statusCode() > HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
-      throw unusable("/contexts", reply);
+  /** It is not if only other contexts have the topic's subject, unless the URL names a context. */
+  private boolean mayBeHome(String context) {
+    if (registry.url().contains("/contexts/")) {
+      return true;
     }
-    JsonNode contexts = bodyOf(reply);
-    return contexts.isArray() && contexts.size() > 1;
+    return contexts().stream().filter(other -> !other.equals(context)).noneMatch(this::hasSubject)
+        || hasSubject(context);
+  }
+
+  private boolean hasSubject(String context) {
+    return !listAt("/subjects/%s/versions?deleted=true".formatted(encoded(context + subject)))
+        .isEmpty();
+  }
+
+  private List<String> contexts() {
+    return listAt("/contexts").stream()
+        .map(name -> name.asString("."))
+        .map(name -> name.equals(".") ? "" : ":" + name + ":")
+        .toList();
+  }
+
+  /** It is empty if the registry has no such list, or does not show it. */
+  private List<JsonNode> listAt(String path) {
+    HttpResponse<byte[]> reply = send(path);
+    if (reply.statusCode() > HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+      throw unusable(path, reply);
+    }
+    JsonNode list = bodyOf(reply);
+    return list.isArray() ? list.valueStream().toList() : List.of();
   }
 
   private static String encoded(String text) {

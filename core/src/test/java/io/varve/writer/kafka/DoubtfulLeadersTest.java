@@ -1,5 +1,7 @@
 package io.varve.writer.kafka;
 
+import io.varve.known.KnownBug;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,13 +30,7 @@ class DoubtfulLeadersTest {
   private final List<ScriptedBroker> cluster = new CopyOnWriteArrayList<>();
   @AutoClose private final ScriptedBroker first = new ScriptedBroker(cluster);
   @AutoClose private final ScriptedBroker second = new ScriptedBroker(cluster);
-  private final StreamSpec spec =
-      new StreamSpec(
-          ScriptedBroker.TOPIC,
-          Map.of("bootstrap.servers", first.address()),
-          "json",
-          1,
-          StreamSpec.StartAt.EARLIEST);
+  private final StreamSpec spec = specWith(first.address());
 
   @AutoClose
   private final KafkaSource source =
@@ -90,6 +86,70 @@ class DoubtfulLeadersTest {
 
     first.withholdsEndOfPartition0 = false;
     readUntil(topic, RecordSource.TopicChanged.class::isInstance);
+  }
+
+  @Test
+  void aSuccessorThatWasOutOfSyncIsFoundToo() {
+    first.lagging = Set.of(1);
+    second.lagging = Set.of(1);
+    Topic topic = source.describe().join();
+    readUntil(topic, _ -> offsets().equals(List.of(1L, 1L)));
+
+    second.lagging = Set.of(0);
+    deposeTheFirst();
+    assertEndsAreTheSuccessors(spec);
+    readUntil(topic, _ -> offsets().equals(List.of(3L, 3L)));
+  }
+
+  @Test
+  void oneThatWasDownIsFoundThroughTheBootstrapServers() {
+    electUncleanly();
+
+    assertEndsAreTheSuccessors(specWith(first.address() + "," + second.address()));
+  }
+
+  /** The first broker answers exactly as it would if the second were still down. */
+  @Test
+  @KnownBug(id = "W64", failsWith = "the successor's ends")
+  void soIsOneThatNoBrokerWithinReachKnowsOf() {
+    electUncleanly();
+
+    assertEndsAreTheSuccessors(spec);
+  }
+
+  @Test
+  void aReplicaOutOfSyncThatIsDownHoldsNothingUp() {
+    first.lagging = Set.of(1);
+    second.hangsUp = true;
+
+    assertThat(KafkaSource.probe(spec, true).join().ranges()).allMatch(OffsetRange::known);
+  }
+
+  private void electUncleanly() {
+    first.lagging = Set.of(1);
+    first.fenced = Set.of(1);
+    second.lagging = Set.of(0);
+    second.fenced = Set.of(0);
+    deposeTheFirst();
+  }
+
+  /** Kafka's client picks the broker that it asks first at random. */
+  private static void assertEndsAreTheSuccessors(StreamSpec spec) {
+    for (int round = 0; round < 5; round++) {
+      assertThat(KafkaSource.probe(spec, true).join().ranges())
+          .as("the successor's ends")
+          .map(OffsetRange::latest)
+          .containsExactly(3L, 3L);
+    }
+  }
+
+  private static StreamSpec specWith(String servers) {
+    return new StreamSpec(
+        ScriptedBroker.TOPIC,
+        Map.of("bootstrap.servers", servers),
+        "json",
+        1,
+        StreamSpec.StartAt.EARLIEST);
   }
 
   private void deposeTheFirst() {

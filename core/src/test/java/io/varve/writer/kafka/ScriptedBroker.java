@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import java.util.Set;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -40,6 +41,11 @@ final class ScriptedBroker implements AutoCloseable {
   volatile int epoch;
   volatile long end = 1;
   volatile boolean hangsUp;
+
+  /** The brokers that it knows to be out of sync, and those whose addresses it has forgotten. */
+  volatile Set<Integer> lagging = Set.of();
+
+  volatile Set<Integer> fenced = Set.of();
   volatile boolean withholdsEndOfPartition0;
 
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
@@ -95,6 +101,9 @@ final class ScriptedBroker implements AutoCloseable {
   private ApiMessage metadata() {
     var reply = new MetadataResponseData();
     for (ScriptedBroker each : cluster) {
+      if (fenced.contains(cluster.indexOf(each))) {
+        continue;
+      }
       reply
           .brokers()
           .add(
@@ -116,7 +125,7 @@ final class ScriptedBroker implements AutoCloseable {
                   .setLeaderId(leader)
                   .setLeaderEpoch(toldEpoch)
                   .setReplicaNodes(ids)
-                  .setIsrNodes(ids));
+                  .setIsrNodes(ids.stream().filter(id -> !lagging.contains(id)).toList()));
     }
     reply.topics().add(topic);
     return reply;

@@ -1,5 +1,12 @@
 package io.varve.writer.source;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.UnaryOperator;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashMap;
+import io.varve.input.WriterSchema;
+import io.varve.known.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +49,16 @@ class SchemaRegistryTest {
 
   /** Records with these ids, from a registry whose answer is null for what it lacks. */
   private List<SourceRecord> resolve(IntStream ids, Function<String, @Nullable String> answers) {
+    return resolver(answers).apply(recordsOf(ids));
+  }
+
+  private static List<SourceRecord> recordsOf(IntStream ids) {
+    return ids.mapToObj(id -> ByteBuffer.allocate(5).putInt(1, id).array())
+        .map(value -> new SourceRecord(0, 0, 0, value, value.length))
+        .toList();
+  }
+
+  private UnaryOperator<List<SourceRecord>> resolver(Function<String, @Nullable String> answers) {
     server.createContext(
         "/",
         exchange -> {
@@ -65,11 +82,7 @@ class SchemaRegistryTest {
             null,
             registry,
             Map.of());
-    return SchemaRegistry.resolverFor(spec, lag)
-        .apply(
-            ids.mapToObj(id -> ByteBuffer.allocate(5).putInt(1, id).array())
-                .map(value -> new SourceRecord(0, 0, 0, value, value.length))
-                .toList());
+    return SchemaRegistry.resolverFor(spec, lag);
   }
 
   @Test
@@ -148,6 +161,69 @@ class SchemaRegistryTest {
             });
 
     assertThat(records).map(SourceRecord::problem).containsOnlyNulls();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewTaskTakesNoSchemaFromAContextThatLacksItsSubject(boolean defaultHasItToo) {
+    lag = Duration.ZERO;
+    Map<String, String> answers = new HashMap<>();
+    answers.put("/contexts", "[\".\", \".eu\"]");
+    answers.put("/schemas/ids/2", of("refunds-value"));
+    answers.put("/subjects/:.eu:clicks-value/versions?deleted=true", "[1]");
+    answers.put("/subjects/clicks-value/versions?deleted=true", defaultHasItToo ? "[1]" : null);
+
+    SourceRecord record = resolve(IntStream.of(2), answers::get).getFirst();
+
+    assertThat(record.lacksSchema()).isNotEqualTo(defaultHasItToo);
+  }
+
+  @Test
+  void aSchemaOfAnotherSubjectIsGivenUpOnceTheTopicsOwnHasItsId() {
+    lag = Duration.ZERO;
+    Map<String, String> answers = new ConcurrentHashMap<>();
+    answers.put("/schemas/ids/1", of("refunds-value"));
+    var resolver = resolver(answers::get);
+    List<SourceRecord> record = recordsOf(IntStream.of(1));
+    WriterSchema theirs = resolver.apply(record).getFirst().schema();
+
+    answers.put("/schemas/ids/1?subject=clicks-value", of(":.eu:clicks-value"));
+    long deadline = System.nanoTime() + Duration.ofSeconds(20).toNanos();
+    while (theirs.equals(resolver.apply(record).getFirst().schema())) {
+      assertThat(deadline - System.nanoTime()).as("it keeps the other schema").isPositive();
+      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
+    assertThat(resolver.apply(record).getFirst().problem()).isNull();
+  }
+
+  /** The node has heard nothing of the context yet, so it answers as if there were none. */
+  @Test
+  @KnownBug(id = "W66", failsWith = "the default context's schema")
+  void aContextsFirstSchemaIsNotMistakenHoweverLongTheNodeLags() {
+    lag = Duration.ZERO;
+    var answers = Map.of("/contexts", "[\".\"]", "/schemas/ids/1", of("refunds-value"));
+
+    assertThat(resolve(IntStream.of(1), answers::get).getFirst().schema())
+        .as("the default context's schema")
+        .isNull();
+  }
+
+  private static String of(String subject) {
+    return "{\"subject\": \"" + subject + "\", " + SCHEMA.substring(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void aLargeFirstIdIsWaitedForToo(int junk) {
+    int id = 1 << 30;
+    String lagging = "/schemas/ids/" + id + "?subject=clicks-value";
+    IntStream ids =
+        IntStream.concat(IntStream.range(1 << 28, (1 << 28) + junk), IntStream.of(id, id));
+
+    List<SourceRecord> records =
+        resolve(ids, _ -> Collections.frequency(asked, lagging) > 1 ? SCHEMA : null);
+
+    assertThat(records.getLast().problem()).isNull();
   }
 
   @Test
