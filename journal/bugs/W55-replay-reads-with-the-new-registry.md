@@ -19,7 +19,9 @@ Any other stays rejected, as does one whose registry is out of reach. `?ignoreMo
 
 A wrong registry that has the id needs that parameter too, which a tester found unexplained. Trying the present one after a failure would bring the swap back, so the record's reason names the parameter instead.
 
-**Left.** A change from before the upgrade is finalized is not on record. A registry that is rebuilt with other ids under the same URL cannot be told from the old one.
+**Second fix.** Changes from before the upgrade is finalized are not on record, but the earlier rules did keep which topics a stream has left. All that such a stream rejected by then now counts as of an unknown source, and a replay holds back the records that name a schema.
+
+**Left, with no fix.** A change of the registry alone under the earlier rules leaves the same catalog as no change. Holding back all older records would make every user vouch for a move that few have made. A registry that is rebuilt with other ids under the same URL cannot be told from the old one.
 
 **Tests.** `ReplaySchemasTest`, and `RegistryStreamTest.aReplayAfterAMoveAsksTheRegistryThatTheRecordCameWith`.
 

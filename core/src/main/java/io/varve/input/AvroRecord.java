@@ -1,6 +1,5 @@
 package io.varve.input;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.schema.FieldPaths;
@@ -10,6 +9,7 @@ import io.varve.values.Numbers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -257,10 +257,8 @@ final class AvroRecord {
   private void setInteger(int column, long value, @Nullable LogicalType type) {
     switch (type == null ? "" : type.getName()) {
       case "date" -> row.setDate(column, LocalDate.ofEpochDay(value));
-      case "time-millis" ->
-          row.setTimeOfDay(column, timeOfDay(value, ChronoUnit.MILLIS));
-      case "time-micros" ->
-          row.setTimeOfDay(column, timeOfDay(value, ChronoUnit.MICROS));
+      case "time-millis" -> row.setTimeOfDay(column, timeOfDay(value, ChronoUnit.MILLIS));
+      case "time-micros" -> row.setTimeOfDay(column, timeOfDay(value, ChronoUnit.MICROS));
       case "timestamp-millis" -> row.setInstant(column, Instant.ofEpochMilli(value));
       case "timestamp-micros" ->
           row.setInstant(column, Instant.EPOCH.plus(value, ChronoUnit.MICROS));

@@ -1,8 +1,8 @@
 package io.varve.input;
 
-import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
-import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
@@ -56,7 +56,8 @@ public final class ProtobufSchema extends WriterSchema {
 
   /** Protobuf's compiler makes no others, but its library does not check that. */
   private static void requireSoundMaps(DescriptorProto type) {
-    List<Integer> numbers = type.getFieldList().stream().map(FieldDescriptorProto::getNumber).toList();
+    List<Integer> numbers =
+        type.getFieldList().stream().map(FieldDescriptorProto::getNumber).toList();
     if (type.getOptions().getMapEntry() && !numbers.equals(List.of(1, 2))) {
       throw VarveException.badInput(
           "its map entry " + BadValue.quote(type.getName()) + " must have a key and then a value");

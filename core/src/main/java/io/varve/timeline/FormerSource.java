@@ -20,6 +20,12 @@ public record FormerSource(long until, long at, StreamSpec spec, @Nullable Strin
     return new FormerSource(until, at, spec, stream.topicId());
   }
 
+  /** One that is not on record. It has no registry, so it can read only JSON. */
+  public static FormerSource unknown(@Nullable String topicId, long until, long at) {
+    var spec = new StreamSpec("", Map.of(), "json", 1, StreamSpec.StartAt.EARLIEST);
+    return new FormerSource(until, at, spec, topicId);
+  }
+
   /** Whether a record has the same schema under a stream's present definition. */
   public boolean decodesLike(StreamSpec present) {
     return spec.decodesLike(present)

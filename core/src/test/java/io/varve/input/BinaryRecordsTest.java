@@ -1,13 +1,9 @@
 package io.varve.input;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.varve.base.VarveException;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.Arrays.asList;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.FileDescriptor;
@@ -15,12 +11,15 @@ import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.TimestampProto;
 import com.google.protobuf.WrappersProto;
+import io.varve.base.VarveException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -29,6 +28,7 @@ import org.apache.avro.io.EncoderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records are written by Avro's and Protobuf's own classes, from their text forms. */
 class BinaryRecordsTest {
@@ -147,10 +147,14 @@ class BinaryRecordsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"", "field {name: 'value' number: 2 type: TYPE_STRING} field {name: 'key' number: 1 type: TYPE_STRING}"})
+      strings = {
+        "",
+        "field {name: 'value' number: 2 type: TYPE_STRING} field {name: 'key' number: 1 type: TYPE_STRING}"
+      })
   void aProtobufMapNeedsAKeyAndThenAValue(String fields) throws IOException {
-    String proto = "message_type {name: 'M' nested_type {name: 'E' options {map_entry: true} %s}}";
-    byte[] file = TextFormat.parse(proto.formatted(fields), FileDescriptorProto.class).toByteArray();
+    String proto =
+        "message_type {name: 'M' nested_type {name: 'E' options {map_entry: true} " + fields + "}}";
+    byte[] file = TextFormat.parse(proto, FileDescriptorProto.class).toByteArray();
 
     assertThatThrownBy(() -> new ProtobufSchema(file, new LinkedHashMap<>()))
         .hasMessageContaining("a key and then a value");
@@ -186,7 +190,9 @@ class BinaryRecordsTest {
             {"name": "f%d", "type": {"type": "record", "name": "T%d", "fields": [{"name": "next", "type": ["null", "%s"]}]}}
             """
                 .formatted(n, n, n + 1 == types ? "long" : "T" + (n + 1)))
-        .collect(Collectors.joining(",", "{\"type\": \"record\", \"name\": \"Top\", \"fields\": [", "]}"));
+        .collect(
+            Collectors.joining(
+                ",", "{\"type\": \"record\", \"name\": \"Top\", \"fields\": [", "]}"));
   }
 
   @Test

@@ -113,6 +113,9 @@ public final class Catalog {
     if (!state.rules.since(Rules.V4) && rules.since(Rules.V4)) {
       new ShownRules(state).takeOverFromTasks();
     }
+    if (!state.rules.since(Rules.V5) && rules.since(Rules.V5)) {
+      new FormerSourceRules(state).takeOverFromLeftTopics();
+    }
     state.rules = rules;
     advanceClock(wallMillis);
     List<Outcome> outcomes = new ArrayList<>(commands.size());

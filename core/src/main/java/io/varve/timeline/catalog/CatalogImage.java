@@ -195,7 +195,7 @@ public final class CatalogImage {
         kept,
         RejectRules.refills(state, rejects),
         state.table(table).inbox().repeatedOf(name),
-        rejects.formerSources(),
+        new FormerSourceRules(state).of(rejects),
         timeline.commit());
   }
 

@@ -3,6 +3,7 @@ package io.varve.timeline.catalog;
 import io.varve.timeline.FormerSource;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,6 +39,41 @@ record FormerSourceRules(State state) {
       FormerSource source = FormerSource.of(stream, state.commit, state.now);
       put(book, Stream.concat(known.stream(), Stream.of(source)).toList());
     }
+  }
+
+  /** Those of a stream's rejected records, oldest first. */
+  List<FormerSource> of(RejectBook book) {
+    return state.rules.since(Rules.V5) ? book.formerSources() : fromLeftTopics(book);
+  }
+
+  /** Call it as version 5 of the rules begins. */
+  void takeOverFromLeftTopics() {
+    for (RejectBook book : state.rejectBooks) {
+      List<FormerSource> sources = fromLeftTopics(book);
+      if (!sources.isEmpty()) {
+        put(book, sources);
+      }
+    }
+  }
+
+  /** Earlier rules kept only which topics a stream has left, so any record may be from those. */
+  private List<FormerSource> fromLeftTopics(RejectBook book) {
+    TableView table = state.tables.find(book.table());
+    if (table == null || book.files().isEmpty()) {
+      return List.of();
+    }
+    StreamView stream = table.stream(book.stream());
+    List<String> left =
+        state.book(book.table()).leftTopics().stream()
+            .filter(topic -> topic.stream().equals(book.stream()))
+            .map(TableBook.LeftTopic::id)
+            .filter(id -> stream == null || !id.equals(stream.topicId()))
+            .toList();
+    return left.isEmpty()
+        ? List.of()
+        : List.of(
+            FormerSource.unknown(
+                left.size() == 1 ? left.getFirst() : null, state.commit + 1, state.now));
   }
 
   void forgetUnneeded() {

@@ -1,6 +1,5 @@
 package io.varve.writer.source;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
@@ -73,7 +73,9 @@ public final class SchemaRegistry {
           .expireAfterAccess(Duration.ofMinutes(1))
           .build();
 
-  /** A schema that was taken though the topic's subject lacked it, and when it was last asked for. */
+  /**
+   * A schema that was taken though the topic's subject lacked it, and when it was last asked for.
+   */
   private record Guess(long madeAtNanos, long checkedAtNanos) {
     boolean isDue(long nowNanos) {
       return nowNanos - checkedAtNanos > checkedAtNanos - madeAtNanos + ASK_AGAIN.toNanos();
@@ -124,7 +126,8 @@ public final class SchemaRegistry {
             record.problem() != null
                 ? record
                 : verdicts
-                    .computeIfAbsent(WriterSchema.idOf(record.value()), id -> verdict(id, common, deadline))
+                    .computeIfAbsent(
+                        WriterSchema.idOf(record.value()), id -> verdict(id, common, deadline))
                     .apply(record))
         .toList();
   }
@@ -147,7 +150,10 @@ public final class SchemaRegistry {
       return record -> record.with(null, "it does not start with a zero and a schema's id");
     }
     try {
-      WriterSchema schema = schemas.get(id, _ -> await(id, id - highestId < FIRST_UNLIKELY_ID || common.contains(id), deadline));
+      WriterSchema schema =
+          schemas.get(
+              id,
+              _ -> await(id, id - highestId < FIRST_UNLIKELY_ID || common.contains(id), deadline));
       return record -> record.with(schema, null);
     } catch (VarveException failure) {
       if (failure.code() != ErrorCode.BAD_INPUT && failure.code() != ErrorCode.NOT_FOUND) {

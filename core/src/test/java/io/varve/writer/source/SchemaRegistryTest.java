@@ -1,16 +1,11 @@
 package io.varve.writer.source;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.UnaryOperator;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
-import io.varve.input.WriterSchema;
-import io.varve.known.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.varve.input.WriterSchema;
+import io.varve.known.KnownBug;
 import io.varve.timeline.StreamSpec;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.io.IOException;
@@ -20,16 +15,21 @@ import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaRegistryTest {
   private static final String SCHEMA = "{\"schema\": \"\\\"long\\\"\"}";

@@ -10,7 +10,9 @@ import io.varve.base.VarveException;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.AvroSchema;
 import io.varve.input.WriterSchema;
+import io.varve.known.KnownBug;
 import io.varve.timeline.StreamSpec;
+import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.util.List;
@@ -23,6 +25,7 @@ final class ReplaySchemasTest {
   private static final WriterSchema NEW = new AvroSchema("\"int\"", List.of());
 
   private final WriterRig rig = new WriterRig(1);
+  private String topic = "topic";
 
   @Test
   void eachRecordGetsItsOwnThroughChangesAndADeletion() {
@@ -77,6 +80,34 @@ final class ReplaySchemasTest {
         .contains("it is cut short", "ignoreMoves");
   }
 
+  @Test
+  void aMoveToAnotherTopicUnderEarlierRulesHoldsItsRecordsBack() {
+    rig.meta.rules = Rules.V4;
+    rejectOneUnder("old");
+    assertThat(resolved()).map(SourceRecord::schema).containsExactly(OLD);
+
+    topic = "another";
+    rig.topic.recreate(1);
+    read("new");
+    assertThat(resolved().getFirst().problem()).contains("ignoreMoves");
+
+    rig.meta.rules = Rules.V5;
+    rejectOneUnder("new");
+    assertThat(resolved().getFirst().problem()).contains("ignoreMoves");
+    assertThat(resolved().getLast().schema()).isEqualTo(NEW);
+  }
+
+  /** The catalog is then the same as if the stream had always had its present registry. */
+  @Test
+  @KnownBug(id = "W55", failsWith = "the schema that it came with")
+  void aMoveToAnotherRegistryAloneUnderEarlierRulesIsKnownToo() {
+    rig.meta.rules = Rules.V4;
+    rejectOneUnder("old");
+    read("new");
+
+    assertThat(resolved().getFirst().schema()).as("the schema that it came with").isNotEqualTo(NEW);
+  }
+
   private void rejectOneUnder(String registry) {
     read(registry);
     rig.topic.add(0, "\0\0\0\0\1\2");
@@ -87,7 +118,7 @@ final class ReplaySchemasTest {
     var registry = new StreamSpec.Registry(url, null, null);
     var spec =
         new StreamSpec(
-            "topic", Map.of(), "avro", 1, StreamSpec.StartAt.EARLIEST, null, registry, Map.of());
+            topic, Map.of(), "avro", 1, StreamSpec.StartAt.EARLIEST, null, registry, Map.of());
     rig.meta.done(new Command.PutStream(rig.request(), TABLE, STREAM, spec));
     rig.loop.run(1_000);
   }
@@ -105,7 +136,7 @@ final class ReplaySchemasTest {
   }
 
   private static SourceRecord answer(StreamSpec spec, SourceRecord record) {
-    if (record.problem() != null) {
+    if (record.problem() != null || spec.registry() == null) {
       return record;
     }
     return switch (requireNonNull(spec.registry()).url()) {
