@@ -60,7 +60,7 @@ The standard nodes do the heaviest tests, so the two rows of stores overstate wh
 
 ## Clusters of full size run last
 
-`ChaosTest` failed in several runs of CI, and in none of the dozen that we made to find out why, four of them beside stalls of the CPU and the disk. The logs of one failed run explain it.
+`ChaosTest` failed in several runs of CI, and in none of the eleven that we made to find out why, four of them beside stalls of the CPU and the disk. The logs of one failed run explain it.
 
 | Time | What happened |
 | --- | --- |
