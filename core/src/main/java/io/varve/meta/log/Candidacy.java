@@ -28,6 +28,7 @@ final class Candidacy {
   private final Witness witness;
   private final Leadership leadership;
   private final LogSettings settings;
+  private final VoteWait votes;
   private final Map<String, Long> grantedAtNanos = new ConcurrentHashMap<>();
 
   // All guarded by this.
@@ -35,7 +36,8 @@ final class Candidacy {
   private long rivalTerm;
   private long rivalSeenNanos;
 
-  Candidacy(Witness witness, Leadership leadership, LogSettings settings) {
+  Candidacy(Witness witness, Leadership leadership, LogSettings settings, VoteWait votes) {
+    this.votes = votes;
     this.witness = witness;
     this.leadership = leadership;
     this.settings = settings;
@@ -72,7 +74,7 @@ final class Candidacy {
   private synchronized CompletableFuture<?> claim(long term, Position logEnd) {
     if (claiming.isDone()) {
       claiming =
-          term <= rivalTerm || leadership.holds(term)
+          term <= rivalTerm || leadership.holds(term) || votes.ownVoteIsOnItsWay()
               ? CompletableFuture.completedFuture(null)
               : CompletableFuture.runAsync(
                   () -> tryToClaim(term, logEnd), Thread::startVirtualThread);
@@ -96,7 +98,8 @@ final class Candidacy {
    * A rival gets time to win the term that it has claimed. Otherwise each would end the other's.
    */
   private synchronized long termToPass() {
-    return Clock.SYSTEM.nanos() - rivalSeenNanos > round().multipliedBy(2).toNanos()
+    return Clock.SYSTEM.nanos() - rivalSeenNanos
+            > round().multipliedBy(2).plus(votes.extra()).toNanos()
         ? rivalTerm
         : 0;
   }

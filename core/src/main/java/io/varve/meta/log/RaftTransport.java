@@ -52,7 +52,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftTransport.class);
   private static final String PARAMETER = "varve.transport";
   private static final Duration SLOW = Duration.ofMillis(100);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(20);
 
   /** Ratis creates this by its name, and asks it for the transport. */
@@ -79,12 +79,15 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final Leadership leadership;
   private final Candidacy candidacy;
   private final DiskWatch disk;
+  private final VoteWait votes;
   private final Set<Thread> askingPreVotes = ConcurrentHashMap.newKeySet();
   private final AtomicLong voteRequests = new AtomicLong();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
 
-  RaftTransport(Peers peers, Leadership leadership, Candidacy candidacy, DiskWatch disk) {
+  RaftTransport(
+      Peers peers, Leadership leadership, Candidacy candidacy, DiskWatch disk, VoteWait votes) {
+    this.votes = votes;
     this.candidacy = candidacy;
     this.disk = disk;
     this.peers = peers;
@@ -122,12 +125,23 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
       askingPreVotes.add(Thread.currentThread());
     }
     try {
-      RequestVoteReplyProto reply =
-          call(request.getServerRequest(), RaftApi.VOTE, request, TIMEOUT);
+      RequestVoteReplyProto reply = await(ask(request), () -> {});
       return reply.getServerReply().getSuccess() ? candidacy.countVote(request, reply) : reply;
     } finally {
       askingPreVotes.remove(Thread.currentThread());
     }
+  }
+
+  private CompletableFuture<RequestVoteReplyProto> ask(RequestVoteRequestProto request) {
+    long askedNanos = Clock.SYSTEM.nanos();
+    return peers
+        .call(nameOf(request.getServerRequest()), RaftApi.VOTE, request, TIMEOUT)
+        .thenApply(reply -> {
+          if (reply.getServerReply().getSuccess()) {
+            votes.gotVote(askedNanos);
+          }
+          return reply;
+        });
   }
 
   /**

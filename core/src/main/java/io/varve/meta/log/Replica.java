@@ -54,6 +54,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
   private final Runnable onChange;
   private final WitnessGate gate = new WitnessGate();
   private final DiskWatch disk = new DiskWatch();
+  private final VoteWait votes = new VoteWait(this::division);
   private final ThreadLoop snapshots = new ThreadLoop("meta-snapshot");
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
@@ -103,7 +104,8 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
             last -> state.lacksFilesOf(entriesAfter(last)),
             onChange);
     transport =
-        new RaftTransport(peers, leadership, new Candidacy(witness, leadership, settings), disk);
+        new RaftTransport(
+            peers, leadership, new Candidacy(witness, leadership, settings, votes), disk, votes);
     machine = new RaftMachine(settings, incarnation, folder, state, this, snapshots);
     List<RaftPeer> members =
         settings.replicas().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList();
@@ -118,6 +120,10 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     division = server.getDivision(group);
+  }
+
+  private RaftServer.Division division() {
+    return division;
   }
 
   private boolean hasClosedLog() {
@@ -292,10 +298,16 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
   }
 
   RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-    if (!request.getPreVote()) {
-      transport.endPreVotes();
+    if (request.getPreVote()) {
+      return server.requestVote(request);
     }
-    return server.requestVote(request);
+    transport.endPreVotes();
+    long askedNanos = Clock.SYSTEM.nanos();
+    RequestVoteReplyProto reply = server.requestVote(request);
+    if (reply.getServerReply().getSuccess()) {
+      votes.gaveVote(askedNanos);
+    }
+    return reply;
   }
 
   AppendEntriesReplyProto receive(RaftApi.Append append) throws IOException {
@@ -306,6 +318,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
       refuseIfDiverged(request);
       heardLeaderNanos = Clock.SYSTEM.nanos();
       heardLeader = true;
+      votes.leaderFound();
       leadership.hear(append.witnessed());
     }
     AppendEntriesReplyProto reply = server.appendEntries(request);
@@ -381,6 +394,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
 
   @Override
   public void elected() {
+    votes.leaderFound();
     beginReign();
     onChange.run();
   }
