@@ -11,6 +11,7 @@ import io.varve.cluster.api.QueryLimits;
 import io.varve.cluster.api.SlotLoad;
 import io.varve.cluster.link.MetaClient;
 import io.varve.cluster.link.StoredLog;
+import io.varve.cluster.link.SuspectWatch;
 import io.varve.cluster.node.MemoryLedger;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.NodeContext;
@@ -56,6 +57,7 @@ public final class StoreNode implements RoleNode {
   private final DiskCopies copies;
   private final Store store;
   private final MetaClient meta;
+  private final SuspectWatch watch;
   private final Runnable stopGuest;
 
   private StoreNode(NodeContext node, StoredLog log, Function<MetaClient, Runnable> guest) {
@@ -71,6 +73,7 @@ public final class StoreNode implements RoleNode {
             memory.bytes(Budget.SMALL_SEGMENTS));
     CoreShares cores = cores(memory, lanes);
     StoreEnv.Bounds bounds = bounds(node, lanes);
+    watch = new SuspectWatch(node);
     var env =
         new StoreEnv(
             cores.counted(Work.INGESTION, loop),
@@ -95,6 +98,7 @@ public final class StoreNode implements RoleNode {
             new SlotMeter(
                 new SlotLoad.Room(Pools.CORES, bounds.tailBytes()),
                 ManagementFactory.getThreadMXBean()::getThreadCpuTime),
+            watch.suspects(),
             bounds);
     store = new Store(config.name(), env, layouts(memory, cores), node.rpcServer());
     store.export(node.metrics());
@@ -102,6 +106,7 @@ public final class StoreNode implements RoleNode {
         .register(node.metrics());
     meta = MetaClient.connect(node, log);
     meta.report(() -> (copies.problem() + " " + store.problem()).strip());
+    watch.start(meta);
     meta.feed().subscribe(store::accept);
     store.requestRollups(meta);
     stopGuest = guest.apply(meta);
@@ -166,6 +171,7 @@ public final class StoreNode implements RoleNode {
   @Override
   public void close() {
     stopGuest.run();
+    watch.close();
     meta.close();
     loop.close();
 

@@ -5,6 +5,7 @@ import io.varve.base.Loop;
 import io.varve.base.Pools;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.link.SuspectWatch;
 import io.varve.cluster.metadata.Session;
 import io.varve.cluster.node.MemoryLedger;
 import io.varve.cluster.node.NodeContext;
@@ -24,12 +25,15 @@ import java.util.concurrent.CompletableFuture;
 public final class WorkerNode implements RoleNode {
   private final NodeContext node;
   private final MetaClient meta;
+  private final SuspectWatch watch;
   private final WorkerResources resources;
   private final Loop loop;
 
   private WorkerNode(NodeContext node) {
     this.node = node;
+    watch = new SuspectWatch(node);
     meta = MetaClient.connect(node);
+    watch.start(meta);
     MemoryLedger memory = node.memory();
     long pages = memory.bytes(Budget.WORKER_PAGES);
     resources = new WorkerResources(node, meta, memory.limits().heap(), pages, Pools.CORES);
@@ -68,7 +72,8 @@ public final class WorkerNode implements RoleNode {
             seals.prober(),
             node.config().lake(),
             new UnreadRecords(meta, node.rpc())::awaitAll,
-            resources.readerLane());
+            resources.readerLane(),
+            watch.suspects());
     node.rpcServer().serve(WorkerApi.PIECE, jobs::help);
     long quiet =
         node.config().setting("worker.rollupQuietSeconds", RollupScheduler.USUAL_QUIET.toSeconds());
@@ -103,6 +108,7 @@ public final class WorkerNode implements RoleNode {
   @Override
   public void close() {
     resources.close();
+    watch.close();
     meta.close();
   }
 }

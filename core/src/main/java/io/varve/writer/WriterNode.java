@@ -8,6 +8,7 @@ import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.link.SuspectWatch;
 import io.varve.cluster.metadata.Session;
 import io.varve.cluster.node.MemoryLedger;
 import io.varve.cluster.node.NodeConfig;
@@ -50,6 +51,7 @@ public final class WriterNode implements RoleNode {
   private final ExecutorService decoders = Pools.yielding("decode", Math.max(2, Pools.CORES));
 
   private final MetaClient meta;
+  private final SuspectWatch watch;
   private final Appender appender;
   private final TaskRunner tasks;
   private final RejectService rejects;
@@ -59,10 +61,17 @@ public final class WriterNode implements RoleNode {
     MemoryLedger memory = node.memory();
     Optional.ofNullable(config.settings().get("writer.oauthUrls"))
         .ifPresent(KafkaSource::allowOauthUrls);
+    watch = new SuspectWatch(node);
     meta = MetaClient.connect(node);
+    watch.start(meta);
     WriterEnv env =
         new WriterEnv(
-            uploaders, node.objects(), meta, meta.session()::nextObjectKey, node.metrics());
+            uploaders,
+            node.objects(),
+            meta,
+            meta.session()::nextObjectKey,
+            node.metrics(),
+            watch.suspects());
     appender =
         new Appender(
             appendLoop,
@@ -156,6 +165,7 @@ public final class WriterNode implements RoleNode {
   public void close() {
     tasks.close();
     rejects.close();
+    watch.close();
     meta.close();
     appendLoop.close();
     decoders.shutdownNow();

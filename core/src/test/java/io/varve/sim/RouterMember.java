@@ -47,6 +47,7 @@ final class RouterMember extends Member {
             host.quickPool(),
             world.random.split(),
             counted);
+    scatter.hearSuspicions(host);
   }
 
   /** One of the brake's counters. */

@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import io.varve.base.Suspects;
 import io.varve.cluster.api.LivePace;
 import io.varve.query.exec.MemoryPool;
 import io.varve.store.HeapCopies;
@@ -21,6 +22,9 @@ final class StoreMember extends Member {
   private static final List<Integer> LOOP_SORT_ROWS = List.of(1, 8, 40, Integer.MAX_VALUE);
 
   final Store store;
+
+  /** Every running scan is suspect, if a test asks. */
+  final Suspects suspects = new Suspects(host, 0);
 
   /** Otherwise a slow load is one that waits for storage. */
   private boolean loadsQueue;
@@ -60,6 +64,7 @@ final class StoreMember extends Member {
             2,
             LivePace.USUAL,
             new SlotMeter(),
+            suspects,
             bounds);
     var room = new Layouts.Bounds(cramped ? 20_000 : ROOMY_BYTES, ROOMY_BYTES, 2);
     store = new Store(name, env, new Layouts(host, host, room), host);

@@ -7,6 +7,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
+import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.FileShares;
@@ -216,6 +217,7 @@ public final class StoreRig {
         cores,
         LivePace.USUAL,
         new SlotMeter(),
+        Suspects.none(),
         bounds);
   }
 

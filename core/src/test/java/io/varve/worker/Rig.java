@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
+import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.api.WorkerApi;
@@ -147,6 +148,10 @@ public final class Rig {
   public void define(TableSchema next) {
     schema = next;
     done(new Command.PutTable(random.nextLong(), TABLE, next));
+  }
+
+  public Stream<Suspects> suspects() {
+    return workers.stream().map(worker -> worker.suspects);
   }
 
   public Worker startWorker() {
@@ -297,6 +302,7 @@ public final class Rig {
   public final class Worker implements Session, Metadata {
     public final WorkerContext context;
     private final MergeScheduler merges;
+    private final Suspects suspects = new Suspects(loop, 1);
     private final RollupScheduler rollups;
     private final JobScheduler jobs;
     private final long id;
@@ -334,7 +340,8 @@ public final class Rig {
               JobScheduler.Streams.NONE,
               new ReaderLane(
                   new WorkerPool(task -> loop.schedule(readerStep, task), 1),
-                  ReaderLane.USUAL_TIME_LIMIT));
+                  ReaderLane.USUAL_TIME_LIMIT),
+              suspects);
       rollups = new RollupScheduler(context, heavy, Duration.ofSeconds(1));
     }
 

@@ -10,7 +10,9 @@ import io.varve.cli.node.LogRotation;
 import io.varve.cli.node.NodeFile;
 import io.varve.cli.node.NodeMain;
 import io.varve.cli.node.SessionShare;
+import io.varve.cluster.link.DeathNote;
 import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.Role;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,6 +41,9 @@ public final class NodeProcess {
     command.add("-D" + NodeMain.ATTACHED + "=" + attached);
     List<String> options = flags.options(config.name(), System.getenv());
     command.addAll(ClassCache.optionsFor(options));
+    if (config.role() != Role.META && config.role() != Role.ROUTER) {
+      command.add(DeathNote.jvmOption(config.dataDir()));
+    }
     command.addAll(options);
     command.addAll(List.of("-cp", classPath()));
     command.add(NodeMain.class.getName());

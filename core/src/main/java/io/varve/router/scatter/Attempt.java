@@ -50,6 +50,7 @@ final class Attempt implements Round.Requests {
   private final Consumer<StoreLink> onSilence;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
 
+  private final Casualties casualties;
   private final Want want;
   private final Round round;
   private long replyBytes;
@@ -62,7 +63,9 @@ final class Attempt implements Round.Requests {
       Predicate<StoreLink> needsView,
       Limits limits,
       long firstSentAtNanos,
+      Casualties casualties,
       Consumer<StoreLink> onSilence) {
+    this.casualties = casualties;
     this.context = context;
     this.limits = limits;
     this.firstSentAtNanos = firstSentAtNanos;
@@ -110,7 +113,9 @@ final class Attempt implements Round.Requests {
   public @Nullable Setback judge(Leg leg, @Nullable ScanReply reply, @Nullable Throwable failure) {
     StoreLink store = leg.store();
     if (failure != null) {
-      return new Setback.Failed(store, VarveException.of(failure));
+      VarveException cause = VarveException.of(failure);
+      casualties.note(leg, plan.query().id(), cause);
+      return new Setback.Failed(store, cause);
     } else if (reply instanceof ScanReply.Refused) {
       return new Setback.Failed(store, Refusal.STORES.failure());
     } else if (reply instanceof ScanReply.LostRollups lost) {

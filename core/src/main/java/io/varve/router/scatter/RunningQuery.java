@@ -33,6 +33,7 @@ final class RunningQuery {
   private final Supplier<ChosenSnapshot> latest;
   private final Function<ChosenSnapshot, ScanPlan> planner;
   private final Limits limits;
+  private final Casualties casualties;
   private final long startedAtNanos;
 
   /** Cleared at the end, since an overtaken attempt keeps this object until its store replies. */
@@ -70,6 +71,7 @@ final class RunningQuery {
     this.latest = latest;
     this.planner = planner;
     this.limits = limits;
+    casualties = new Casualties(context.suspects());
     startedAtNanos = context.loop().nanos();
     queuedAtNanos = startedAtNanos;
     this.readsThePast = readsThePast;
@@ -217,7 +219,8 @@ final class RunningQuery {
       return false;
     }
     Attempt attempt =
-        new Attempt(context, plan, legs, needsView(plan), limits, queuedAtNanos, this::hedge);
+        new Attempt(
+            context, plan, legs, needsView(plan), limits, queuedAtNanos, casualties, this::hedge);
 
     sent = plan;
     attempts.add(attempt);

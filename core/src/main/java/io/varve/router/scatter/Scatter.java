@@ -7,9 +7,11 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
+import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.QueryLimits;
 import io.varve.cluster.api.ScanRequest;
+import io.varve.cluster.api.SuspectApi;
 import io.varve.cluster.api.Timeouts;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.TimelineFeed;
@@ -17,7 +19,9 @@ import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Select;
+import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;
+import io.varve.rpc.RpcServer;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Node;
@@ -27,6 +31,7 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 /** Plans each query on one snapshot, and runs it on stores. */
 public final class Scatter implements QueryRunner {
   private static final long MERGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  private static final int MAX_SUSPECTS = 65_536;
 
   private record Prepared(
       TableSchema schema, CompiledSelect compiled, byte[] encoded, int shape, KeyParams keys) {}
@@ -78,7 +85,29 @@ public final class Scatter implements QueryRunner {
     snapshots = new Snapshots(loop, rpc, zone, feed, metadata::latestCommit);
     shared = new SharedAnswers(metrics);
     nextId = new AtomicLong(random.nextLong());
-    context = new ScatterContext(loop, snapshots, new Brake(snapshots.stores(), metrics), mergers);
+    context =
+        new ScatterContext(
+            loop,
+            snapshots,
+            new Brake(snapshots.stores(), metrics),
+            mergers,
+            Collections.newSetFromMap(
+                Caffeine.newBuilder()
+                    .maximumSize(MAX_SUSPECTS)
+                    .expireAfterWrite(Suspects.BLAMED_FOR)
+                    .executor(Runnable::run)
+                    .<SuspectApi.SuspectScan, Boolean>build()
+                    .asMap()));
+  }
+
+  /** Lets stores say which scans take much of their memory. See {@link Casualties}. */
+  public void hearSuspicions(RpcServer server) {
+    server.serve(
+        SuspectApi.SUSPECT_SCAN,
+        scan -> {
+          context.suspects().add(scan);
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
   }
 
   /** From here on it {@link LostStores turns to} the nodes whose sessions have ended. */

@@ -149,6 +149,11 @@ final class StoreLink {
     return address;
   }
 
+  /** Whether a call failed with its connection. Only such a failure names the address. */
+  boolean wasLostBy(VarveException failure) {
+    return failure.code() == ErrorCode.UNAVAILABLE && failure.getMessage().contains(address);
+  }
+
   Status status() {
     return status;
   }

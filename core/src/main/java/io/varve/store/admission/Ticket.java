@@ -1,5 +1,6 @@
 package io.varve.store.admission;
 
+import io.varve.base.Suspects;
 import io.varve.store.scheduler.FairQueue;
 import io.varve.store.scheduler.RunQueue;
 import java.util.List;
@@ -42,6 +43,8 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
   private final LongConsumer meter;
   private final AtomicLong spentNanos = new AtomicLong();
 
+  private Suspects.@Nullable Work work;
+
   // Only the gate changes the rest, under its lock.
   volatile State state = State.OUTSIDE;
   volatile ScanClass scanClass;
@@ -75,6 +78,15 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
     this.meter = meter;
   }
 
+  /** Has all its tasks count as steps of some work. Call it before the first. */
+  public void countTowards(Suspects.Work whole) {
+    work = whole;
+  }
+
+  private Runnable counted(Runnable task) {
+    return work == null ? task : work.asStep(task);
+  }
+
   /** Ends once the scan has a place, or fails with a {@link Refusal}. */
   public CompletableFuture<@Nullable Void> enter() {
     return state == State.PLACED ? HAS_PLACE : gate.enter(this);
@@ -88,25 +100,25 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
 
   /** Runs the scan's first step on a core, once it has a place. */
   public <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> step) {
-    return enter().thenComposeAsync(_ -> step.get(), task -> queue.start(this, task));
+    return enter().thenComposeAsync(_ -> step.get(), task -> queue.start(this, counted(task)));
   }
 
   /** Queues a task to run beside the caller. */
   public void fork(Runnable task) {
-    queue.fork(this, task);
+    queue.fork(this, counted(task));
   }
 
   /** Queues the rest of the calling task, which waits if the scan has no place. */
   public void proceed(Runnable task, Consumer<Throwable> onRefusal) {
     if (state == State.PLACED) {
-      queue.proceed(this, task);
+      queue.proceed(this, counted(task));
       return;
     }
     var _ =
         enter()
             .whenComplete((_, refusal) -> {
               if (refusal == null) {
-                queue.start(this, task);
+                queue.start(this, counted(task));
               } else {
                 onRefusal.accept(refusal);
               }

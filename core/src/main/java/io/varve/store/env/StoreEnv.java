@@ -1,6 +1,7 @@
 package io.varve.store.env;
 
 import io.varve.base.Loop;
+import io.varve.base.Suspects;
 import io.varve.cluster.api.LivePace;
 import io.varve.objects.ObjectStore;
 import io.varve.query.exec.MemoryPool;
@@ -33,6 +34,7 @@ public record StoreEnv(
     int lanes,
     LivePace pace,
     SlotMeter meter,
+    Suspects suspects,
     Bounds bounds) {
 
   /**

@@ -3,6 +3,10 @@ package io.varve.store.scan;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.varve.base.Digests;
+import io.varve.base.ErrorCode;
+import io.varve.base.Suspects;
+import io.varve.base.VarveException;
 import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.kernel.Vocabulary;
@@ -58,6 +62,15 @@ public final class ScanService {
   }
 
   public CompletableFuture<ScanReply> scan(ScanRequest request) {
+    String victim =
+        env.suspects().blamesAny() ? env.suspects().victimOf(nameOf(request.query())) : null;
+    if (victim != null) {
+      return CompletableFuture.failedFuture(
+          new VarveException(
+              ErrorCode.TOO_LARGE,
+              "%s ran out of memory while it ran this query, or one that differs only in its values. Stores refuse it for %d minutes."
+                  .formatted(victim, Suspects.BLAMED_FOR.toMinutes())));
+    }
     ScanCall call;
     try {
       call = open(request);
@@ -66,7 +79,10 @@ public final class ScanService {
     }
     return CompletableFuture.completedFuture(call)
         .thenCompose(this::findImageAndAnswer)
-        .whenComplete((_, _) -> call.ticket().close())
+        .whenComplete((_, _) -> {
+          call.ticket().close();
+          call.work().close();
+        })
         .exceptionallyCompose(failure ->
             failure instanceof Refusal ? REFUSED : CompletableFuture.failedFuture(failure));
   }
@@ -115,7 +131,18 @@ public final class ScanService {
               env.meter().addScan(query.table(), request.slots(), nanos);
               env.cores().count(CoreShares.Work.SCANS, nanos);
             });
-    return new ScanCall(request, now, ticket);
+    Suspects.Work work =
+        env.suspects().watch(() -> new Suspects.Suspect(nameOf(query), query.id()));
+    ticket.countTowards(work);
+    return new ScanCall(request, now, ticket, work);
+  }
+
+  /** It leaves out most parameters, since a dashboard's window of time moves with each refresh. */
+  private static String nameOf(ScanRequest.Query query) {
+    return "query:table=%d,digest=%x"
+        .formatted(
+            query.table(),
+            Digests.of(query.tenant(), query.key() + " " + Arrays.hashCode(query.select())));
   }
 
   private CompletableFuture<ScanReply> findImageAndAnswer(ScanCall call) {
@@ -149,7 +176,9 @@ public final class ScanService {
     Ticket ticket = call.ticket();
     Supplier<CompletableFuture<ScanReply>> scan = () -> scanner.scan(call, lease);
     CompletableFuture<ScanReply> begun =
-        onIoThread && ticket.tryEnter() ? inline.tryStart(ticket, scan) : null;
+        onIoThread && ticket.tryEnter()
+            ? inline.tryStart(ticket, () -> call.work().step(scan))
+            : null;
     CompletableFuture<ScanReply> reply = begun != null ? begun : ticket.start(scan);
     if (!reply.isDone()) {
       leases.add(lease);

@@ -1,11 +1,13 @@
 package io.varve.worker.job;
 
+import io.varve.base.Suspects;
 import io.varve.base.Texts;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.cluster.streams.UnreadRecords;
 import io.varve.objects.Lake;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
@@ -14,6 +16,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Team;
 import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.WorkerPool;
 import io.varve.worker.unique.Prober;
 import java.time.Duration;
 import java.util.HashSet;
@@ -68,13 +71,18 @@ public final class JobScheduler {
   private final Prober prober;
   private final Lake lake;
   private final ReaderLane readers;
+  private final Suspects suspects;
+  private final Set<Long> abortedLocks = new HashSet<>();
   private final FailedExports failedExports;
   private final Map<Long, JobWork> helpByLock = new TreeMap<>();
   private final Set<Long> takenJobs = new HashSet<>();
   private final Map<Long, JobAttempt> attemptsByLock = new TreeMap<>();
   private final SerialQueue largeQueries = new SerialQueue();
-  private Timeline timeline = Timeline.EMPTY;
 
+  /** The thread that names suspects reads it too. */
+  private volatile Timeline timeline = Timeline.EMPTY;
+
+  /** For a worker that has no heap of its own. */
   public JobScheduler(
       WorkerContext context,
       Peers peers,
@@ -82,6 +90,18 @@ public final class JobScheduler {
       Lake lake,
       Streams streams,
       ReaderLane readers) {
+    this(context, peers, prober, lake, streams, readers, Suspects.none());
+  }
+
+  public JobScheduler(
+      WorkerContext context,
+      Peers peers,
+      Prober prober,
+      Lake lake,
+      Streams streams,
+      ReaderLane readers,
+      Suspects suspects) {
+    this.suspects = suspects;
     this.prober = prober;
     this.streams = streams;
     this.lake = lake;
@@ -96,11 +116,61 @@ public final class JobScheduler {
     attemptsByLock.values().forEach(attempt -> attempt.onTimeline(next));
     for (long lock : List.copyOf(helpByLock.keySet())) {
       if (hasEnded(timeline, lock)) {
-        Objects.requireNonNull(helpByLock.remove(lock)).cancel();
+        JobWork ended = Objects.requireNonNull(helpByLock.remove(lock));
+        ended.cancel();
+        ended.release();
       }
     }
     failedExports.onTimeline(next);
+    if (suspects.blamesAny()) {
+      next.jobs().stream()
+          .filter(job -> job.state() == Job.State.RUNNING)
+          .forEach(job -> endIfBlamed(job, job.lock()));
+    }
     claimWhatIsFree();
+  }
+
+  public static String suspectName(long job) {
+    return "job:" + job;
+  }
+
+  /** Fails the job for good, whichever worker has it, and tells whether it is blamed. */
+  private boolean endIfBlamed(Job job, long lock) {
+    String victim = suspects.victimOf(suspectName(job.id()));
+    if (victim != null && abortedLocks.add(lock)) {
+      String why =
+          "%s ran out of memory while it ran job %d, so no other worker takes that over. Make the job smaller, or give workers more memory"
+              .formatted(victim, job.id());
+      context
+          .loop()
+          .await(
+              context.settle(new Command.AbortReplace(lock, why, false)),
+              _ -> abortedLocks.remove(lock),
+              _ -> abortedLocks.remove(lock));
+      if (job.spec().kind() == JobSpec.Kind.EXPORT) {
+        JobWork work = workOn(context, job.spec(), lock);
+        work.release();
+        context
+            .loop()
+            .await(
+                work.exportFolder(),
+                folder -> failedExports.watch(job.id(), folder, timeline),
+                _ -> {});
+      }
+    }
+    return victim != null;
+  }
+
+  private JobWork workOn(WorkerContext own, JobSpec spec, long lock) {
+    Suspects.Work watched =
+        suspects.watch(() -> {
+          ReplaceLock held = timeline.lock(lock);
+          return held == null ? null : new Suspects.Suspect(suspectName(held.job()), 0);
+        });
+    WorkerPool threads =
+        new WorkerPool(
+            task -> own.jobs().executor().execute(watched.asStep(task)), own.jobs().width());
+    return new JobWork(own.withJobsOn(threads, own.capacity()), lake, team(), spec, lock, watched);
   }
 
   private Team team() {
@@ -118,8 +188,7 @@ public final class JobScheduler {
         .thenComposeAsync(
             lock ->
                 helpByLock
-                    .computeIfAbsent(
-                        lock, _ -> new JobWork(context, lake, team(), piece.job(), lock))
+                    .computeIfAbsent(lock, _ -> workOn(context, piece.job(), lock))
                     .help(piece),
             context.loop());
   }
@@ -188,16 +257,20 @@ public final class JobScheduler {
   }
 
   private void run(Job job, long lock) {
+    if (endIfBlamed(job, lock)) {
+      letGo(job);
+      return;
+    }
     boolean confined = job.spec().byAReader();
-    WorkerContext own = confined ? readers.confine(context) : context;
-    JobWork work = new JobWork(own, lake, team(), job.spec(), lock);
+    JobWork work = workOn(confined ? readers.confine(context) : context, job.spec(), lock);
     SerialQueue queue = confined ? new SerialQueue() : largeQueries;
-    JobAttempt attempt = new JobAttempt(own, peers, prober, work, queue, job, lock);
+    JobAttempt attempt = new JobAttempt(work.context(), peers, prober, work, queue, job, lock);
     attemptsByLock.put(lock, attempt);
     attempt.onTimeline(timeline);
     Runnable ended =
         () -> {
           attemptsByLock.remove(lock);
+          work.release();
           attempt.exportFolder().ifPresent(it -> failedExports.watch(job.id(), it, timeline));
           letGo(job);
         };

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
+import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.RetentionGuard;
@@ -55,6 +56,7 @@ final class JobWork {
   private final WorkerContext context;
   private final Lake lake;
   private final Team team;
+  private final Suspects.Work watched;
   private final long lock;
   private final JobSpec spec;
   private final CompletableFuture<Timeline> pinned;
@@ -65,13 +67,36 @@ final class JobWork {
   private volatile boolean cancelled;
   private volatile boolean ranParts;
 
-  JobWork(WorkerContext context, Lake lake, Team team, JobSpec spec, long lock) {
+  /** {@code watched} counts what the context's threads for jobs allocate. */
+  JobWork(
+      WorkerContext context, Lake lake, Team team, JobSpec spec, long lock, Suspects.Work watched) {
+    this.watched = watched;
     this.lake = lake;
     this.lock = lock;
     this.team = team;
     this.context = context;
     this.spec = spec;
     pinned = context.metadata().input(lock);
+  }
+
+  WorkerContext context() {
+    return context;
+  }
+
+  /** Once this worker has no more to do for the lock. */
+  void release() {
+    watched.close();
+  }
+
+  /** An export's folder, without the planning of its query. */
+  CompletableFuture<ExportFolder> exportFolder() {
+    return context
+        .fetches()
+        .supply(() -> folderOf(Mappers.JSON.readValue(requestText(), ExportRequest.class)));
+  }
+
+  private ExportFolder folderOf(ExportRequest request) {
+    return new ExportFolder(lake, request, lock, context.session().id());
   }
 
   /** For a compaction or a REPLACE. Call it on the loop. */
@@ -110,7 +135,7 @@ final class JobWork {
           pinned.thenComposeAsync(
               tables -> {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
-                var folder = new ExportFolder(lake, request, lock, context.session().id());
+                ExportFolder folder = folderOf(request);
                 var runner =
                     new SubqueryRunner(context, tables, () -> cancelled, (_, _) -> ranParts = true);
                 return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);

@@ -1,6 +1,7 @@
 package io.varve.writer.env;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.varve.base.Suspects;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.metadata.CommandSink;
@@ -21,7 +22,17 @@ public record WriterEnv(
     ObjectStore objects,
     CommandSink metadata,
     Supplier<String> objectKeys,
-    MeterRegistry metrics) {
+    MeterRegistry metrics,
+    Suspects suspects) {
+  /** For work that no other node would take over. */
+  public WriterEnv(
+      Executor background,
+      ObjectStore objects,
+      CommandSink metadata,
+      Supplier<String> objectKeys,
+      MeterRegistry metrics) {
+    this(background, objects, metadata, objectKeys, metrics, Suspects.none());
+  }
 
   /** Stores an object under a fresh name, and returns the name. It blocks. */
   String upload(byte[] contents) {

@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import io.varve.base.Suspects;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
 import io.varve.input.RecordReader;
@@ -36,9 +37,11 @@ final class ChunkDecoder {
   private final TableSchema schema;
   private final Executor helpers;
   private final int threads;
+  private final SuspectRecords suspects;
   private final List<RecordReader> readers = new ArrayList<>();
 
-  ChunkDecoder(TableSchema schema, Executor helpers, int threads) {
+  ChunkDecoder(TableSchema schema, Executor helpers, int threads, SuspectRecords suspects) {
+    this.suspects = suspects;
     this.schema = schema;
     this.helpers = helpers;
     this.threads = threads;
@@ -94,6 +97,13 @@ final class ChunkDecoder {
   }
 
   private Optional<Slice> parse(List<SourceRecord> records, RecordReader reader) {
+    try (Suspects.Cursor<SourceRecord> cursor = suspects.follow()) {
+      return parse(records, reader, cursor);
+    }
+  }
+
+  private Optional<Slice> parse(
+      List<SourceRecord> records, RecordReader reader, Suspects.Cursor<SourceRecord> cursor) {
     long room = SPARE_BYTES + (long) CELL_BYTES * schema.columns().size() * records.size();
     for (SourceRecord record : records) {
       room += (long) GROWTH * record.value().length;
@@ -104,7 +114,9 @@ final class ChunkDecoder {
         var _ = reader.finish();
         return Optional.empty();
       }
-      String problem = addRow(record, reader);
+      cursor.moveTo(record);
+      String blame = suspects.blameOf(record);
+      String problem = blame != null ? blame : addRow(record, reader);
       if (problem != null) {
         byte[] kept =
             record.size() > BatchReader.MAX_ROW_BYTES

@@ -39,6 +39,7 @@ final class PartitionReader {
 
   private final TaskChannel channel;
   private final RecordSource source;
+  private final SuspectRecords suspects;
   private final Consumer<Outcome.TaskStarted> onPositions;
   private final Set<Integer> stopped = new HashSet<>();
 
@@ -53,10 +54,14 @@ final class PartitionReader {
 
   /** {@code onPositions} hears the committed offsets whenever the topic has been looked up. */
   PartitionReader(
-      TaskChannel channel, RecordSource source, Consumer<Outcome.TaskStarted> onPositions) {
+      TaskChannel channel,
+      RecordSource source,
+      SuspectRecords suspects,
+      Consumer<Outcome.TaskStarted> onPositions) {
     this.onPositions = onPositions;
     this.channel = channel;
     this.source = source;
+    this.suspects = suspects;
   }
 
   /**
@@ -158,7 +163,9 @@ final class PartitionReader {
 
   private void onFetch(Fetch fetch, Consumer<Records> then) {
     String unread =
-        fetch instanceof Records records ? shown.beyond(next).whyUnreadable(records) : null;
+        fetch instanceof Records records
+            ? shown.beyond(next).whyUnreadable(records, suspects)
+            : null;
     if (unread != null) {
       retry(new VarveException(ErrorCode.UNAVAILABLE, unread), () -> read(then));
       return;

@@ -141,7 +141,9 @@ final class RejectRewriter {
     List<RejectFile> inputs = sound.stream().map(Loaded::file).toList();
     List<RejectedRecord> records = recordsOf(sound);
     TableSchema schema = table.schema();
-    ChunkDecoder decoder = new ChunkDecoder(schema, Runnable::run, 1);
+    ChunkDecoder decoder =
+        new ChunkDecoder(
+            schema, Runnable::run, 1, new SuspectRecords(env.suspects(), table.id(), stream));
     var schemas =
         new ReplaySchemas(
             Objects.requireNonNull(table.stream(stream)),

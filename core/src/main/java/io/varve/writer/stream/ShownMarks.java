@@ -49,14 +49,22 @@ record ShownMarks(Map<Integer, LogPosition> marks) {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** No cut passes a record without a schema before it is committed, so each of these had one. */
-  @Nullable String whyUnreadable(Records records) {
+  /**
+   * No cut passes a record that is blamed or has no schema before it is committed, so each of these
+   * was read.
+   */
+  @Nullable String whyUnreadable(Records records, SuspectRecords suspects) {
     return owedOf(records)
-        .filter(SourceRecord::lacksSchema)
+        .filter(record -> record.lacksSchema() || suspects.blameOf(record) != null)
         .findFirst()
         .map(record ->
-            "Queries have shown the record at offset %d of partition %d, so the stream waits for its %s."
-                .formatted(record.offset(), record.partition(), record.problem()))
+            "Queries have shown the record at offset %d of partition %d, so the stream waits%s."
+                .formatted(
+                    record.offset(),
+                    record.partition(),
+                    record.lacksSchema()
+                        ? " for its " + record.problem()
+                        : " before it tries again: " + suspects.blameOf(record)))
         .orElse(null);
   }
 

@@ -77,6 +77,7 @@ public final class StreamTask {
   private final boolean inherits;
   private final TaskLimits limits;
   private final Executor helpers;
+  private final SuspectRecords suspects;
   private final TaskChannel channel;
   private final PartitionReader reader;
   private final Committer committer;
@@ -129,9 +130,10 @@ public final class StreamTask {
     inherits = task.inherits();
     schema = table.schema();
     helpers = env.background();
-    decoder = new ChunkDecoder(schema, helpers, limits.threads());
+    suspects = new SuspectRecords(env.suspects(), table.id(), stream);
+    decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects);
     channel = new TaskChannel(task.id(), task.error(), loop, env.metadata());
-    reader = new PartitionReader(channel, source, this::takePositions);
+    reader = new PartitionReader(channel, source, suspects, this::takePositions);
     committer = new Committer(channel, env);
     meters = new TaskMeters(env.metrics(), table.name(), task);
     live = new LiveLog(loop, limits.pollHold());
@@ -170,7 +172,7 @@ public final class StreamTask {
     channel.execute(() -> {
       if (!schema.equals(table.schema())) {
         schema = table.schema();
-        decoder = new ChunkDecoder(schema, helpers, limits.threads());
+        decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects);
       }
       Task own = table.task(channel.task());
       confirm(own);
@@ -395,7 +397,8 @@ public final class StreamTask {
     long passed = offsets.advance(records);
     if (open.rejected() > 0
         && !open.holdsCut()
-        && records.records().stream().anyMatch(SourceRecord::lacksSchema)) {
+        && records.records().stream()
+            .anyMatch(record -> record.lacksSchema() || suspects.blameOf(record) != null)) {
       holdCut(open);
     }
     reportCut();
@@ -407,8 +410,8 @@ public final class StreamTask {
   }
 
   /**
-   * An heir cannot tell a record whose schema was missing from one whose row was shown. So no cut
-   * passes the former before its commit, which comes soon.
+   * An heir cannot tell a record that was blamed, or lacked its schema, from one whose row was
+   * shown. So no cut passes the former before its commit, which comes soon.
    */
   private void holdCut(Generation generation) {
     generation.holdCut();

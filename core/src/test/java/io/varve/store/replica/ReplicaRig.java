@@ -1,6 +1,7 @@
 package io.varve.store.replica;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.api.LiveApi;
@@ -152,6 +153,7 @@ abstract class ReplicaRig implements Rpc {
             1,
             LivePace.USUAL,
             new SlotMeter(),
+            Suspects.none(),
             bounds);
     var cache = new SegmentCache(copies, loop, loop, ROOMY);
     var storage = new StorageReads(env, () -> true, () -> {});

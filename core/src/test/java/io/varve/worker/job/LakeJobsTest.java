@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
+import io.varve.base.Suspects;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.BackfillRequest;
@@ -154,6 +155,37 @@ final class LakeJobsTest {
     once(step, () -> rig.done(new Command.CancelJob(job)));
 
     assertLeavesNothing(job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneThatIsBlamedForAWorkersDeath(boolean blameComesFirst) {
+    fill();
+    long job = export("SELECT * FROM t", null);
+    once(
+        "publish _SUCCESS",
+        () -> {
+          List<String> names =
+              rig.suspects()
+                  .flatMap(each -> each.sample().stream())
+                  .map(Suspects.Suspect::name)
+                  .toList();
+          Runnable blame =
+              () ->
+                  rig.suspects()
+                      .forEach(each -> each.blame(names, "worker-9", Suspects.BLAMED_FOR));
+          rig.heavyStep = Duration.ofSeconds(1);
+          rig.loop.schedule(Duration.ofMillis(blameComesFirst ? 0 : 500), blame);
+          rig.done(new Command.CloseSession(rig.timeline().job(job).session()));
+        });
+
+    assertLeavesNothing(job);
+    assertThat(rig.timeline().job(job).error())
+        .contains("worker-9 ran out of memory", "job " + job);
+    assertThat(rig.timeline().job(job).attempts()).isEqualTo(2);
+    rig.loop.run(10_000);
+    assertThat(rig.suspects()).allSatisfy(each -> assertThat(each.sample()).isEmpty());
+    succeeds(export("SELECT * FROM t", null));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.varve.writer.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Suspects;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.util.List;
@@ -22,7 +23,12 @@ final class ChunkDecoderTest {
     List<SourceRecord> records = ids().mapToObj(ChunkDecoderTest::record).toList();
 
     DecodedRecords chunk =
-        new ChunkDecoder(new WriterRig(1).table().schema(), threads, 3).decode(records, 0);
+        new ChunkDecoder(
+                new WriterRig(1).table().schema(),
+                threads,
+                3,
+                new SuspectRecords(Suspects.none(), 1, "s"))
+            .decode(records, 0);
 
     assertThat(helpers).hasValue(2);
     LongStream byHour =

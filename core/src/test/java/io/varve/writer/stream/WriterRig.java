@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.varve.base.Suspects;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LiveApi.LivePoll;
@@ -59,6 +60,7 @@ public final class WriterRig {
   public final FakeMetadata meta = new FakeMetadata(loop);
   public final MemoryObjectStore objects = new MemoryObjectStore(loop);
   final FakeTopic topic;
+  final Suspects suspects = new Suspects(loop, 1);
 
   /** Every task ever started. None is told of its end, so each lives on as a zombie. */
   final TreeMap<Long, StreamTask> tasks = new TreeMap<>();
@@ -137,7 +139,8 @@ public final class WriterRig {
         objects,
         meta,
         () -> ObjectKeys.of(own, ++uploads),
-        new SimpleMeterRegistry());
+        new SimpleMeterRegistry(),
+        suspects);
   }
 
   private void followTimeline() {

@@ -1,0 +1,202 @@
+package io.varve.base;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which of a node's running queries, jobs and records have allocated enough to be suspected
+ * if its heap runs out, and which are blamed because a node's did. Any thread may call it.
+ */
+public final class Suspects {
+  public static final Duration BLAMED_FOR = Duration.ofMinutes(10);
+
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  /**
+   * Some running work.
+   *
+   * @param name one word, which is the same on every node and holds nothing of users' data
+   * @param scan the id that a query's router gave this attempt, or 0
+   */
+  public record Suspect(String name, long scan) {}
+
+  private record Blame(String victim, long untilNanos) {}
+
+  private final Clock clock;
+  private final long suspiciousBytes;
+  private final Set<Watched> running = ConcurrentHashMap.newKeySet();
+  private final Map<String, Blame> blamed = new ConcurrentHashMap<>();
+  private volatile @Nullable Thread idleSampler;
+
+  public Suspects(Clock clock, long suspiciousBytes) {
+    this.clock = clock;
+    this.suspiciousBytes = suspiciousBytes;
+  }
+
+  /** One that never suspects anything. */
+  public static Suspects none() {
+    return new Suspects(Clock.SYSTEM, Long.MAX_VALUE);
+  }
+
+  /** {@code identity} is asked only once the work is suspect, and until it gives an answer. */
+  public Work watch(Supplier<@Nullable Suspect> identity) {
+    return add(new Work(identity));
+  }
+
+  /** For items that this thread takes one by one, and that are too many to measure each. */
+  public <T> Cursor<T> follow(Function<T, String> names) {
+    return add(new Cursor<>(names));
+  }
+
+  private <W extends Watched> W add(W watched) {
+    running.add(watched);
+    LockSupport.unpark(idleSampler);
+    return watched;
+  }
+
+  /** What is suspect now. It is for one thread, which should call it often. */
+  public Set<Suspect> sample() {
+    return running.stream()
+        .map(Watched::sample)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
+  }
+
+  /** Lets that thread rest while nothing runs. */
+  public void awaitWork() {
+    idleSampler = Thread.currentThread();
+    if (running.isEmpty()) {
+      LockSupport.park(this);
+    }
+    idleSampler = null;
+  }
+
+  public void blame(List<String> names, String victim, Duration time) {
+    names.forEach(name -> blamed.put(name, new Blame(victim, clock.nanos() + time.toNanos())));
+  }
+
+  public boolean blamesAny() {
+    if (!blamed.isEmpty()) {
+      blamed.values().removeIf(blame -> clock.nanos() - blame.untilNanos >= 0);
+    }
+    return !blamed.isEmpty();
+  }
+
+  /** The node whose death some work is blamed for, or null. */
+  public @Nullable String victimOf(String name) {
+    Blame blame = blamesAny() ? blamed.get(name) : null;
+    return blame == null ? null : blame.victim;
+  }
+
+  interface Watched {
+    @Nullable Suspect sample();
+  }
+
+  /** A thread, and what it had allocated at some moment. */
+  private record Mark(long thread, long bytes) {
+    long since() {
+      return THREADS.getThreadAllocatedBytes(thread) - bytes;
+    }
+  }
+
+  /** Work that runs in steps, on any threads, until it is closed. */
+  public final class Work implements Watched, AutoCloseable {
+    private final Supplier<@Nullable Suspect> identity;
+    private final List<Mark> steps = new ArrayList<>(1);
+    private long allocated;
+    private @Nullable Suspect suspect;
+
+    private Work(Supplier<@Nullable Suspect> identity) {
+      this.identity = identity;
+    }
+
+    public <T> T step(Supplier<T> step) {
+      Mark start =
+          new Mark(Thread.currentThread().threadId(), THREADS.getCurrentThreadAllocatedBytes());
+      synchronized (this) {
+        steps.add(start);
+      }
+      try {
+        return step.get();
+      } finally {
+        synchronized (this) {
+          steps.remove(start);
+          allocated += THREADS.getCurrentThreadAllocatedBytes() - start.bytes;
+        }
+      }
+    }
+
+    public Runnable asStep(Runnable task) {
+      return () ->
+          step(() -> {
+            task.run();
+            return task;
+          });
+    }
+
+    @Override
+    public @Nullable Suspect sample() {
+      if (suspect == null && allocated() >= suspiciousBytes) {
+        suspect = identity.get();
+      }
+      return suspect;
+    }
+
+    private synchronized long allocated() {
+      return allocated + steps.stream().mapToLong(Mark::since).sum();
+    }
+
+    @Override
+    public void close() {
+      running.remove(this);
+    }
+  }
+
+  /** An item is measured from the first sample that finds it. */
+  public final class Cursor<T> implements Watched, AutoCloseable {
+    private final long thread = Thread.currentThread().threadId();
+    private final Function<T, String> names;
+    private final AtomicReference<@Nullable T> current = new AtomicReference<>();
+    private @Nullable T sampled;
+    private Mark start = new Mark(thread, 0);
+
+    private Cursor(Function<T, String> names) {
+      this.names = names;
+    }
+
+    public void moveTo(T item) {
+      current.setRelease(item);
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // An equal item is another.
+    public @Nullable Suspect sample() {
+      T item = current.get();
+      if (item != sampled) {
+        sampled = item;
+        start = new Mark(thread, THREADS.getThreadAllocatedBytes(thread));
+      }
+      return item != null && start.since() >= suspiciousBytes
+          ? new Suspect(names.apply(item), 0)
+          : null;
+    }
+
+    @Override
+    public void close() {
+      running.remove(this);
+    }
+  }
+}

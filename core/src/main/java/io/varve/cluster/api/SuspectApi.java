@@ -1,0 +1,26 @@
+package io.varve.cluster.api;
+
+import io.varve.base.Since;
+import io.varve.rpc.Codec;
+import io.varve.rpc.Empty;
+import io.varve.rpc.Method;
+import java.util.List;
+
+/** How nodes tell each other of work that may fill a heap. See {@link io.varve.base.Suspects}. */
+public final class SuspectApi {
+  /** From a node that ran out of memory and is back, to the others of its role. */
+  @Since(5)
+  public static final Method<Blamed, Empty> BLAME =
+      new Method<>("node.blame", Codec.of(Blamed.class), Empty.CODEC);
+
+  /** From a store to every router, while the scan runs. */
+  @Since(5)
+  public static final Method<SuspectScan, Empty> SUSPECT_SCAN =
+      new Method<>("router.suspectScan", Codec.of(SuspectScan.class), Empty.CODEC);
+
+  public record Blamed(List<String> names, String victim, long forMillis) {}
+
+  public record SuspectScan(String store, long scan) {}
+
+  private SuspectApi() {}
+}
