@@ -26,6 +26,12 @@ but only after reading the rest of the log. In the expired case, the skipped rec
 When the last record cannot be compared, it asks Kafka for the first offset with a later time. If that lies in the span, the log has regrown, and the partition stops. This finds it as long as one regrown record before the position survives, with a later time.
 
 **Still left.** If none survives, Kafka holds no skipped record either. If their times are no later, as when producers set old times, only a fingerprint of every record could tell. The search also says nothing if a record from before the span has a later time.
+
+**Why no bounded fix exists.** Compaction may leave any single one of the records that were read. Say that one is left, at offset *k*, with the old epoch and an old time. The stream must go on if it has read that record, and stop if it has not.
+Kafka answers alike in both cases, so only the stream's memory can decide, and it must be able to do so for every *k*. That takes a fingerprint for each offset, kept for as long as the topic keeps a key, which is for ever.
+At 300,000 records a second, four bytes each are 100 GB of metadata a day. Fingerprints of the latest batches would only move the limit, and the table cannot serve, since its rows have no offsets and may be replaced.
+A dead writer's live rows are different: a fingerprint in each cut would show that such a log has replaced them. That was not tried. Those rows were not acknowledged, and Kafka has lost them too.
+
 Replicas that are compacted to different degrees could cause a false stop, with times out of order. A reset ends it.
 
 **Tests.** `KafkaConnectionTest`, `KafkaFailoverTest`, `FetchedLogTest`, `PartitionCursorTest` and `OffsetsTest`. `aLogThatHasRegrownIsNoticedThoughCompaction…` is marked.

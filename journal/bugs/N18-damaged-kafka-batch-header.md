@@ -25,6 +25,16 @@ Producers set those times, so where they are equal or out of order, no request t
 **Third fix.** We tried that idea, with the spans of [K3](K3-log-regrows-under-same-epoch.md). No reply spans two files, so only a gap before a reply is searched by time, at one request for each such reply. It finds the batch if it has a later time than all before it,
 and its false offset lies among those read. It was tested against a model of the broker's search only. Otherwise the damage stays hidden, as shown above.
 
+**Why no other request helps.** Compare the damaged log with one in which compaction has removed that batch, where the stream must go on.
+
+| Request | Why both logs answer alike |
+| --- | --- |
+| Fetch, at any offset | It never returns the batch, as shown above. |
+| Offsets by time | With no later time than those before it, the batch is never the first match. |
+| Earliest and latest offsets, epochs' ends | They come from files' names and checkpoints. |
+| Producers' sequence numbers | Compaction leaves the same holes in them. |
+| The log's size on disk | It does differ. But it takes a permission on the whole cluster, and a read of the whole log while the cleaner stands still. |
+
 A stream that may not read the topic's settings used to pass all gaps in silence. It now stalls at one, and names the permission and `allow.offset.gaps`.
 
 **Tests.** `WithheldTest`, `FetchedLogTest`, `PartitionCursorTest` and `KafkaConnectionTest.aDamagedHeaderHoldsUpItsPartitionAlone`. `aLoweredOffsetIsFoundAtTheStartOfABrokersFile` is marked.
