@@ -42,6 +42,17 @@ public record Cuts(NavigableSet<Long> positions, long frozenThrough) {
     return job != null && (job.spec().kind().edits() || job.spec().mode() == JobSpec.Mode.FINAL);
   }
 
+  /**
+   * Workers also keep these apart. The catalog need not, as such a backfill looks before it cuts.
+   */
+  public Cuts andThoseOf(List<WaitingBackfill> backfills, Bucket bucket) {
+    NavigableSet<Long> more = new TreeSet<>(positions);
+    backfills.stream()
+        .filter(backfill -> backfill.interval().contains(bucket.start()))
+        .forEach(backfill -> more.add(backfill.id()));
+    return new Cuts(more, frozenThrough);
+  }
+
   public boolean freezes(Entry entry) {
     return entry.lastCommit() <= frozenThrough;
   }

@@ -83,6 +83,16 @@ final class BrokenRulesTest {
         "timeline/catalog/LockRules",
         "exportedAt == null ? id : exportedAt",
         "id"),
+    OVERWRITE_HIDES_WHAT_CAME_WHILE_IT_WAITED(
+        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+        "timeline/catalog/JobRules",
+        "backfill.hasLaterAppendsIn(table)",
+        "backfill.id() < 0"),
+    OVERWRITE_HIDES_WHAT_ANOTHER_REPLACE_READ_MEANWHILE(
+        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+        "timeline/catalog/BackfillRules",
+        "backfill.interval().overlaps(locked)",
+        "backfill.id() < 0"),
     RULE_5_A_JOB_THAT_STARTS_AGAIN_TAKES_A_NEW_CUT(
         Promise.NO_ANSWER_MIXES_VERSIONS,
         "timeline/JobSpec",
@@ -277,6 +287,9 @@ final class BrokenRulesTest {
     }
 
     long firstSeed() {
+      if (name().startsWith("OVERWRITE")) {
+        return Simulation.FIRST_LAKE_SEED + Simulation.OVERWRITING;
+      }
       if (name().startsWith("SETBACK_ASIDE")) {
         return Simulation.FIRST_MISLAYING_SEED;
       }

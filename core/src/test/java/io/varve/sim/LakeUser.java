@@ -82,7 +82,10 @@ final class LakeUser {
             new BackfillGuards.Allowed(true, Set.of("k", "tag")),
             false);
     return spec(
-        replace == 0 ? JobSpec.Kind.LOAD : JobSpec.Kind.BACKFILL, request, interval, replace);
+        interval.equals(Interval.NONE) ? JobSpec.Kind.LOAD : JobSpec.Kind.BACKFILL,
+        request,
+        interval,
+        replace);
   }
 
   private void export() {

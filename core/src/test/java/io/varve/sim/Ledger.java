@@ -36,6 +36,7 @@ final class Ledger {
   private final List<Row> rows = new ArrayList<>();
   private final Map<Long, Correction> byRequest = new HashMap<>();
   private final Map<Long, Correction> byJob = new HashMap<>();
+  final Overwrites overwrites = new Overwrites();
   private final Map<Long, Long> firstLocks = new HashMap<>();
   private final Map<Long, Long> undosByJob = new HashMap<>();
   private final Map<Long, Command.SubmitJob> lakeJobs = new HashMap<>();
@@ -215,6 +216,9 @@ final class Ledger {
   /** Users go by the first lock that a job shows, however often it starts again. */
   private Replace attempt(long lock, long job) {
     Correction correction = requireNonNull(byJob.get(job));
+    if (correction.kind() == JobSpec.Kind.BACKFILL) {
+      return new Replace(correction, job);
+    }
     long cut = firstLocks.computeIfAbsent(job, _ -> lock);
     if (cut != lock && correction.kind() != JobSpec.Kind.COMPACT) {
       world.count("corrections that start again");
@@ -229,7 +233,13 @@ final class Ledger {
       replaceCommits.add(commit);
     }
     if (repeats != null) {
-      repeats.replace(commit, lock, replace.correction, replace.cut);
+      repeats.replace(
+          commit,
+          lock,
+          replace.correction,
+          replace.correction.kind() == JobSpec.Kind.BACKFILL
+              ? overwrites.shownCut(replace.cut)
+              : replace.cut);
       return;
     }
     for (Row row : rows) {

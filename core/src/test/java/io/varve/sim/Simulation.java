@@ -32,6 +32,9 @@ final class Simulation {
   /** In the upper half of those, seals also find sealed files missing for a while. */
   static final long FIRST_MISLAYING_SEED = 15L << 47;
 
+  /** With this added to a seed that uses the lake, backfills also overwrite hours. */
+  static final long OVERWRITING = 1L << 46;
+
   private static final int GRACE_TICKS = 31;
 
   private final World world;
@@ -137,9 +140,11 @@ final class Simulation {
           && job.attempts() < 10
           && !revoked
           && !overtaken
-          && !erased) {
+          && !erased
+          && !cluster.ledger.overwrites.excuses(job)) {
         world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, "job failed: " + job);
       }
+      Overwrites.count(world, job);
       if (job.upgraded() > 0) {
         world.count("jobs that upgraded pending segments");
       }

@@ -87,6 +87,18 @@ final class SimulationTest {
         .containsKeys("loads", "backfills from the lake", "exports", "exports that started again");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {Simulation.FIRST_LAKE_SEED, Simulation.FIRST_UNIQUE_SEED})
+  void everyPromiseHoldsWhileBackfillsWaitToOverwriteHours(long first) {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    Seeds.Report report = Seeds.run(first + Simulation.OVERWRITING, 150);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally())
+        .containsKeys(
+            "overwrites", "overwrites that cut at their request", "overwrites that were overtaken");
+  }
+
   @Test
   void everyPromiseHoldsInAUniqueTableThatIsSentRepeats() {
     assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");

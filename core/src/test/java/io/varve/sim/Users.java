@@ -49,6 +49,9 @@ final class Users {
     if (LakeUser.isIn(world)) {
       repeat(1_000, lake::act);
     }
+    if ((Math.abs(world.seed) & Simulation.OVERWRITING) != 0) {
+      repeat(2_000, () -> cluster.ledger.overwrites.submitTo(cluster));
+    }
     setbacks = new Setbacks(cluster);
     if (Setbacks.areIn(world)) {
       repeat(world.oneOf(List.of(100, 300)), setbacks::act);

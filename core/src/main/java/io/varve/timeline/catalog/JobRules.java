@@ -7,6 +7,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.WaitingBackfill;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 
@@ -23,6 +24,7 @@ final class JobRules {
   private final FlushRules flushes;
   private final JobRecords records;
   private final RequestIdRules requestIds;
+  private final BackfillRules backfills;
 
   JobRules(
       State state,
@@ -35,6 +37,7 @@ final class JobRules {
     this.flushes = flushes;
     this.records = records;
     this.requestIds = requestIds;
+    backfills = new BackfillRules(state, records);
   }
 
   Outcome submit(Command.SubmitJob command) {
@@ -54,6 +57,9 @@ final class JobRules {
           Job.countUnfinished(state.jobs, spec.askedBy()) + 1,
           JobSpec.MAX_OF_A_READER,
           "unfinished exports of this token");
+    }
+    if (state.rules.since(Rules.V5) && WaitingBackfill.isOne(spec, table)) {
+      locks.keepPositions(table, AsideRules.whyNoPositions(table, spec.interval()) == null, 0);
     }
     queue(spec);
     if (spec.locksHours()) {
@@ -91,19 +97,33 @@ final class JobRules {
     }
     ReplaceLock idle = state.locks.find(job.lock());
     if (idle == null && job.lock() != 0 && job.spec().keepsCut() && state.rules.since(Rules.V4)) {
-      String why = "its lock ended before the upgrade, and its cut was not kept: submit it again";
-      fail(job, why);
-      // Returned and not thrown, because the failure must stay.
-      return Refusal.conflict("Job " + id + " has failed: " + why).outcome();
+      return failAtClaim(
+          job, "its lock ended before the upgrade, and its cut was not kept: submit it again");
     }
     if (idle != null && new LakeRules(state).hasLostItsCommit(job, idle)) {
       locks.remove(idle);
       idle = null;
     }
-    state.jobs = state.jobs.with(job.claimed(session, state.commit, idle != null));
+    WaitingBackfill backfill = backfills.waiting(job);
+    TableView table = state.table(job.spec().table());
+    if (backfill != null && backfill.hasLaterAppendsIn(table)) {
+      if (!backfills.canCut(backfill, table)) {
+        return failAtClaim(job, BackfillRules.OVERTAKEN);
+      }
+      state.jobs = state.jobs.with(job.claimed(session, state.commit, id));
+      return locks.grantAsOfRequest(job);
+    }
+    state.jobs =
+        state.jobs.with(job.claimed(session, state.commit, idle == null ? 0 : job.lockCommit()));
     return idle == null
         ? locks.grant(job.spec().table(), job.spec().locked(), null, id, 0)
         : locks.handOn(idle);
+  }
+
+  /** The refusal is returned and not thrown, because the failure must stay. */
+  private Outcome failAtClaim(Job job, String why) {
+    fail(job, why);
+    return Refusal.conflict("Job " + job.id() + " has failed: " + why).outcome();
   }
 
   Outcome progress(long lock, double fraction) {

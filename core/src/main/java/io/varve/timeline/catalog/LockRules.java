@@ -122,10 +122,24 @@ final class LockRules {
     }
     long id = state.commit;
     add(table, interval, exportedAt == null ? id : exportedAt, job, leaseMillis);
-    var positions = LockPositions.of(state.rules, id, table, TakeBackRules.sealedBook(state, name));
-    keep((misplaced == null ? positions : positions.withoutStreams()).reading(retainedFor(job)));
+    keepPositions(table, misplaced == null, job);
     state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();
+  }
+
+  /** Records those of this commit. */
+  void keepPositions(TableView table, boolean ofStreamsToo, long job) {
+    String name = table.name();
+    var positions =
+        LockPositions.of(state.rules, state.commit, table, TakeBackRules.sealedBook(state, name));
+    keep((ofStreamsToo ? positions : positions.withoutStreams()).reading(retainedFor(job)));
+  }
+
+  /** Gives a job its first lock as if it had held an idle one since its request. */
+  Outcome grantAsOfRequest(Job job) {
+    Timeline first = Timeline.ofTables(job.id(), state.nextId, state.tables);
+    state.pinned = state.pinned.with(first);
+    return lockAfter(first, job.spec().table(), job.spec().interval(), job.id());
   }
 
   private @Nullable Map<String, Long> retainedFor(long id) {
@@ -158,15 +172,18 @@ final class LockRules {
     Timeline first = Objects.requireNonNull(state.pinned.find(idle.cut()));
     remove(idle);
     state.pinned = state.pinned.with(withMergedInput(first, idle));
+    return lockAfter(first, idle.table(), idle.interval(), idle.job());
+  }
+
+  private Outcome lockAfter(Timeline first, String name, Interval interval, long job) {
     List<TableView> others =
         state.tables.stream().filter(table -> first.table(table.name()) == null).toList();
     state.pinned = state.pinned.with(Timeline.ofTables(state.commit, state.nextId, others));
-    TableView table =
-        Objects.requireNonNullElse(first.table(idle.table()), state.table(idle.table()));
+    TableView table = Objects.requireNonNullElse(first.table(name), state.table(name));
     long backdated = state.rules.since(Rules.V5) ? EVERY_TABLE : table.id();
     state.backdatedLocks =
-        state.backdatedLocks.with(state.commit, backdated, new Outcome.Done(idle.cut()));
-    add(table, idle.interval(), idle.cut(), idle.job(), 0);
+        state.backdatedLocks.with(state.commit, backdated, new Outcome.Done(first.commit()));
+    add(table, interval, first.commit(), job, 0);
     return state.done();
   }
 
@@ -188,6 +205,7 @@ final class LockRules {
   }
 
   private void add(TableView table, Interval interval, long cut, long job, long leaseMillis) {
+    new BackfillRules(state, jobs).overtake(table, interval);
     long id = state.commit;
     state.locks =
         state.locks.with(

@@ -3,8 +3,10 @@ package io.varve.worker.merge;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Cuts;
 import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.WaitingBackfill;
 import io.varve.worker.env.Capacity;
 import io.varve.worker.env.Grouping;
 import io.varve.worker.env.Run;
@@ -51,6 +53,7 @@ final class TableMerges {
   private final MergePace pace;
   private TableView table;
   private Timeline timeline = Timeline.EMPTY;
+  private List<WaitingBackfill> backfills = List.of();
 
   /** Appends through this commit have had their turn. */
   private long dueThrough;
@@ -78,6 +81,7 @@ final class TableMerges {
         next.schema().equals(table.schema()) && next.width().stored() == table.width().stored();
     TableView earlier = alike ? table : table.withBuckets(List.of());
     table = next;
+    noteJobs(whole.jobs());
     timeline = whole;
     boolean[] appended = {false};
     next.forEachChangedBucket(
@@ -199,7 +203,14 @@ final class TableMerges {
   }
 
   private List<List<Entry>> sidesOf(Bucket bucket) {
-    return Cuts.of(timeline, table, bucket).sides(bucket);
+    return Cuts.of(timeline, table, bucket).andThoseOf(backfills, bucket).sides(bucket);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Most commits leave the very same list.
+  private void noteJobs(List<Job> jobs) {
+    if (jobs != timeline.jobs()) {
+      backfills = WaitingBackfill.of(jobs, table);
+    }
   }
 
   /** Such rows are about to be hidden, so only their appends are worth merging. */

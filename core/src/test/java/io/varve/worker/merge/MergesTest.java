@@ -9,6 +9,7 @@ import io.varve.segment.SegmentSummary;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Width;
 import io.varve.timeline.command.Command;
@@ -244,6 +245,35 @@ class MergesTest {
     rig.loop.run(5000);
     assertThat(rig.entries()).hasSize(2).noneMatch(Entry::appended);
     rig.done(new Command.AbortReplace(lock, "given up", false));
+    rig.loop.run(5000);
+    assertThat(rig.entries()).hasSize(1);
+  }
+
+  @Test
+  void soAreTheyOnEachSideOfAWaitingBackfillsRequest() {
+    rig.append(10, 0);
+    rig.append(10, 0);
+    rig.done(new Command.LockReplace(1, Rig.TABLE, Rig.hours(1, 2), null, Duration.ofHours(1)));
+    var spec =
+        new JobSpec(
+            Rig.TABLE,
+            Rig.hours(0, 2),
+            "request",
+            null,
+            JobSpec.Kind.BACKFILL,
+            JobSpec.Mode.COMMIT,
+            null,
+            null,
+            null,
+            List.of());
+    long job = rig.done(new Command.SubmitJob(2, spec.awaitingStreams(true)));
+    rig.startWorker();
+    rig.append(10, 0);
+    rig.append(10, 0);
+
+    rig.loop.run(5000);
+    assertThat(rig.entries()).hasSize(2).noneMatch(Entry::appended);
+    rig.done(new Command.CancelJob(job));
     rig.loop.run(5000);
     assertThat(rig.entries()).hasSize(1);
   }

@@ -1,0 +1,55 @@
+package io.varve.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.base.Interval;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user who overwrites hours with a file that has no rows. Exactly the rows that were committed
+ * before the request must go, however long the job waits.
+ */
+final class Overwrites {
+  private @Nullable Cluster cluster;
+
+  void submitTo(Cluster target) {
+    cluster = target;
+    int from = target.world.between(0, Table.HOURS - 1);
+    Interval hours = Table.hours(from, target.world.between(from + 1, Table.HOURS));
+    long request =
+        target.ledger.intend(
+            new Correction(hours, 0, 1, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT));
+    JobSpec job = LakeUser.reading(target, "overwrite" + request, List.of("\n"), hours, 0);
+    LakeUser.submit(target, request, job.awaitingStreams(!Repeats.areIn(target.world)), _ -> {});
+  }
+
+  /** A unique table's backfill that is overtaken, with no append meanwhile, cuts at its lock. */
+  long shownCut(long job) {
+    return requireNonNull(requireNonNull(cluster).meta.timeline().job(job)).lockCommit();
+  }
+
+  /** Such a job may fail before its first lock. */
+  boolean excuses(Job failed) {
+    return isOne(failed)
+        && failed.attempts() == 0
+        && String.valueOf(failed.error()).matches("rows were appended .*|" + Job.ERASED_ERROR);
+  }
+
+  static void count(World world, Job job) {
+    if (isOne(job)) {
+      world.count(
+          job.state() == Job.State.FAILED
+              ? "overwrites that were overtaken"
+              : job.lockCommit() == job.id()
+                  ? "overwrites that cut at their request"
+                  : "overwrites");
+    }
+  }
+
+  private static boolean isOne(Job job) {
+    return job.spec().kind() == JobSpec.Kind.BACKFILL && job.spec().locksHours();
+  }
+}

@@ -1,0 +1,23 @@
+# L39: a queued backfill discarded the rows that came while it waited
+
+**Found by** an independent tester, which was a model.
+
+**How it showed.** A lake backfill of a day waited behind a lock on one of its hours. A hundred events of that day came through Kafka meanwhile. The job succeeded, and they were gone, though the manual says that they are added.
+
+**Cause.** A job cuts at its first lock. That is right for SQL, which reads its input then. A backfill's files are fixed by its request, which may be days earlier. Even one that waits for nothing takes its lock about a second later.
+
+**Fix.** Under version 5 of the rules, such a job cuts at its request if rows have been appended since. Workers keep their merges on either side of that commit. If another replace reads those rows first,
+they can no longer be told apart, and the backfill fails with nothing changed.
+
+| Option | Verdict |
+| --- | --- |
+| Fail whenever rows came meanwhile | No backfill of an hour that still gets events would ever succeed. |
+| Take an idle lock at the request | It cannot be had while another lock overlaps, which is the usual reason to wait. |
+| Cut where the request's flush ends | Several flushes can end in one commit, and a pinned timeline is filed under its cut. |
+| Cut at the request's own commit | **Chosen.** The router has by then waited for the streams to commit all that Kafka held. |
+
+**Left as it was.** With `"caughtUp": false` the router does not wait, so rows that were live at the request commit after it, and the files may hold them. Such a backfill still replaces all that its hours hold at its lock.
+
+**Tests.** `BackfillRulesTest`, `MergesTest`, and the simulation's `Overwrites`, with two broken rules. It passed 1,200 seeds each for a plain and a unique table.
+
+**Cost.** A backfill can now fail because it was overtaken. In the simulation, where another replace comes every second or two, a little over a third do.
