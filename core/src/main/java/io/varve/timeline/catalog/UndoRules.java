@@ -169,7 +169,9 @@ final class UndoRules {
             + commit
             + " of table "
             + table
-            + " cannot be undone: its undoFor has passed, or it was no replace, retention step or"
+            + " cannot be undone: its undoFor has passed,"
+            + (state.rules.since(Rules.V5) ? " it changed no rows," : "")
+            + " or it was no replace, retention step or"
             + " drop. The table's history lists those that can");
   }
 
