@@ -16,6 +16,8 @@
 Refusing every boolean beside a number was rejected, since Druid's users write `flag = 1` and `flag > 0`. So was telling a column from a condition by the bound expression: a joined column
 becomes a `CASE` or not by the tables' sizes, and those must not decide what is refused.
 
+**The same slip with text.** MySQL reads `||` as `OR`. Here `s IS NULL || s <> 'a'` joins a boolean to a text, and is true of every row. Most such forms already failed on their types, and a write now refuses the others.
+
 **Left as it is.** `SET a = b = 0` stores whether `b` is 0, as in standard SQL. It cannot be told from `SET is_free = (spend = 0)`.
 
 **Test.** `SlipsTest`, of which 25 cases failed before the second fix.

@@ -15,6 +15,9 @@ import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.ColumnType;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -62,12 +65,25 @@ record SqlRequest(
                 value instanceof Number
                     ? wholeNumber(value)
                     : Times.parseOrFail(text, Times.zone(zone));
-            yield type.equalsIgnoreCase("DATE") ? Value.ofDate(time) : Value.ofTimestamp(time);
+            yield type.equalsIgnoreCase("DATE")
+                ? date(time, Times.zone(zone))
+                : Value.ofTimestamp(time);
           }
         };
       } catch (IllegalArgumentException | ArithmeticException e) {
         throw VarveException.badInput("The parameter '" + text + "' is not a " + type);
       }
+    }
+
+    /** With a time of day it would equal no date, and cutting that off could give another day. */
+    private static Value date(long time, ZoneId zone) {
+      Instant given = Instant.ofEpochMilli(time);
+      if (!LocalDate.ofInstant(given, zone).atStartOfDay(zone).toInstant().equals(given)) {
+        throw VarveException.badInput(
+            "The DATE parameter %s has a time of day in the zone %s: give it as in \"2027-01-05\", or as a TIMESTAMP"
+                .formatted(given, zone));
+      }
+      return Value.ofDate(time);
     }
 
     private static Value number(String text, boolean decimal) {

@@ -28,6 +28,8 @@ class SlipsTest {
         "__time >= CAST(2026-11-01 AS DATE)",
         "__time >= COALESCE(till, 2026-11-01)",
         "__time >= TIME_PARSE(2027-01-03)",
+        "__time >= MILLIS_TO_TIMESTAMP(2027-01-08)",
+        "TIMESTAMP_TO_MILLIS(__time) >= 2027-01-08",
         "CURRENT_DATE > 2026-11-01"
       })
   void aDateWithoutQuotesIsRefused(String filter) {
@@ -53,6 +55,7 @@ class SlipsTest {
         "n > 150 IS DISTINCT FROM 250",
         "n LIKE '1%' <> 5",
         "n IS NULL <> n",
+        "n BETWEEN 1 AND 2 NOT IN (SELECT n FROM t)",
         "n IN (SELECT a.n FROM t a JOIN t b ON a.n = b.n = 0)",
         "1767225600000 <= __time < 1767225700000"
       })
@@ -126,7 +129,8 @@ class SlipsTest {
         "DELETE FROM t WHERE __time >= DATE_TRUNC('day', 20270103)",
         "DELETE FROM t WHERE __time >= 20270102 + INTERVAL '1' DAY",
         "DELETE FROM t WHERE __time >= 1798999200 - INTERVAL '1' HOUR",
-        "DELETE FROM t WHERE __time >= (SELECT 2027-01-03)",
+        "DELETE FROM t WHERE __time >= (SELECT 20270103)",
+        "DELETE FROM t WHERE __time NOT IN (SELECT 20270103)",
         "UPDATE t SET till = 20261101",
         "REPLACE INTO t OVERWRITE ALL SELECT * FROM t WHERE __time < 20261101"
       })
@@ -143,7 +147,8 @@ class SlipsTest {
         "__time >= MILLIS_TO_TIMESTAMP(2014)",
         "__time >= '2001-11-01'",
         "__time >= MILLIS_TO_TIMESTAMP(2014) + INTERVAL '1' HOUR",
-        "n < 2026-11-01",
+        "n < 2026-110-1",
+        "'a' || n = 'a' || 100",
         "(n > 0) = TRUE",
         "(n > 0) = 'true'",
         "1 = (n > 0)",
@@ -155,6 +160,33 @@ class SlipsTest {
       })
   void whatIsMeantGoesOnWorking(String filter) {
     assertThat(tables.write("DELETE FROM t WHERE n = 100 AND " + filter)).isEqualTo("200 null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n < 2026-11-01",
+        "n > 2026/11/30",
+        "EXTRACT(EPOCH FROM __time) >= 2026-11-01",
+        "__time >= (SELECT 2027-01-03)",
+        "__time >= (SELECT MAX(d) FROM (SELECT 2027-01-03 AS d))"
+      })
+  void aWriteRefusesADateWithoutQuotesEvenBesideNoTime(String filter) {
+    assertThatThrownBy(() -> tables.write("DELETE FROM t WHERE " + filter))
+        .hasMessageContaining("A date needs quotes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n IS NULL || LOWER(n) <> '100'",
+        "LOWER(n) = '1' || n IS NOT NULL",
+        "LOWER(n) = '1' || REGEXP_LIKE(n, '0') = FALSE",
+        "LOWER(n) LIKE '1' || n IS NOT NULL"
+      })
+  void aWriteRefusesBarsThatStandForOr(String filter) {
+    assertThatThrownBy(() -> tables.write("DELETE FROM t WHERE " + filter))
+        .hasMessageContaining("write OR");
   }
 
   @Test

@@ -52,6 +52,19 @@ final class StrictWritesTest extends ApiSetting {
   }
 
   @Test
+  void aDateParameterHasNoTimeOfDay() throws IOException {
+    String body =
+        "{'query': 'SELECT ? AS v', 'parameters': [{'type': 'DATE', 'value': %s}], 'context': {'sqlTimeZone': 'America/Havana'}}";
+    assertRefused(400, "time of day", "POST /v1/sql", body.formatted("'2027-01-05T02:30'"));
+    assertRefused(400, "time of day", "POST /v1/sql", body.formatted(1799107200000L));
+    // The clocks skip the second day's midnight, and show the third's twice.
+    for (String day : List.of("2027-01-05", "2027-03-14", "2027-11-07")) {
+      assertThat(ok("POST /v1/sql", body.formatted("'" + day + "'")).at("/0/v").asString())
+          .startsWith(day);
+    }
+  }
+
+  @Test
   void aDefinitionWithAnUnquotedDateIsRefused() throws IOException {
     String definition = "{" + TIME + "," + COLUMNS + ", 'where': '__time >= 2026-11-01'}";
     assertRefused(400, "needs quotes", "PUT " + table, definition);

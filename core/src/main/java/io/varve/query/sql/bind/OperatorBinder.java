@@ -33,6 +33,7 @@ import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlPostfixOperator;
 import org.apache.calcite.sql.fun.SqlBetweenOperator;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlLikeOperator;
@@ -41,13 +42,15 @@ import org.apache.calcite.sql.fun.SqlLikeOperator;
 record OperatorBinder(ExprBinder exprs) {
   Expr bind(SqlCall call) {
     if (call.isA(SqlKind.BINARY_ARITHMETIC)
-        && call.getOperandList().stream()
-            .anyMatch(side -> side instanceof SqlCall inner && nameOf(inner).equals("||"))) {
+        && call.getOperandList().stream().anyMatch(OperatorBinder::isBars)) {
       // The parser reads a || b + c as (a || b) + c, and other databases the other way.
       throw SqlErrors.invalid(
           "Text from || cannot be an operand of "
               + nameOf(call)
               + ": put the arithmetic in parentheses, or CAST the text");
+    }
+    if (exprs.coercion().use() == Coercion.Use.WRITE && joinsConditionsByBars(call)) {
+      throw SqlErrors.invalid("|| joins texts: write OR between conditions, or else use CONCAT");
     }
     return switch (call.getKind()) {
       case AND -> Exprs.and(chain(call));
@@ -88,6 +91,27 @@ record OperatorBinder(ExprBinder exprs) {
       case INTERVAL -> throw IntervalBinder.misplaced();
       default -> other(call);
     };
+  }
+
+  /**
+   * How {@code a IS NULL || b = c} and {@code a = b || c IS NULL} parse. MySQL reads them as OR.
+   */
+  private static boolean joinsConditionsByBars(SqlCall call) {
+    if (isBars(call)) {
+      return isPostfix(call.operand(0));
+    }
+    return (isPostfix(call) || call.isA(SqlKind.BINARY_COMPARISON))
+        && call.operand(0) instanceof SqlCall first
+        && (first.isA(SqlKind.BINARY_COMPARISON) || first.getKind() == SqlKind.LIKE)
+        && isBars(first.operand(1));
+  }
+
+  private static boolean isBars(SqlNode node) {
+    return node instanceof SqlCall call && nameOf(call).equals("||");
+  }
+
+  private static boolean isPostfix(SqlNode node) {
+    return node instanceof SqlCall call && call.getOperator() instanceof SqlPostfixOperator;
   }
 
   static String nameOf(SqlCall call) {
@@ -171,7 +195,7 @@ record OperatorBinder(ExprBinder exprs) {
   }
 
   /** Whether an operator gives this boolean, so that it may be a side only by precedence. */
-  private static boolean isCondition(SqlNode node, Expr bound) {
+  static boolean isCondition(SqlNode node, Expr bound) {
     return bound.type() == BOOLEAN
         && node instanceof SqlCall call
         && !(call.getOperator() instanceof SqlFunction)
@@ -210,7 +234,7 @@ record OperatorBinder(ExprBinder exprs) {
 
   private Expr in(SqlCall call) {
     if (!(call.operand(1) instanceof SqlNodeList)) {
-      return new SubqueryBinder(exprs).in(operand(call, 0), call.operand(1));
+      return new SubqueryBinder(exprs).in(call.operand(0), call.operand(1));
     }
     List<Expr> sides = sides(call);
     return new Comparisons(exprs.coercion()).in(sides.getFirst(), sides.subList(1, sides.size()));
@@ -334,6 +358,13 @@ record OperatorBinder(ExprBinder exprs) {
   }
 
   private Expr arithmetic(Arithmetic.Op op, SqlCall call) {
-    return exprs.coercion().arithmetic(op, operand(call, 0), operand(call, 1));
+    Expr result = exprs.coercion().arithmetic(op, operand(call, 0), operand(call, 1));
+    if (call.operand(0) instanceof SqlCall start
+        && start.getKind() == call.getKind()
+        && Stream.concat(start.getOperandList().stream(), Stream.of(call.<SqlNode>operand(1)))
+            .allMatch(exprs.binding().literals()::isWrittenInteger)) {
+      new Slips(exprs.coercion()).checkWritten(result);
+    }
+    return result;
   }
 }

@@ -9,6 +9,7 @@ import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Lookup;
+import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.BoundQuery;
@@ -44,9 +45,18 @@ record SubqueryBinder(ExprBinder exprs) {
   /**
    * Null, and not false, if the operand is null or the subquery gives one, unless it has no rows.
    */
-  Expr in(Expr operand, SqlNode node) {
+  Expr in(SqlNode tested, SqlNode node) {
+    Expr operand = exprs.bind(tested);
     Relation values = oneColumn(node).asRelation(List.of());
     Expr column = Exprs.references(values.scope().exprs()).getFirst();
+    var slips = new Slips(exprs.coercion());
+    if (OperatorBinder.isCondition(tested, operand)) {
+      slips.checkBesideCondition(column, false);
+    }
+    Expr listed = values.scope().exprs().getFirst();
+    if (operand.type() == ColumnType.TIMESTAMP && Exprs.isOwnConstant(listed)) {
+      slips.checkAsTime(listed);
+    }
     Expr typed =
         Exprs.isNull(operand)
             ? Labels.like(column, exprs.coercion().cast(operand, column.type()))

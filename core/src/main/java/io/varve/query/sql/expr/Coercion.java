@@ -44,6 +44,7 @@ public record Coercion(String zone, Literals literals, Use use) {
 
   /** The time of a number that is known to be epoch milliseconds. */
   public Expr timeOf(Expr millis) {
+    new Slips(this).checkForDate(millis);
     return converted(cast(millis, LONG), TIMESTAMP);
   }
 

@@ -50,6 +50,20 @@ public record Slips(Coercion coercion) {
   }
 
   /**
+   * For arithmetic on three written numbers. A write takes none that reads as a year, month and
+   * day.
+   */
+  public void checkWritten(Expr arithmetic) {
+    if (coercion.use() == Coercion.Use.WRITE
+        && arithmetic instanceof Expr.Arithmetic(_, Expr.Arithmetic start, Expr day, _)
+        && hasSize(start.left(), 1900, 2199)
+        && hasSize(start.right(), 1, 12)
+        && hasSize(day, 1, 31)) {
+      checkForDate(arithmetic);
+    }
+  }
+
+  /**
    * For a value that is compared with the result of an operator such as {@code <}, BETWEEN or IN.
    *
    * @param chained whether it follows a comparison, where even 0 and 1 read as {@code 0 < x < 1}

@@ -163,7 +163,8 @@ public final class Lexer {
     } else if (c == '`' || (c == '/' && peek(1) == '/')) {
       throw SqlErrors.syntax(sql, at, "quote names with \" and start comments with --");
     } else if (c == '{') {
-      throw SqlErrors.syntax(sql, at, "JDBC's escapes are not supported: write plain SQL, such as DATE '2027-01-05'");
+      throw SqlErrors.syntax(
+          sql, at, "JDBC's escapes are not supported: write plain SQL, such as DATE '2027-01-05'");
     } else {
       depth += c == '(' ? 1 : c == ')' ? -1 : 0;
       if (depth > MAX_PARENTHESES) {
