@@ -106,13 +106,14 @@ public record Backfill(
           lockFile + " locks the table " + lock.table() + ", not " + table);
     }
     FileBatches batches = batchesFor(lock.interval());
+    var checked = new FileStamps(files);
     var _ = check(batches, _ -> {});
     try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
       if (!isOf(lock.toString(), log)) {
         begin(lock.toString(), batches, log);
       }
       if (lock.isHeld(api)) {
-        replace(lock, batches, log);
+        replace(lock, batches, checked, log);
       } else {
         explainEnd(lock, batches, log);
       }
@@ -122,6 +123,7 @@ public record Backfill(
   /** Takes a lock of its own. Rows that it would hide stop it, unless told to overwrite them. */
   public void over(Interval interval, Consent consent) {
     FileBatches batches = batchesFor(interval);
+    var checked = new FileStamps(files);
     RowsSum values = new RowsSum();
     long rows = check(batches, values::add);
     TableNow now = TableNow.of(api, table);
@@ -139,6 +141,9 @@ public record Backfill(
             now.id(),
             new EarlierBackfills.Given(
                 paths, FileBatches.size(files), bytes, rows, values.value()));
+    // These say the same to a machine that lacks the records.
+    var marks = new Marks(api, table, batches);
+    String mark = "backfill-" + Disk.digestOf(interval, rows, values.value());
     Path lockFile = stateOf.apply(paths.stream().sorted().toList());
     try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
       Lock lock = Lock.resume(api, lockFile, table, interval);
@@ -166,8 +171,14 @@ public record Backfill(
         }
         if (!consent.again()) {
           earlier.rowsLeft().ifPresent(guards(lock)::requireUnchanged);
+          if (marks.has(mark)) {
+            guards(lock).requireUnchanged(count -> marks.has(mark + "-" + count), "another number of rows");
+          }
         }
-        earlier.note(replace(lock, batches, log));
+        long stored = replace(lock, batches, checked, log);
+        earlier.note(stored);
+        marks.set(mark + "-" + stored);
+        marks.set(mark);
       } catch (VarveException failure) {
         if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus() && lock.isHeld(api)) {
           Lock.release(api, lock.id());
@@ -242,7 +253,7 @@ public record Backfill(
   }
 
   /** Gives the number of rows that were stored. */
-  private long replace(Lock lock, FileBatches batches, SentLog log) {
+  private long replace(Lock lock, FileBatches batches, FileStamps checked, SentLog log) {
     OptionalLong hidden = guards(lock).hiddenRows();
     guards(lock)
         .requireNothingLost(batches.survey(), allowed, column -> hiddenValues(lock, column));
@@ -269,6 +280,7 @@ public record Backfill(
                   }));
       sending.finish();
     }
+    checked.requireUnchanged();
     long commit = commit(lock, parts);
     long stored = storedRows(lock, rows.sum());
     output.result(

@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -38,7 +39,6 @@ final class FileLoad {
   private static final int BEGUN = 1;
   private static final int FINISHED = 2;
 
-  private static final Pattern EXPECTED_SEQ = Pattern.compile("expected seq is (\\d+)");
 
   /** What all the files of a command share. */
   record Job(
@@ -54,7 +54,11 @@ final class FileLoad {
       LongAdder added,
       LongAdder present,
       LongAdder repeated,
-      Map<String, Begun> byFirstRow) {}
+      Map<String, Begun> byFirstRow) {
+    Marks marks() {
+      return new Marks(api, table, batches);
+    }
+  }
 
   /** A file of which the table had nothing when this command came to it. */
   record Begun(Path file, String bytes, FirstRows firstRows) {}
@@ -103,13 +107,14 @@ final class FileLoad {
   /** The attempt that the table has rows of, or else a new one with the bytes named {@code own}. */
   private static Attempt attemptFor(Job job, LoadRecords records, String own) {
     Map<String, Boolean> asked = new HashMap<>();
-    Predicate<String> known = name -> asked.computeIfAbsent(name, _ -> nextSeq(job, name) > 0);
+    Predicate<String> known = name -> asked.computeIfAbsent(name, _ -> job.marks().nextSeq(name) > 0);
     Attempt found =
-        records.latest(it ->
-            known.test(lane(it.producer(), 0))
+        records.latest((it, sent) ->
+            // A restore during the attempt may have taken its first batches, and left later ones.
+            IntStream.range(0, Math.clamp(sent, 1, LANES)).anyMatch(lane -> known.test(lane(it.producer(), lane)))
                 && (it.receipt() == null || known.test(it.receipt())));
     if (found == null) {
-      found = records.latest(it -> known.test(it.producer() + CONTINUED));
+      found = records.latest((it, _) -> known.test(it.producer() + CONTINUED));
     }
     // Where these very bytes have lanes, going on with other lanes would add their rows again.
     if (found != null && (found.title().producer().equals(own) || !known.test(lane(own, 0)))) {
@@ -117,7 +122,7 @@ final class FileLoad {
     }
     Attempt begun = records.begin(own, job.batches().width());
     if (begun.title().receipt() != null) {
-      job.api().postRows(path(job, begun.title().receipt(), 0), job.batches().emptyBody());
+      job.marks().set(begun.title().receipt());
     }
     return begun;
   }
@@ -192,7 +197,7 @@ final class FileLoad {
   }
 
   private boolean wasContinued() {
-    long stage = nextSeq(job, producer + CONTINUED);
+    long stage = job.marks().nextSeq(producer + CONTINUED);
     if (stage == BEGUN) {
       throw new VarveException(
           ErrorCode.CONFLICT,
@@ -206,25 +211,8 @@ final class FileLoad {
 
   private void markContinued(int stage) {
     if (!producer.equals(ofTheseBytes)) {
-      String marker = ofTheseBytes + CONTINUED;
-      for (long seq = nextSeq(job, marker); seq < stage; seq++) {
-        job.api().postRows(path(job, marker, seq), job.batches().emptyBody());
-      }
+      job.marks().raise(ofTheseBytes + CONTINUED, stage);
     }
-  }
-
-  /** A batch that skips ahead is refused with the number that was expected. */
-  private static long nextSeq(Job job, String producer) {
-    try {
-      job.api().postRows(path(job, producer, Integer.MAX_VALUE), job.batches().emptyBody());
-    } catch (VarveException refusal) {
-      Matcher expected = EXPECTED_SEQ.matcher(refusal.getMessage());
-      if (expected.find()) {
-        return Long.parseLong(expected.group(1));
-      }
-      throw refusal;
-    }
-    throw new VarveException(ErrorCode.INTERNAL, "The cluster took a batch out of order");
   }
 
   private Batch measure(Batch batch) {
@@ -274,15 +262,13 @@ final class FileLoad {
   }
 
   private void mark(String start) {
-    if (nextSeq(job, markerOf(start)) == 0) {
-      job.api().postRows(path(job, markerOf(start), 0), job.batches().emptyBody());
-    }
+    job.marks().set(markerOf(start));
   }
 
   private final class Loads implements FirstRows.Table {
     @Override
     public boolean isMarked(String mark) {
-      return nextSeq(job, markerOf(mark)) > 0;
+      return job.marks().nextSeq(markerOf(mark)) > 0;
     }
 
     @Override
@@ -342,7 +328,7 @@ final class FileLoad {
             || first.repeatsNarrowerRowsOf(loads);
     if ((known || (job.label().isEmpty() && rival == null && first.mayRepeatUnmarkedRowsOf(loads)))
         // Another command may have begun with these very bytes meanwhile.
-        && nextSeq(job, lane(producer, 0)) == 0) {
+        && job.marks().nextSeq(lane(producer, 0)) == 0) {
       throw repeats(
           known
               ? "it begins with the same rows as a file that was loaded before, so they would"
@@ -364,17 +350,17 @@ final class FileLoad {
 
   private boolean isInTable(int index) {
     if (index == 0 || (index < LANES && nextSeqs[0] > 0)) {
-      nextSeqs[index] = nextSeq(job, lane(producer, index));
+      nextSeqs[index] = job.marks().nextSeq(lane(producer, index));
     }
     return index / LANES < nextSeqs[index % LANES];
   }
 
   /**
    * A batch that was sent from elsewhere is sent again, for the cluster to compare before the log
-   * vouches for it. Of the same bytes, the first shows whether they were cut in another way.
+   * vouches for it. Of the same bytes, the first and each one before a gap show whether they were cut in another way.
    */
   private void pass(Numbered next) {
-    if (next.index() >= resumedAt && (next.index() == 0 || !producer.equals(ofTheseBytes))) {
+    if (next.index() >= resumedAt && (next.index() == 0 || !producer.equals(ofTheseBytes) || !isInTable(next.index() + 1))) {
       send(next);
     } else {
       count(next.batch(), true);
@@ -388,7 +374,7 @@ final class FileLoad {
       Json answer =
           job.api()
               .postRows(
-                  path(job, lane(producer, next.index() % LANES), next.index() / LANES),
+                  job.marks().path(lane(producer, next.index() % LANES), next.index() / LANES),
                   next.batch().body());
       count(next.batch(), answer.get("duplicate").text().equals("true"));
       if (answer.get("repeated").value() != null) {
@@ -410,10 +396,6 @@ final class FileLoad {
 
   private static String lane(String producer, int lane) {
     return producer + "-" + lane;
-  }
-
-  private static String path(Job job, String producer, long seq) {
-    return Api.tablePath(job.table()) + "/append?producer=" + producer + "&seq=" + seq;
   }
 
   private VarveException changed() {

@@ -60,6 +60,11 @@ final class LoadRecords implements AutoCloseable {
   /** Another cluster's attempt. Its log is not locked, since that load may be running. */
   private record Elsewhere(Title title, Path log) {}
 
+  /** Whether the table has anything of an attempt that may have sent so many batches. */
+  interface InTable {
+    boolean test(Title attempt, int sent);
+  }
+
   private final Path file;
   private final Path folder;
   private final String cluster;
@@ -98,11 +103,11 @@ final class LoadRecords implements AutoCloseable {
   }
 
   /** The latest attempt that passes a test. It throws if only time has made that fail. */
-  @Nullable Attempt latest(Predicate<Title> inTable) {
+  @Nullable Attempt latest(InTable inTable) {
     List<Attempt> all =
         attempts().sorted(Comparator.comparing(Attempt::title, LATEST_FIRST)).toList();
     Optional<Attempt> found =
-        all.stream().filter(it -> inTable.test(it.title)).findFirst().or(() -> inherit(inTable));
+        all.stream().filter(it -> inTable.test(it.title, it.log.batches())).findFirst().or(() -> inherit(inTable));
     Attempt judged =
         found.or(() -> all.stream().filter(it -> it.log.batches() > 0).findFirst()).orElse(null);
     if (judged != null && judged.title.expired()) {
@@ -119,10 +124,10 @@ final class LoadRecords implements AutoCloseable {
   /**
    * A restored copy of a cluster has its rows under a new id, and goes on from a copy of its log.
    */
-  private Optional<Attempt> inherit(Predicate<Title> inTable) {
+  private Optional<Attempt> inherit(InTable inTable) {
     return attemptsElsewhere()
         .sorted(Comparator.comparing(Elsewhere::title, LATEST_FIRST))
-        .filter(it -> inTable.test(it.title))
+        .filter(it -> inTable.test(it.title, SentLog.batchesOf(it.log)))
         .findFirst()
         .map(original -> {
           logs.add(SentLog.copy(original.log, nextPath()));

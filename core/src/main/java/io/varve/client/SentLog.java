@@ -63,6 +63,11 @@ final class SentLog implements AutoCloseable {
     return end < 0 ? Optional.empty() : Optional.of(text.substring(0, end));
   }
 
+  /** The batches of such a log. */
+  static int batchesOf(Path path) {
+    return Disk.at(path, () -> Files.readAllLines(path)).size() - 1;
+  }
+
   @Nullable String title() {
     return lines.isEmpty() ? null : lines.getFirst();
   }

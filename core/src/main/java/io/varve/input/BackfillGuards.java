@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import java.util.function.LongPredicate;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.Texts;
@@ -90,12 +91,17 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
 
   /** A repeat, as by a script that missed the first answer, must not undo what came after. */
   public void requireUnchanged(long rowsThen) {
+    requireUnchanged(rows -> rows == rowsThen, Texts.rows(rowsThen));
+  }
+
+  /** The same, where a number can only be tested for whether it is the one that was left. */
+  public void requireUnchanged(LongPredicate wasLeft, String left) {
     OptionalLong rows = hiddenRows();
-    if (rows.isPresent() && rows.getAsLong() != rowsThen) {
+    if (rows.isPresent() && !wasLeft.test(rows.getAsLong())) {
       throw new VarveException(
           ErrorCode.CONFLICT,
           "Nothing was replaced: an earlier backfill of these files left %s in %s, and %s has %s there now. To discard the changes since, give %s"
-              .formatted(Texts.rows(rowsThen), interval, table, described(rows), advice.again));
+              .formatted(left, interval, table, described(rows), advice.again));
     }
   }
 

@@ -23,6 +23,30 @@ final class BackfillRerunsTest extends Reruns {
 
     assertThat(varve("backfill", "reordered", "c.csv", "a.csv", hour, "--overwrite").failed())
         .contains("left 3 rows", "--again");
+    Processes.deleteTree(dir.resolve("state"));
+    assertThat(varve("backfill", "reordered", "c.csv", "a.csv", hour, "--overwrite").failed())
+        .contains("has 4 rows", "--again");
+  }
+
+  @Test
+  void aLakeBackfillIsKnownWhileItRunsAndOnceItsFolderHasMoved() throws Exception {
+    createTable("queued", "millis");
+    Path folder = Files.createDirectories(dir.resolve("lake/queued"));
+    ids("lake/queued/a.csv", 3);
+    String hour = "--interval=" + INTERVAL;
+    String interval = "{\"interval\": \"" + INTERVAL + "\"";
+    String lock = client.send("POST", "/v1/tables/queued/replaces", interval + "}").json().get("id").asString();
+    String request = interval + ", \"uri\": \"" + folder.toUri() + "\"}";
+    String job = client.send("POST", "/v1/tables/queued/backfills", request).json().get("job").asString();
+
+    assertThat(client.send("POST", "/v1/tables/queued/backfills", request.replace("}", ", \"again\": false}")).body())
+        .contains("job " + job + " is still backfilling");
+
+    client.send("DELETE", "/v1/replaces/" + lock, "").orThrow();
+    client.awaitJob(job, Duration.ofMinutes(2));
+    client.append("queued", "{\"ts\": " + HOUR + "}");
+    String moved = Files.move(folder, folder.resolveSibling("done")).toUri().toString();
+    assertThat(varve("backfill", "queued", moved, hour, "--overwrite").failed()).contains("--again");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.varve.bench.tools;
 
+import java.util.HexFormat;
+import io.varve.base.Digests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.Processes;
@@ -142,5 +144,40 @@ final class LoadRerunsTest extends Reruns {
     varve("load", "again", "again.csv", "--as=twice").exited(3);
 
     assertThat(row("SELECT COUNT(*) FROM again")).isEqualTo("40");
+  }
+
+  @Test
+  void aMovedFileThatALooserFilterCutsInAnotherWayIsRefused() throws Exception {
+    String table =
+        """
+        {"time": {"field": "ts", "format": "millis"}, "columns": [{"name": "id", "type": "long"}], "where": "%s"}
+        """;
+    client.putTable("loosened", table.formatted("id < 600000 OR id > 1100000"));
+    Path file = ids("loosened.csv", 1_200_000);
+    varve("load", "loosened", "loosened.csv").succeeded();
+    client.putTable("loosened", table.formatted("id >= 0"));
+    Files.move(file, dir.resolve("loosened.done.csv"));
+
+    for (int run = 0; run < 2; run++) {
+      assertThat(varve("load", "loosened", "loosened.done.csv").failed()).contains("other contents");
+    }
+    assertThat(row("SELECT COUNT(*) FROM loosened")).isEqualTo("699999");
+  }
+
+  @Test
+  void aChangeIsNoticedIfTheTableHasOnlyALaterBatch() throws Exception {
+    createTable("gapped", "millis");
+    Path file = ids("gapped.csv", THREE_BATCHES);
+    varve("load", "gapped", "gapped.csv").succeeded();
+    // As a restore leaves it that came between the load's first batch and its second.
+    client.send("DELETE", "/v1/tables/gapped", "").orThrow();
+    createTable("gapped", "millis");
+    String bytes = HexFormat.of().formatHex(Digests.sha256().digest(Files.readAllBytes(file)), 0, 16);
+    client
+        .send("POST", "/v1/tables/gapped/append?seq=0&producer=load-" + bytes + "-1", "{\"ts\": " + HOUR + "}")
+        .orThrow();
+    edit(file, ",5,1\n", ",5,2\n");
+
+    assertThat(varve("load", "gapped", "gapped.csv").failed()).contains("have changed");
   }
 }

@@ -151,11 +151,10 @@ record BackfillRoutes(
         asked.appends()
             ? DataFiles.toAppend(lake, asked.checkedUri())
             : DataFiles.in(lake, asked.checkedUri());
-    String statement =
+    String sizes =
         String.format(
             Locale.ROOT,
-            "%s (files: %d, bytes: %d)",
-            Texts.abbreviate(folder.uri(), JobSpec.MAX_STATEMENT_CHARS / 2),
+            " (files: %d, bytes: %d)",
             files.size(),
             files.stream().mapToLong(LakeFolder.Version::size).sum());
     var request =
@@ -167,7 +166,7 @@ record BackfillRoutes(
                 || asked.keep() != null
                 || Boolean.TRUE.equals(asked.overwrite()),
             Boolean.FALSE.equals(asked.again())
-                ? rowsLeftBy(statement, interval, timeline, table)
+                ? rowsLeftBy(sizes, interval, timeline, table)
                 : null,
             asked.allowed(),
             asked.keepsUnmatched(table.schema()),
@@ -182,7 +181,7 @@ record BackfillRoutes(
             Boolean.TRUE.equals(asked.dryRun()) ? JobSpec.Mode.DRY_RUN : JobSpec.Mode.COMMIT,
             FileCheck.upload(
                 objects, session.nextObjectKey(), Mappers.JSON.writeValueAsBytes(request)),
-            statement,
+            Texts.abbreviate(folder.uri(), JobSpec.MAX_STATEMENT_CHARS / 2) + sizes,
             askedBy,
             List.of(),
             null,
@@ -204,17 +203,29 @@ record BackfillRoutes(
     return lock.interval();
   }
 
-  /** The rows that the latest backfill of the same files left, if it is still on record. */
+  /**
+   * The rows that the latest backfill of as many files and bytes left, from any folder, if it is
+   * still on record. One that is unfinished has yet to say, and gets this one refused.
+   */
   private static @Nullable Long rowsLeftBy(
-      String statement, Interval interval, Timeline timeline, TableView table) {
+      String sizes, Interval interval, Timeline timeline, TableView table) {
     for (Job job : timeline.jobs().reversed()) {
       JobSpec spec = job.spec();
-      if (job.commit() > table.id()
-          && job.figures() != null
+      if (job.id() > table.id()
+          && spec.kind() == JobSpec.Kind.BACKFILL
+          && spec.mode() == JobSpec.Mode.COMMIT
           && spec.table().equals(table.name())
           && spec.interval().equals(interval)
-          && statement.equals(spec.statement())) {
-        return job.figures().after().rows();
+          && String.valueOf(spec.statement()).endsWith(sizes)) {
+        if (!job.finished()) {
+          throw new VarveException(
+              ErrorCode.CONFLICT,
+              "No job was started: job %d is still backfilling these files, and a second would discard the rows that came since. Wait for it"
+                  .formatted(job.id()));
+        }
+        if (job.commit() > table.id() && job.figures() != null) {
+          return job.figures().after().rows();
+        }
       }
     }
     return null;
