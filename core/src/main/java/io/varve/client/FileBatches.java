@@ -43,7 +43,7 @@ final class FileBatches {
 
   /** A shell's {@code *} names it along with the finished files. */
   private static final Pattern EXPORTS_DRAFT =
-      Pattern.compile("(?i)\\.(csv|json|jsonl|ndjson|parquet|gz)\\.part$");
+      Pattern.compile("(?i)\\.(csv|json|jsonl|ndjson|parquet|gz)_?\\.(part|filepart|gstmp|crdownload)$");
 
   /** Several files at a time hide the wait for each one's answer, when they are small. */
   private static final int MAX_FILES_AT_A_TIME = 4;

@@ -102,6 +102,35 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells) 
     return !later.isEmpty() && later.stream().allMatch(cell -> cell.startsWith(" "));
   }
 
+  /** Whether spaces come before the separators too, as in a table that is drawn in text. */
+  boolean isAligned() {
+    return padded && cells.stream().limit(cells.size() - 1).allMatch(cell -> cell.isEmpty() || cell.endsWith(" "));
+  }
+
+  /**
+   * Whether a quoted cell's lines would be whole rows if its quotes were plain text. Many writers of
+   * tabs and bars never quote.
+   */
+  boolean mayHoldRows(int cell, char[] text, int offset, int length) {
+    if (separator != '\t' && separator != '|') {
+      return false;
+    }
+    int place = cell;
+    boolean broken = false;
+    for (int at = offset; at < offset + length; at++) {
+      if (text[at] == separator) {
+        place++;
+      } else if (text[at] == '\n' || text[at] == '\r') {
+        if (place != cells.size() - 1 && !(broken && place == 0)) {
+          return false;
+        }
+        place = 0;
+        broken = true;
+      }
+    }
+    return broken && place == cell;
+  }
+
   /** Rows of any width pass, so that we can say which line is wrong and why. */
   static CsvReader.CsvReaderBuilder dialect(char separator) {
     return CsvReader.builder()

@@ -23,6 +23,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
 
   private final RowAssembler row;
   private final CsvHeader header;
+  private final boolean aligned;
   private final int[] columns;
   private final long firstLine;
   private final Runnable onRow;
@@ -35,6 +36,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     this.firstLine = firstLine;
     this.row = row;
     this.header = header;
+    aligned = header.isAligned();
     this.columns = columns;
     IntStream.of(columns).filter(column -> column != ColumnNames.UNKNOWN).forEach(row::name);
   }
@@ -96,8 +98,25 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
 
   @Override
   protected void handleField(int cell, char[] text, int offset, int length, boolean quoted) {
-    int pad = header.padded() && cell > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
-    readCell(cell, text, offset + pad, length - pad, quoted);
+    int from = offset;
+    int to = offset + length;
+    if (quoted) {
+      if (header.mayHoldRows(cell, text, offset, length)) {
+        throw BatchReader.badLine(
+            line(),
+            "a quoted cell runs on over what look like whole rows, so its quotes may be plain text: save the file with commas, or as NDJSON");
+      }
+    } else if (aligned) {
+      while (from < to && text[from] == ' ') {
+        from++;
+      }
+      while (from < to && text[to - 1] == ' ') {
+        to--;
+      }
+    } else if (header.padded() && cell > 0 && length > 0 && text[offset] == ' ') {
+      from++;
+    }
+    readCell(cell, text, from, to - from, quoted);
   }
 
   private void readCell(int cell, char[] text, int offset, int length, boolean quoted) {

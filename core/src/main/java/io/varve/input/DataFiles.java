@@ -84,7 +84,7 @@ public final class DataFiles {
 
   /** The same for rows that take no others' place, where Hadoop's rule decides on unknown names. */
   public static List<LakeFolder.Version> toAppend(Lake lake, String uri) {
-    return find(lake, uri, EnumSet.complementOf(EnumSet.of(FileKind.UNFINISHED)));
+    return find(lake, uri, EnumSet.complementOf(EnumSet.of(FileKind.UNFINISHED, FileKind.SUFFIXED)));
   }
 
   private static List<LakeFolder.Version> find(Lake lake, String uri, Set<FileKind> allowed) {

@@ -13,6 +13,9 @@ enum FileKind {
   /** What a writer keeps only until it has finished. */
   UNFINISHED,
 
+  /** A format's ending with something unknown after it, as copies have that are on their way. */
+  SUFFIXED,
+
   /** Nothing known, under a name that Hadoop's readers would read. */
   UNKNOWN,
 
@@ -22,13 +25,18 @@ enum FileKind {
   /** Hadoop's rule, by which a partition's folder may start with an underscore too. */
   private static final Pattern HIDDEN = Pattern.compile("(^|/)(\\.|_[^/=]*(/|\\z))");
 
+  private static final String ENDING =
+      "\\.(parquet|parq|pqt|pq|csv|tsv|txt|json|jsonl|ndjson|log|gz|gzip)";
+
+  private static final Pattern WITH_SUFFIX = Pattern.compile("(?is).*" + ENDING + "[^a-z].*");
+
   /**
    * A format's ending, perhaps before the number or date of a shard or a rotation. Hive, Flink and
    * Firehose write no ending.
    */
   private static final Pattern FINISHED =
       Pattern.compile(
-          "(?is)[^.]*|.*\\.(parquet|parq|pqt|pq|csv|tsv|txt|json|jsonl|ndjson|log|gz|gzip)([-._]\\d[-._\\dT]*(of-\\d+)?)?");
+          "(?is)[^.]*|.*" + ENDING + "([-._]\\d[-._\\dT]*(of-\\d+)?)?");
 
   private static final Pattern HARMLESS =
       Pattern.compile(
@@ -39,7 +47,7 @@ enum FileKind {
   private static final Pattern IN_PROGRESS =
       Pattern.compile(
           "(?s)(.*/)?(_temporary|__magic[^/]*|\\.(spark|hive)-staging[^/]*|(beam-temp|\\.?temp-beam)[^/]*)/.*"
-              + "|.*\\.(_COPYING_|in-?progress(\\.[-0-9a-f]+)?|pending|tmp|part|partial|crdownload|draft)");
+              + "|.*\\.(_COPYING_|in-?progress(\\.[-0-9a-f]+)?|pending|tmp|gstmp|part|filepart|partial|crdownload|draft)");
 
   static FileKind of(String path) {
     if (IN_PROGRESS.matcher(path).matches()) {
@@ -51,7 +59,11 @@ enum FileKind {
     if (isHidden(path)) {
       return UNKNOWN_HIDDEN;
     }
-    return FINISHED.matcher(path.substring(path.lastIndexOf('/') + 1)).matches() ? ROWS : UNKNOWN;
+    String name = path.substring(path.lastIndexOf('/') + 1);
+    if (FINISHED.matcher(name).matches()) {
+      return ROWS;
+    }
+    return WITH_SUFFIX.matcher(name).matches() ? SUFFIXED : UNKNOWN;
   }
 
   static boolean isHidden(String path) {

@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.varve.input.Inputs.csv;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
@@ -26,6 +27,9 @@ class CsvTest {
         CLEAN.replace("\n", "\r"),
         CLEAN.replace(',', ';'),
         CLEAN.replace(",", ", "),
+        CLEAN.replace(",", " | "),
+        CLEAN.replace(",", "   |  "),
+        CLEAN.replace(",", " | ").replace("\n", " |\n"),
         CLEAN.replace(",", "; ").replace("\n", ";\n"),
         CLEAN.replaceAll("(é|name)", "\"$1\"").replace(",", ", "),
         CLEAN.replace(',', '\t'),
@@ -99,6 +103,15 @@ class CsvTest {
           """)
   void namesTheCause(String lines, String cause) {
     assertThatThrownBy(() -> csv(lines.replace('/', '\n'))).hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'\t', '|'})
+  void quotesThatMayBePlainTextSwallowNoRows(char separator) {
+    String rows = "ts,name,ok\n1,\"big,true\n2,b,true\n3,24\",true\n".replace(',', separator);
+    assertThatThrownBy(() -> csv(rows)).hasMessageContainingAll("line 2", "whole rows");
+
+    assertThat(csv("ts,name,ok\n1,\"a\nb,c\",true\n".replace(',', separator))).hasSize(1);
   }
 
   @Test

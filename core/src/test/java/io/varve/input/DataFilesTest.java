@@ -135,6 +135,15 @@ final class DataFilesTest {
         .hasMessageContaining("did not finish");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b.csv_.gstmp", "b.gstmp", "b.csv.filepart", "b.csv.4Fa9c0De", "b.csv~"})
+  void orWhatMayBeACopyOnItsWay(String name) {
+    MemoryLake.Folder folder = new MemoryLake().open("lake");
+    folder.put(name, new byte[1]);
+
+    assertThatThrownBy(() -> DataFiles.toAppend(_ -> folder, "lake")).hasMessageContaining(name);
+  }
+
   @Test
   void aManifestBindsWhateverLiesBesideIt() {
     MemoryLake.Folder folder = new MemoryLake().open("lake");

@@ -1,5 +1,6 @@
 package io.varve.objects;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -100,11 +101,12 @@ final class LakeLocationsTest {
     assumeTrue(SeaweedFs.installed(), "weed is not on the PATH");
     try (SeaweedFs server = new SeaweedFs(folder)) {
       S3Location location = server.location("lake");
-      checkContract(
-          new S3LakeFolder(
-              new S3Calls(location, SeaweedFs.CREDENTIALS, S3Deadlines.USUAL),
-              "lake/a b/at=10%3A00/",
-              false));
+      var s3 = new S3Calls(location, SeaweedFs.CREDENTIALS, S3Deadlines.USUAL);
+      var lake = new S3LakeFolder(s3, "lake/a b/at=10%3A00/", false);
+      checkContract(lake);
+
+      lake.publish(lake.draft("a\u0001", new byte[1]));
+      assertThatThrownBy(() -> lake.read(lake.list(1).getFirst(), 0, 1)).hasMessageContaining("control character");
     }
   }
 

@@ -1,0 +1,9 @@
+# N1421: a quote in a file of tabs swallowed rows
+
+**Found by** an independent tester, which was a model. A cell began with a quote, and the rows up to a cell that ended in one became its text.
+
+**Cause.** Many writers of tabs and bars never quote, and others quote as CSV does. The file does not say which.
+
+**Fix.** A quoted cell is refused if its lines would all be whole rows without the quotes, since only then do both readings pass. Commas and semicolons are exempt: their writers quote, and every export must load.
+
+**Test.** `CsvTest.quotesThatMayBePlainTextSwallowNoRows`. **Cost.** One more pass over the quoted cells of such files.

@@ -1,0 +1,9 @@
+# N1423: a backfill that appends read half-copied files, such as `a.csv.filepart`
+
+**Found by** a model that read the code.
+
+**Cause.** An append read every name that was not on a list of drafts.
+
+**Fix.** It refuses any name in which something unknown follows a format's ending. Refusing all unknown names, as a replace does, would also refuse `a.dat`, which 0.4.0 read.
+
+**Test.** `DataFilesTest.orWhatMayBeACopyOnItsWay`. **Cost.** Finished files such as `a.log.old` must be renamed.
