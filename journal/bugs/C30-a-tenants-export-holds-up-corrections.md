@@ -20,3 +20,6 @@
 **Tests.** `LakeJobsTest.readersExportsHoldUpNoCorrectionAndHaveATimeLimit` and `TenantsTest.aTenantsExportEndsWhenItCancelsItOrItsRightsChange`.
 
 **Cost.** Such an export has one thread where it had all workers, and at most 91 MiB for an ordered query where it had 256. While it computes, it has one of the shares of memory at which jobs and merges of older rows take turns. Tenants' exports still wait for each other, in the order of their requests.
+
+**What the first fix missed,** as an independent tester found. The digest lacked the token, so an export went on after a leaked token had been replaced under the same name. It now has the token's SHA-256 too.
+A routine rotation keeps both tokens for a while, and fails no export that ends in that time.

@@ -36,12 +36,14 @@ import org.jspecify.annotations.Nullable;
  * Replaces an interval's rows with those of files, all at once.
  *
  * @param partitioned those of the files that were found in a folder
+ * @param passedOver a file of a read token's export that lies among those
  */
 public record Backfill(
     Api api,
     String table,
     List<Path> files,
     Set<Path> partitioned,
+    @Nullable String passedOver,
     @Nullable RowKind kind,
     BackfillGuards.Allowed allowed,
     int parallel,
@@ -70,21 +72,26 @@ public record Backfill(
       Output output) {
     List<Path> files = new ArrayList<>();
     Set<Path> partitioned = new LinkedHashSet<>();
+    String passedOver = null;
     for (Path path : named) {
       if (Files.isDirectory(path)) {
         Path folder = Disk.at(path, path::toRealPath);
         Path base = withItsPartitions(path, folder);
-        List<Path> found =
-            DataFiles.in(place -> LakeFolder.local(Path.of(place)), folder.toString()).stream()
-                .map(file -> base.resolve(file.name()))
-                .toList();
+        DataFiles.Found inside =
+            DataFiles.in(place -> LakeFolder.local(Path.of(place)), folder.toString());
+        if (inside.passedOver() != null) {
+          passedOver = inside.passedOver();
+          output.note("Warning: a read token's export is not read, such as " + passedOver + ".");
+        }
+        List<Path> found = inside.files().stream().map(file -> base.resolve(file.name())).toList();
         files.addAll(found);
         partitioned.addAll(found);
       } else {
         files.add(path);
       }
     }
-    return new Backfill(api, table, files, partitioned, kind, allowed, parallel, output);
+    return new Backfill(
+        api, table, files, partitioned, passedOver, kind, allowed, parallel, output);
   }
 
   /** A folder's real path, unless a link on the way to it is named like a partition. */
@@ -172,7 +179,8 @@ public record Backfill(
         if (!consent.again()) {
           earlier.rowsLeft().ifPresent(guards(lock)::requireUnchanged);
           if (marks.has(mark)) {
-            guards(lock).requireUnchanged(count -> marks.has(mark + "-" + count), "another number of rows");
+            guards(lock)
+                .requireUnchanged(count -> marks.has(mark + "-" + count), "another number of rows");
           }
         }
         long stored = replace(lock, batches, checked, log);
@@ -281,6 +289,7 @@ public record Backfill(
       sending.finish();
     }
     checked.requireUnchanged();
+    guards(lock).requireNoNeedOf(passedOver, rows.sum(), allowed);
     long commit = commit(lock, parts);
     long stored = storedRows(lock, rows.sum());
     output.result(

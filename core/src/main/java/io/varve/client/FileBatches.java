@@ -7,6 +7,7 @@ import io.varve.input.ColumnBatch;
 import io.varve.input.FileSurvey;
 import io.varve.input.Partitions;
 import io.varve.input.Provenance;
+import io.varve.input.ReadersFiles;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
 import io.varve.input.TransformInputs;
@@ -43,7 +44,8 @@ final class FileBatches {
 
   /** A shell's {@code *} names it along with the finished files. */
   private static final Pattern EXPORTS_DRAFT =
-      Pattern.compile("(?i)\\.(csv|json|jsonl|ndjson|parquet|gz)_?\\.(part|filepart|gstmp|crdownload)$");
+      Pattern.compile(
+          "(?i)\\.(csv|json|jsonl|ndjson|parquet|gz)_?\\.(part|filepart|gstmp|crdownload)$");
 
   /** Several files at a time hide the wait for each one's answer, when they are small. */
   private static final int MAX_FILES_AT_A_TIME = 4;
@@ -97,7 +99,9 @@ final class FileBatches {
             file
                 + ": its name shows an export or a download that did not finish. If it is whole, rename it");
       }
-      if (!real.add(Disk.at(file, file::toRealPath))) {
+      Path target = Disk.at(file, file::toRealPath);
+      ReadersFiles.requireOther(target.toString());
+      if (!real.add(target)) {
         throw VarveException.badInput(file + ": it is named twice");
       }
     }

@@ -1,6 +1,5 @@
 package io.varve.client;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -18,8 +17,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Appends one file exactly once. Batch {@code i} goes out as number {@code i / LANES} of the
@@ -38,7 +36,6 @@ final class FileLoad {
 
   private static final int BEGUN = 1;
   private static final int FINISHED = 2;
-
 
   /** What all the files of a command share. */
   record Job(
@@ -107,11 +104,13 @@ final class FileLoad {
   /** The attempt that the table has rows of, or else a new one with the bytes named {@code own}. */
   private static Attempt attemptFor(Job job, LoadRecords records, String own) {
     Map<String, Boolean> asked = new HashMap<>();
-    Predicate<String> known = name -> asked.computeIfAbsent(name, _ -> job.marks().nextSeq(name) > 0);
+    Predicate<String> known =
+        name -> asked.computeIfAbsent(name, _ -> job.marks().nextSeq(name) > 0);
     Attempt found =
         records.latest((it, sent) ->
             // A restore during the attempt may have taken its first batches, and left later ones.
-            IntStream.range(0, Math.clamp(sent, 1, LANES)).anyMatch(lane -> known.test(lane(it.producer(), lane)))
+            IntStream.range(0, Math.clamp(sent, 1, LANES))
+                    .anyMatch(lane -> known.test(lane(it.producer(), lane)))
                 && (it.receipt() == null || known.test(it.receipt())));
     if (found == null) {
       found = records.latest((it, _) -> known.test(it.producer() + CONTINUED));
@@ -357,10 +356,12 @@ final class FileLoad {
 
   /**
    * A batch that was sent from elsewhere is sent again, for the cluster to compare before the log
-   * vouches for it. Of the same bytes, the first and each one before a gap show whether they were cut in another way.
+   * vouches for it. Of the same bytes, the first and each one before a gap show whether they were
+   * cut in another way.
    */
   private void pass(Numbered next) {
-    if (next.index() >= resumedAt && (next.index() == 0 || !producer.equals(ofTheseBytes) || !isInTable(next.index() + 1))) {
+    if (next.index() >= resumedAt
+        && (next.index() == 0 || !producer.equals(ofTheseBytes) || !isInTable(next.index() + 1))) {
       send(next);
     } else {
       count(next.batch(), true);

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +106,10 @@ final class LoadRecords implements AutoCloseable {
     List<Attempt> all =
         attempts().sorted(Comparator.comparing(Attempt::title, LATEST_FIRST)).toList();
     Optional<Attempt> found =
-        all.stream().filter(it -> inTable.test(it.title, it.log.batches())).findFirst().or(() -> inherit(inTable));
+        all.stream()
+            .filter(it -> inTable.test(it.title, it.log.batches()))
+            .findFirst()
+            .or(() -> inherit(inTable));
     Attempt judged =
         found.or(() -> all.stream().filter(it -> it.log.batches() > 0).findFirst()).orElse(null);
     if (judged != null && judged.title.expired()) {

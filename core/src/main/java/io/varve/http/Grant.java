@@ -8,8 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name names the caller in records
  * @param tenant is there exactly if the access is {@link Access#TENANT}
+ * @param digest tells apart the tokens of one name
  */
-public record Grant(String name, Access access, @Nullable Tenant tenant) {
+public record Grant(String name, Access access, @Nullable Tenant tenant, String digest) {
+  /** For no token in particular. */
+  public Grant(String name, Access access, @Nullable Tenant tenant) {
+    this(name, access, tenant, "");
+  }
+
   public Grant {
     if ((access == Access.TENANT) != (tenant != null)) {
       throw new IllegalArgumentException("A tenant and its access go together");

@@ -41,13 +41,19 @@ public final class Tokens {
       for (String token : tokens) {
         String digest = checkedDigest(token);
         String name = level + " token " + digest.substring(0, FINGERPRINT_DIGITS);
-        grants.merge(digest, new Grant(name, access, null), Builder::stronger);
+        grants.merge(digest, new Grant(name, access, null, digest), Builder::stronger);
       }
       return this;
     }
 
     public Builder add(Grant grant, List<String> tokens) {
-      tokens.forEach(token -> grants.merge(checkedDigest(token), grant, Builder::stronger));
+      for (String token : tokens) {
+        String digest = checkedDigest(token);
+        grants.merge(
+            digest,
+            new Grant(grant.name(), grant.access(), grant.tenant(), digest),
+            Builder::stronger);
+      }
       return this;
     }
 

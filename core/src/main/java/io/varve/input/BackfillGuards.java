@@ -1,6 +1,5 @@
 package io.varve.input;
 
-import java.util.function.LongPredicate;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.Texts;
@@ -8,8 +7,10 @@ import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a backfill that would lose what its user may not mean to lose, in a command or in a job.
@@ -102,6 +103,15 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
           ErrorCode.CONFLICT,
           "Nothing was replaced: an earlier backfill of these files left %s in %s, and %s has %s there now. To discard the changes since, give %s"
               .formatted(left, interval, table, described(rows), advice.again));
+    }
+  }
+
+  /** Rows that would go missing may be those of an export that was passed over. */
+  public void requireNoNeedOf(@Nullable String passedOver, long newRows, Allowed allowed) {
+    if (passedOver != null && !allowed.emptyFiles() && newRows < hiddenRows().orElse(0)) {
+      throw VarveException.badInput(
+          "Nothing was replaced: %s is not read, as it was exported with a token that may not write, and the other files may lack its rows. If that is meant, give %s"
+              .formatted(passedOver, advice.allowEmpty));
     }
   }
 

@@ -104,12 +104,15 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells) 
 
   /** Whether spaces come before the separators too, as in a table that is drawn in text. */
   boolean isAligned() {
-    return padded && cells.stream().limit(cells.size() - 1).allMatch(cell -> cell.isEmpty() || cell.endsWith(" "));
+    return padded
+        && cells.stream()
+            .limit(cells.size() - 1)
+            .allMatch(cell -> cell.isEmpty() || cell.endsWith(" "));
   }
 
   /**
-   * Whether a quoted cell's lines would be whole rows if its quotes were plain text. Many writers of
-   * tabs and bars never quote.
+   * Whether a quoted cell's lines would be whole rows if its quotes were plain text. Many writers
+   * of tabs and bars never quote.
    */
   boolean mayHoldRows(int cell, char[] text, int offset, int length) {
     if (separator != '\t' && separator != '|') {

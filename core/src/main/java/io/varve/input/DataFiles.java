@@ -21,13 +21,13 @@ public final class DataFiles {
   /** What an export writes last. */
   public static final String MANIFEST = "manifest.json";
 
-  /** Begins the id of an export whose caller may not write to tables. */
-  public static final String BY_A_READER = "r";
+  /** What it writes just before that. */
+  public static final String SUCCESS = "_SUCCESS";
 
   private static final int MAX_FILES = 100_000;
 
   private static final Pattern EXPORTED =
-      Pattern.compile("(.*/)?part-\\d+-varve-(\\w+)-(\\d{1,18})-\\d+\\.zstd\\.parquet");
+      Pattern.compile("(?s)(.*/)?part-\\d+-varve-(\\w+)-(\\d{1,18})-\\d+\\.zstd\\.parquet");
 
   /**
    * Delta Lake's, Hudi's and Iceberg's records, and those of a Spark stream's or Databricks'
@@ -72,36 +72,48 @@ public final class DataFiles {
     }
   }
 
+  /**
+   * What a backfill reads.
+   *
+   * @param passedOver a file of a read token's export, if any lies among them
+   */
+  public record Found(List<LakeFolder.Version> files, @Nullable String passedOver) {}
+
   private DataFiles() {}
 
   /**
    * The files of rows among all that lie under a URI, or a refusal unless each is known to be
    * finished rows or a marker.
    */
-  public static List<LakeFolder.Version> in(Lake lake, String uri) {
+  public static Found in(Lake lake, String uri) {
     return find(lake, uri, EnumSet.of(FileKind.ROWS, FileKind.MARKER));
   }
 
   /** The same for rows that take no others' place, where Hadoop's rule decides on unknown names. */
-  public static List<LakeFolder.Version> toAppend(Lake lake, String uri) {
-    return find(lake, uri, EnumSet.complementOf(EnumSet.of(FileKind.UNFINISHED, FileKind.SUFFIXED)));
+  public static Found toAppend(Lake lake, String uri) {
+    return find(
+        lake, uri, EnumSet.complementOf(EnumSet.of(FileKind.UNFINISHED, FileKind.SUFFIXED)));
   }
 
-  private static List<LakeFolder.Version> find(Lake lake, String uri, Set<FileKind> allowed) {
+  private static Found find(Lake lake, String uri, Set<FileKind> allowed) {
     LakeFolder folder = lake.open(uri);
-    List<LakeFolder.Version> all = folder.list(MAX_FILES + 1);
-    if (all.size() > MAX_FILES) {
+    List<LakeFolder.Version> listed = folder.list(MAX_FILES + 1);
+    if (listed.size() > MAX_FILES) {
       throw new VarveException(
           ErrorCode.TOO_LARGE,
           "%s holds over %,d files: name a smaller folder".formatted(folder.uri(), MAX_FILES));
     }
+    List<String> paths = listed.stream().map(file -> pathOf(folder, file)).toList();
+    var ofReaders = new ReadersFiles(paths);
+    List<LakeFolder.Version> all =
+        listed.stream().filter(file -> !ofReaders.includes(pathOf(folder, file))).toList();
     Set<String> names = all.stream().map(LakeFolder.Version::name).collect(Collectors.toSet());
     all.forEach(file -> requireNoLog(folder.uriOf(file.name())));
     requireNoTableAbove(lake, folder.target());
     requireNoWriteAbove(lake, folder.target());
     all.forEach(file -> check(folder, file.name(), names, allowed));
     for (LakeFolder.Draft draft : ifAllowed(folder::drafts)) {
-      if (Exported.of(draft.name()) != null) {
+      if (Exported.of(draft.name()) != null && !ReadersFiles.isPart(draft.name())) {
         throw unfinished("A hidden draft or multipart upload of " + folder.uriOf(draft.name()));
       }
     }
@@ -109,9 +121,36 @@ public final class DataFiles {
         all.stream().filter(file -> FileKind.of(file.name()).isRead()).toList();
     Manifests.requireAsListed(folder, all, data);
     if (data.isEmpty()) {
+      paths.forEach(ReadersFiles::requireOther);
       throw VarveException.badInput("There is no file of rows at or under " + folder.uri());
     }
-    return data;
+    return new Found(data, ReadersFiles.firstOfAReadToken(paths));
+  }
+
+  /** A URI may name one file, through a link or with escapes. */
+  private static String pathOf(LakeFolder folder, LakeFolder.Version file) {
+    return file.name().isEmpty() ? folder.target() : folder.target() + "/" + file.name();
+  }
+
+  /**
+   * For a folder that a token without write access is to fill. Under some names, its files would
+   * get the folders beside it refused, or be in the way of an export's markers.
+   */
+  public static void requireNoTellingName(Lake lake, String uri) {
+    for (String parent : above(uri)) {
+      String name = uri.substring(parent.length() + 1).split("/", 2)[0];
+      boolean telling =
+          LOG_FOLDERS.contains(name + "/")
+              || name.chars().anyMatch(letter -> letter < ' ' || letter >= '\uFFFD')
+              || STAGING.stream().anyMatch(name::startsWith)
+              || Set.of("metadata", "_temporary", MANIFEST, SUCCESS).contains(name);
+      if (telling && !ifAllowed(() -> List.of(lake.open(parent))).isEmpty()) {
+        throw new VarveException(
+            ErrorCode.FORBIDDEN,
+            "A token that may not write cannot export under a folder named %s, which could stop the backfills around it"
+                .formatted(name));
+      }
+    }
   }
 
   /** A partition of such a table has its log further up. */
@@ -212,13 +251,6 @@ public final class DataFiles {
       throw VarveException.badInput(
           folder.uriOf(name)
               + " has the name of neither finished rows nor a known marker, so a write to this folder may be unfinished. Move it away or, if it holds rows, name it like a.csv, a.ndjson or a.parquet");
-    }
-    Exported exported = kind.isRead() ? Exported.of(name) : null;
-    // Else whoever may query could slip rows into another's backfill.
-    if (exported != null && exported.export().startsWith(BY_A_READER)) {
-      throw VarveException.badInput(
-          "%s was exported with a token that may not write. Its rows may be invented, so move it away"
-              .formatted(folder.uriOf(name)));
     }
   }
 }

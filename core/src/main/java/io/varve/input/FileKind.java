@@ -35,8 +35,7 @@ enum FileKind {
    * Firehose write no ending.
    */
   private static final Pattern FINISHED =
-      Pattern.compile(
-          "(?is)[^.]*|.*" + ENDING + "([-._]\\d[-._\\dT]*(of-\\d+)?)?");
+      Pattern.compile("(?is)[^.]*|.*" + ENDING + "([-._]\\d[-._\\dT]*(of-\\d+)?)?");
 
   private static final Pattern HARMLESS =
       Pattern.compile(

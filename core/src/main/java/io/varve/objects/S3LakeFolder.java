@@ -82,7 +82,8 @@ record S3LakeFolder(S3Calls s3, String prefix, boolean onlyAFolder) implements L
     } catch (Failure failure) {
       if (failure.status() == NOT_FOUND && file.name().indexOf('\uFFFD') >= 0) {
         throw VarveException.badInput(
-            uriOf(file.name()) + " has a control character in its name, which a listing cannot show: rename it");
+            uriOf(file.name())
+                + " has a control character in its name, which a listing cannot show: rename it");
       }
       throw failure.status() == NOT_FOUND || failure.status() == PRECONDITION_FAILED
           ? changed(file)

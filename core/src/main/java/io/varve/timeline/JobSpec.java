@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param footprint null unless it looks at one row at a time, and has yet to finish
  * @param replace the lock from outside that a backfill fills and commits, or 0
  * @param awaitsStreams whether its tables' streams must commit what Kafka holds before it locks
- * @param readerRights for an export by a token that may not write, a digest of what that token
- *     could read. Otherwise 0.
+ * @param readerRights for an export by a token that may not write, a digest of that token and what
+ *     it could read. Otherwise 0.
  */
 public record JobSpec(
     String table,

@@ -1,6 +1,5 @@
 package io.varve.input;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.varve.input.Inputs.csv;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvTest {
   private static final String CLEAN = "ts,user_id,price,name,ok\n1,2,0.5,é,true\n3,,,,\n";

@@ -61,9 +61,7 @@ final class DataFilesTest {
     "b.csv~, neither finished rows nor a known marker",
     "_staging/b.csv, neither finished rows nor a known marker",
     "d=1/_FAILED, neither finished rows nor a known marker",
-    "part-00000-varve-1f-7-2.zstd.parquet, did not finish",
-    "part-00000-varve-r1f-7-2.zstd.parquet, may not write",
-    "x/part-00000-varve-r1f-7-2.zstd.parquet, may not write"
+    "part-00000-varve-1f-7-2.zstd.parquet, did not finish"
   })
   void aFolderWhoseFilesAreNotJustItsRowsIsRefused(String name, String why) {
     assertThatThrownBy(() -> dataAmong("a.parquet", "x/manifest.json", name))
@@ -89,7 +87,7 @@ final class DataFilesTest {
         .hasMessageContaining("another size");
 
     folder.put("x/" + export.name(2, 1), new byte[4]);
-    assertThat(DataFiles.in(_ -> folder, "lake")).hasSize(2);
+    assertThat(DataFiles.in(_ -> folder, "lake").files()).hasSize(2);
 
     folder.put("x/" + export.name(3, 0), new byte[3]);
     assertThatThrownBy(() -> DataFiles.in(_ -> folder, "lake"))
@@ -126,7 +124,7 @@ final class DataFilesTest {
   void anAppendRefusesOnlyWhatIsKnownToBeUnfinished() {
     MemoryLake.Folder folder = new MemoryLake().open("lake");
     Stream.of("a.dat", "_notes/b.csv").forEach(name -> folder.put(name, new byte[1]));
-    assertThat(DataFiles.toAppend(_ -> folder, "lake"))
+    assertThat(DataFiles.toAppend(_ -> folder, "lake").files())
         .extracting(LakeFolder.Version::name)
         .containsExactly("a.dat");
 
@@ -164,7 +162,7 @@ final class DataFilesTest {
     }
 
     folder.put("manifest.json", bytes("{'files': [{'key': 'of/another/program', 'size': 9}]}"));
-    assertThat(DataFiles.in(_ -> folder, "lake")).hasSize(2);
+    assertThat(DataFiles.in(_ -> folder, "lake").files()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -174,7 +172,7 @@ final class DataFilesTest {
     folder.put("a.csv", new byte[1]);
     folder.put("manifest.json", bytes(text));
 
-    assertThat(DataFiles.in(_ -> folder, "lake")).hasSize(1);
+    assertThat(DataFiles.in(_ -> folder, "lake").files()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -185,7 +183,7 @@ final class DataFilesTest {
     Path staged = Files.createDirectories(root.resolve("t/" + staging + "/day=1"));
     Lake lake = new LakeLocations("file://" + root, "objects", List.of());
     String uri = "file://" + root + "/t/day=1/";
-    assertThat(DataFiles.in(lake, uri)).hasSize(1);
+    assertThat(DataFiles.in(lake, uri).files()).hasSize(1);
 
     Files.writeString(staged.resolve("b.csv"), "ts");
     assertThatThrownBy(() -> DataFiles.in(lake, uri)).hasMessageContaining("did not finish");
@@ -205,7 +203,7 @@ final class DataFilesTest {
     MemoryLake lake = new MemoryLake();
     lake.open("s3://b/t/day=1/hour=2").put("a.csv", new byte[1]);
     lake.open("s3://b/_temporary/").put("0/other.csv", new byte[1]);
-    assertThat(DataFiles.in(lake, "s3://b/t/day=1/hour=2")).hasSize(1);
+    assertThat(DataFiles.in(lake, "s3://b/t/day=1/hour=2").files()).hasSize(1);
 
     lake.open("s3://b/t/_temporary/").put("0/day=1/hour=2/b.csv", new byte[1]);
     assertThatThrownBy(() -> DataFiles.in(lake, "s3://b/t/day=1/hour=2"))
@@ -235,7 +233,7 @@ final class DataFilesTest {
         Files.createDirectories(root.resolve("t/day=1/hour=2")).resolve("a.csv"), "ts");
     Lake lake = new LakeLocations("file://" + root, "objects", List.of());
     String uri = "file://" + root + "/t/day=1/hour=2/";
-    assertThat(DataFiles.in(lake, uri)).hasSize(1);
+    assertThat(DataFiles.in(lake, uri).files()).hasSize(1);
 
     Files.writeString(
         Files.createDirectories(root.resolve("t/_delta_log")).resolve("0.json"), "{}");
@@ -278,6 +276,45 @@ final class DataFilesTest {
         .hasMessageContaining("a.csv is a file");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', r1f", "x/, r1f", "'', rt1f", "'a\nb/c/', rt1f", "beam-temp-1/, rt1f"})
+  void aReadersExportIsNeverReadAndStopsNoOtherFile(String place, String id) {
+    MemoryLake.Folder folder = new MemoryLake().open("lake");
+    var export = new DataFiles.Exported("", id, 7);
+    String part = export.name(2, 0);
+    folder.put(place + part, new byte[3]);
+    folder.put(place + "manifest.json", bytes("{'files': [{'path': '" + part + "', 'bytes': 3}]}"));
+    assertThatThrownBy(() -> DataFiles.in(_ -> folder, "lake"))
+        .hasMessageContaining("may not write");
+
+    folder.put("a.csv", new byte[1]);
+    folder.put(place + "." + export.name(2, 1) + ".7f.draft", new byte[1]);
+    folder.put(place + "._SUCCESS.7f.draft", new byte[0]);
+    var _ = folder.draft(place + export.name(2, 2), new byte[1]);
+    for (DataFiles.Found found :
+        List.of(DataFiles.in(_ -> folder, "lake"), DataFiles.toAppend(_ -> folder, "lake"))) {
+      assertThat(found.files()).extracting(LakeFolder.Version::name).containsExactly("a.csv");
+      assertThat(found.passedOver() == null).isEqualTo(id.startsWith(ReadersFiles.BY_A_TENANT));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "part-00000-varve-r1f-7-2.zstd.parquet",
+        "part-00000-varve-%721f-7-2.zstd.parquet",
+        "link"
+      })
+  void norIsOneOfItsFilesThatIsNamedByItself(String name, @TempDir Path root) throws IOException {
+    Files.createSymbolicLink(
+        root.resolve("link"),
+        Files.writeString(root.resolve("part-00000-varve-r1f-7-2.zstd.parquet"), "x"));
+    Lake lake = new LakeLocations("file://" + root, "objects", List.of());
+
+    assertThatThrownBy(() -> DataFiles.toAppend(lake, "file://" + root + "/" + name))
+        .hasMessageContaining("may not write");
+  }
+
   private static byte[] bytes(String json) {
     return json.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
   }
@@ -285,6 +322,8 @@ final class DataFilesTest {
   private static List<String> dataAmong(String... names) {
     MemoryLake.Folder folder = new MemoryLake().open("lake");
     Stream.of(names).forEach(name -> folder.put(name, bytes("{}")));
-    return DataFiles.in(_ -> folder, "lake").stream().map(LakeFolder.Version::name).toList();
+    return DataFiles.in(_ -> folder, "lake").files().stream()
+        .map(LakeFolder.Version::name)
+        .toList();
   }
 }

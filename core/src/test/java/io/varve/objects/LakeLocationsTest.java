@@ -1,6 +1,5 @@
 package io.varve.objects;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -106,7 +105,8 @@ final class LakeLocationsTest {
       checkContract(lake);
 
       lake.publish(lake.draft("a\u0001", new byte[1]));
-      assertThatThrownBy(() -> lake.read(lake.list(1).getFirst(), 0, 1)).hasMessageContaining("control character");
+      assertThatThrownBy(() -> lake.read(lake.list(1).getFirst(), 0, 1))
+          .hasMessageContaining("control character");
     }
   }
 

@@ -21,6 +21,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -91,10 +93,7 @@ class TenantsTest {
     cluster.varve(
         Stream.concat(
                 Stream.of(up.split(" ")),
-                Stream.of(
-                    "--secrets=" + secrets,
-                    "--set=lake.locations=" + lake.toUri(),
-                    "--set=lake.readerLocations=" + lake.resolve("out").toUri()))
+                Stream.of("--secrets=" + secrets, "--set=lake.locations=" + lake.toUri()))
             .toArray(String[]::new));
     admin = cluster.client().withToken(ADMIN);
     clicks = new Clicks(admin, "clicks");
@@ -123,6 +122,7 @@ class TenantsTest {
   private static void writeTokens(Map<String, String> more) throws IOException {
     List<Map<String, ?>> named = new ArrayList<>();
     named.add(Map.of("name", "operator", "tokens", List.of(ADMIN), "access", "admin"));
+    named.add(Map.of("name", "analyst", "tokens", List.of(tokenOf("analyst")), "access", "read"));
     for (Map<String, String> filters : List.of(FILTERS, more)) {
       filters.forEach((name, filter) ->
           named.add(
@@ -319,26 +319,67 @@ class TenantsTest {
   }
 
   @Test
-  void aTenantsExportReachesNoBackfill() {
+  void aReadersExportNeitherFeedsNorStopsABackfill() throws IOException {
     String sql = "SELECT __time, 777 AS k FROM names";
-    for (String place : List.of("day=1", "outside")) {
+    for (String place : List.of("_delta_log", "t/_temporary/0", "t/manifest.json")) {
       assertThat(export(sql, lake.resolve(place)).status()).isEqualTo(403);
     }
+    admin.putTable("fed", admin.get("/v1/tables/names").toString().replace("names", "fed"));
+    Path day = lake.resolve("day=1");
+    assertThat(ended(export(sql, day))).contains("succeeded");
+    assertThat(backfill(day, "").body()).contains("may not write");
 
-    Path own = lake.resolve("out/day=1");
-    admin.awaitJob(export(sql, own).orThrow().json().get("job").asString(), Duration.ofMinutes(2));
-    String backfill = "{\"uri\": \"%s\"}".formatted(own.toUri());
-    assertThat(admin.send("POST", "/v1/tables/hidden/backfills", backfill).body())
-        .contains("may not write");
+    String row = Clicks.START + ",1,a\n";
+    Files.writeString(day.resolve("a.csv"), "ts,k,v\n" + row.repeat(3));
+    assertThat(ended(backfill(day, ""))).contains("succeeded");
+    String overwrite =
+        ", \"interval\": \"%s/P1D\", \"overwrite\": true"
+            .formatted(Instant.ofEpochMilli(Clicks.START).truncatedTo(ChronoUnit.DAYS));
+    Files.writeString(day.resolve("a.csv"), "ts,k,v\n" + row.repeat(2));
+    assertThat(ended(backfill(day, overwrite))).contains("succeeded");
+    assertThat(ended(export("analyst", sql, day.resolve("x")))).contains("succeeded");
+    assertThat(ended(backfill(day, overwrite))).contains("succeeded");
+
+    // The row that is missing now may be in the read token's export.
+    Files.writeString(day.resolve("a.csv"), "ts,k,v\n" + row);
+    assertThat(ended(backfill(day, overwrite))).contains("may lack its rows");
+    assertThat(ended(backfill(day, overwrite + ", \"allowEmpty\": true"))).contains("succeeded");
+    assertThat(column(admin, "SELECT k AS x FROM fed")).isEqualTo("1");
+    admin.send("DELETE", "/v1/tables/fed", "").orThrow();
+  }
+
+  @Test
+  void aReaderCannotTakeTheFolderOfAWritersExport() {
+    Path folder = lake.resolve("taken");
+    String request = "{\"query\": \"%s\", \"uri\": \"%s\"}".formatted(endless(), folder.toUri());
+    String job = admin.send("POST", "/v1/exports", request).orThrow().json().get("job").asString();
+
+    assertThat(export("SELECT k FROM names", folder).status()).isEqualTo(409);
+    assertThat(export("SELECT k FROM names", folder.resolve("x")).status()).isEqualTo(409);
+    admin.send("DELETE", "/v1/jobs/" + job, "").orThrow();
+  }
+
+  private static VarveClient.Reply backfill(Path folder, String more) {
+    return admin.send(
+        "POST", "/v1/tables/fed/backfills", "{\"uri\": \"%s\"%s}".formatted(folder.toUri(), more));
+  }
+
+  private static String ended(VarveClient.Reply submitted) {
+    return admin
+        .awaitJob(submitted.orThrow().json().get("job").asString(), Duration.ofMinutes(2))
+        .toString();
+  }
+
+  private static String endless() {
+    String numbers = LongStream.range(0, 200).mapToObj(Long::toString).collect(joining(", "));
+    return Stream.of("a", "b", "c", "d", "e")
+        .map(name -> " CROSS JOIN UNNEST(ARRAY[k, %s]) AS t%s(%2$s)".formatted(numbers, name))
+        .collect(joining("", "SELECT SUM(a + b + c + d + e) AS s FROM names", ""));
   }
 
   @Test
   void aTenantsExportEndsWhenItCancelsItOrItsRightsChange() throws Exception {
-    String numbers = LongStream.range(0, 200).mapToObj(Long::toString).collect(joining(", "));
-    String endless =
-        Stream.of("a", "b", "c", "d", "e")
-            .map(name -> " CROSS JOIN UNNEST(ARRAY[k, %s]) AS t%s(%2$s)".formatted(numbers, name))
-            .collect(joining("", "SELECT SUM(a + b + c + d + e) AS s FROM names", ""));
+    String endless = endless();
     writeTokens(Map.of("brief", "TRUE"));
     await(() -> as("brief").sql("SELECT 1", Map.of()).status() == 200);
     String cancelled =
@@ -350,6 +391,13 @@ class TenantsTest {
     assertThat(as("bolt").send("DELETE", "/v1/jobs/" + cancelled, "").status()).isEqualTo(403);
     assertThat(as("brief").send("DELETE", "/v1/jobs/" + cancelled, "").orThrow().body())
         .contains("cancelled");
+    Files.writeString(
+        tokens, Files.readString(tokens).replace(tokenOf("brief"), tokenOf("rotated")));
+    assertThat(admin.awaitJob(revoked, Duration.ofMinutes(1)).toString())
+        .contains("token was removed");
+    await(() -> as("rotated").sql("SELECT 1", Map.of()).status() == 200);
+    revoked =
+        export("rotated", endless, lake.resolve("out/4")).orThrow().json().get("job").asString();
     writeTokens(Map.of());
     assertThat(admin.awaitJob(revoked, Duration.ofMinutes(1)).toString())
         .contains("token was removed");

@@ -35,18 +35,31 @@ final class BackfillRerunsTest extends Reruns {
     ids("lake/queued/a.csv", 3);
     String hour = "--interval=" + INTERVAL;
     String interval = "{\"interval\": \"" + INTERVAL + "\"";
-    String lock = client.send("POST", "/v1/tables/queued/replaces", interval + "}").json().get("id").asString();
+    String lock =
+        client
+            .send("POST", "/v1/tables/queued/replaces", interval + "}")
+            .json()
+            .get("id")
+            .asString();
     String request = interval + ", \"uri\": \"" + folder.toUri() + "\"}";
-    String job = client.send("POST", "/v1/tables/queued/backfills", request).json().get("job").asString();
+    String job =
+        client.send("POST", "/v1/tables/queued/backfills", request).json().get("job").asString();
 
-    assertThat(client.send("POST", "/v1/tables/queued/backfills", request.replace("}", ", \"again\": false}")).body())
+    assertThat(
+            client
+                .send(
+                    "POST",
+                    "/v1/tables/queued/backfills",
+                    request.replace("}", ", \"again\": false}"))
+                .body())
         .contains("job " + job + " is still backfilling");
 
     client.send("DELETE", "/v1/replaces/" + lock, "").orThrow();
     client.awaitJob(job, Duration.ofMinutes(2));
     client.append("queued", "{\"ts\": " + HOUR + "}");
     String moved = Files.move(folder, folder.resolveSibling("done")).toUri().toString();
-    assertThat(varve("backfill", "queued", moved, hour, "--overwrite").failed()).contains("--again");
+    assertThat(varve("backfill", "queued", moved, hour, "--overwrite").failed())
+        .contains("--again");
   }
 
   @Test

@@ -1,13 +1,13 @@
 package io.varve.bench.tools;
 
-import java.util.HexFormat;
-import io.varve.base.Digests;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Digests;
 import io.varve.bench.rig.Processes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
 /** A load that is run again adds just the rows that the table lacks. */
@@ -159,7 +159,8 @@ final class LoadRerunsTest extends Reruns {
     Files.move(file, dir.resolve("loosened.done.csv"));
 
     for (int run = 0; run < 2; run++) {
-      assertThat(varve("load", "loosened", "loosened.done.csv").failed()).contains("other contents");
+      assertThat(varve("load", "loosened", "loosened.done.csv").failed())
+          .contains("other contents");
     }
     assertThat(row("SELECT COUNT(*) FROM loosened")).isEqualTo("699999");
   }
@@ -172,9 +173,13 @@ final class LoadRerunsTest extends Reruns {
     // As a restore leaves it that came between the load's first batch and its second.
     client.send("DELETE", "/v1/tables/gapped", "").orThrow();
     createTable("gapped", "millis");
-    String bytes = HexFormat.of().formatHex(Digests.sha256().digest(Files.readAllBytes(file)), 0, 16);
+    String bytes =
+        HexFormat.of().formatHex(Digests.sha256().digest(Files.readAllBytes(file)), 0, 16);
     client
-        .send("POST", "/v1/tables/gapped/append?seq=0&producer=load-" + bytes + "-1", "{\"ts\": " + HOUR + "}")
+        .send(
+            "POST",
+            "/v1/tables/gapped/append?seq=0&producer=load-" + bytes + "-1",
+            "{\"ts\": " + HOUR + "}")
         .orThrow();
     edit(file, ",5,1\n", ",5,2\n");
 

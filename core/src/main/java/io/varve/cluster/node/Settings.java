@@ -42,8 +42,7 @@ public final class Settings {
           "writer.readBytes",
           "writer.streamBytes");
   private static final Set<String> SWITCHES = Set.of("http.plain");
-  private static final Set<String> TEXTS =
-      Set.of("lake.locations", "lake.readerLocations", "writer.oauthUrls");
+  private static final Set<String> TEXTS = Set.of("lake.locations", "writer.oauthUrls");
 
   private Settings() {}
 

@@ -147,10 +147,17 @@ record BackfillRoutes(
   private JobSpec specOf(Asked asked, Timeline timeline, TableView table, String askedBy) {
     LakeFolder folder = lake.open(asked.checkedUri());
     Interval interval = intervalOf(asked, timeline, table);
-    List<LakeFolder.Version> files =
+    DataFiles.Found found =
         asked.appends()
             ? DataFiles.toAppend(lake, asked.checkedUri())
             : DataFiles.in(lake, asked.checkedUri());
+    List<LakeFolder.Version> files = found.files();
+    // An older worker would not compare the numbers of rows.
+    boolean compares = protocols.finalized() >= 5;
+    if (!compares && !asked.appends()) {
+      BackfillRequest.guards(table, interval)
+          .requireNoNeedOf(found.passedOver(), 0, asked.allowed());
+    }
     String sizes =
         String.format(
             Locale.ROOT,
@@ -170,7 +177,8 @@ record BackfillRoutes(
                 : null,
             asked.allowed(),
             asked.keepsUnmatched(table.schema()),
-            RowKind.toPassOn(asked.rows(), protocols.finalized()));
+            RowKind.toPassOn(asked.rows(), protocols.finalized()),
+            compares ? found.passedOver() : null);
     request.requireConsent(table, interval);
     return new JobSpec(
             table.name(),

@@ -16,6 +16,7 @@ import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.input.DataFiles;
+import io.varve.input.ReadersFiles;
 import io.varve.objects.Lake;
 import io.varve.objects.LakeFolder;
 import io.varve.objects.ObjectStore;
@@ -36,10 +37,12 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a query and a folder of the lake, and queues the job that writes the one to the other. */
@@ -55,11 +58,13 @@ record ExportEndpoint(
   private static final Set<String> CONTEXT_KEYS =
       Set.of("sqlTimeZone", "sqlCurrentTimestamp", "minCommit");
 
+  /** Finds the URI in its job's statement. */
+  static final Pattern STATEMENT = Pattern.compile("To (.*?): ");
+
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest body = http.json(SqlRequest.class);
     String id =
-        (mayWrite(http) ? "" : DataFiles.BY_A_READER)
-            + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+        startOfId(http) + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     var request =
         new ExportRequest(id, uriOf(body), body.toQuery(System.currentTimeMillis()), http.tenant());
     // Each tenant has ids of its own.
@@ -101,6 +106,13 @@ record ExportEndpoint(
 
   private static boolean mayWrite(HttpRequest http) {
     return http.access().includes(Access.WRITE);
+  }
+
+  private static String startOfId(HttpRequest http) {
+    if (mayWrite(http)) {
+      return "";
+    }
+    return http.tenant() == null ? ReadersFiles.BY_A_READER : ReadersFiles.BY_A_TENANT;
   }
 
   private static String uriOf(SqlRequest body) {
@@ -184,7 +196,7 @@ record ExportEndpoint(
       HttpRequest http) {
     LakeFolder folder = lake.open(request.uri());
     if (!mayWrite(http)) {
-      readers.requireAllowed(folder);
+      readers.requireHarmless(folder, Objects.requireNonNull(feed.current()));
     }
     List<LakeFolder.Version> present = folder.list(1);
     if (!present.isEmpty()) {
@@ -205,7 +217,7 @@ record ExportEndpoint(
                 "To " + request.uri() + ": " + request.query().sql(), JobSpec.MAX_STATEMENT_CHARS),
             http.askedBy(),
             tables);
-    JobSpec marked = mayWrite(http) ? spec : readers.mark(spec, http.tenant());
+    JobSpec marked = mayWrite(http) ? spec : readers.mark(spec, http.grant());
     return new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), marked, contents, tables);
   }
 }

@@ -99,8 +99,9 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
             }
             return gap < 0 ? 0 : counts.get(gap, 0);
           };
-      BackfillRequest.guards(table, job.spec().interval())
-          .requireNothingLost(survey, allowed, values);
+      BackfillGuards guards = BackfillRequest.guards(table, job.spec().interval());
+      guards.requireNothingLost(survey, allowed, values);
+      guards.requireNoNeedOf(files.request().passedOver(), staging.rows(), allowed);
       return true;
     });
   }

@@ -1,5 +1,7 @@
 package io.varve.worker.lake;
 
+import static io.varve.input.DataFiles.SUCCESS;
+
 import io.varve.base.Mappers;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.WorkerApi;
@@ -20,8 +22,6 @@ import java.util.function.LongPredicate;
  * then deletes what was published. So a worker that wakes late has nothing left to publish.
  */
 public final class ExportFolder {
-  private static final String SUCCESS = "_SUCCESS";
-
   private record Manifest(
       long job, long commit, String query, long rows, List<Field> columns, List<Listed> files) {}
 

@@ -456,7 +456,7 @@ final class LakeJobsTest {
         JobSpec.Kind.BACKFILL,
         Rig.hours(0, 8),
         new BackfillRequest(
-            "lake", DataFiles.in(rig.lake, "lake"), 0, overwrite, null, allowed, false));
+            "lake", DataFiles.in(rig.lake, "lake").files(), 0, overwrite, null, allowed, false));
   }
 
   private long submit(JobSpec.Kind kind, Interval interval, Record request) {
