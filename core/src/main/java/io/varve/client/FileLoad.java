@@ -138,8 +138,23 @@ final class FileLoad {
       throw changed();
     }
     sending.finish();
+    if (marked && count > 1) {
+      requireAllInTable();
+    }
     markContinued(FINISHED);
     return loaded();
+  }
+
+  /** After a restore, only a lane that gets another batch refuses it for a gap. */
+  private void requireAllInTable() {
+    for (int index = Math.max(0, count - LANES); index < count; index++) {
+      if (job.marks().nextSeq(lane(producer, index % LANES)) <= index / LANES) {
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            file
+                + ": the table lacks rows that it had taken, so it was restored or created anew meanwhile. Run the same command again");
+      }
+    }
   }
 
   /** Ends a reading of the file. */

@@ -80,15 +80,19 @@ record S3LakeFolder(S3Calls s3, String prefix, boolean onlyAFolder) implements L
       return s3.read(keyOf(file.name()), file.tag(), offset, length, S3Calls.toArray(length))
           .orElseThrow(() -> changed(file));
     } catch (Failure failure) {
-      if (failure.status() == NOT_FOUND && file.name().indexOf('\uFFFD') >= 0) {
-        throw VarveException.badInput(
-            uriOf(file.name())
-                + " has a control character in its name, which a listing cannot show: rename it");
-      }
       throw failure.status() == NOT_FOUND || failure.status() == PRECONDITION_FAILED
           ? changed(file)
           : failed("read", file.name(), failure);
     }
+  }
+
+  @Override
+  public VarveException changed(Version file) {
+    return file.name().indexOf('\uFFFD') < 0
+        ? LakeFolder.super.changed(file)
+        : VarveException.badInput(
+            uriOf(file.name())
+                + " has changed, or its name has a control character that a listing cannot show: rename it");
   }
 
   @Override
