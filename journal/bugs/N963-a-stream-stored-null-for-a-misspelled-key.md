@@ -11,7 +11,13 @@ It reads ahead meanwhile, and goes back to its offsets once a record breaks the 
 | Stall at the first record | Each quiet stream with an optional field would stall now and then. |
 | Reject the records | Which ones would depend on where a task began. |
 
+**Second fix.** An independent tester, which was a model, showed that one heartbeat, or one right record before a bad deploy, ended the watch for the task's life. A stream now has the rule of a batch: only a record with both keys shows that they are two fields.
+A task counts the records that have the near key alone, each offset once, and stalls at ten. Records that `where` drops count too, since the slip may be why they are dropped. A replay stops by the same rule.
+
+We considered stalling only at ten such records in a row, until a right one comes. That stores the nulls whenever one of several producers is wrong.
+
 **Test.** `MisspelledKeyTest`, `RecordKeysTest`, and the streams of `FormatsAgreeTest`.
 
-**Cost.** A right definition stalls too, for as long as no record has the column's key. An unstored column for the near key ends that. Up to nine rows may be stored before the stall,
-and a slip that only some records have is not found: those look exactly like sparse records. That part stays open, and `RecordKeysTest` marks it.
+**Cost.** A right definition stalls too, for as long as no record has both keys. An unstored column for the near key ends that.
+
+**Left.** Each task may store up to nine such rows before it stalls, and `RecordKeysTest` marks that. A limit of one would close it, but one stray record would then stop a stream until its table is changed.

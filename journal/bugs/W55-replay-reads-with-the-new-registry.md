@@ -17,7 +17,8 @@ Any other stays rejected, as does one whose registry is out of reach. `?ignoreMo
 | Refuse the change while records are kept | It would refuse the correction of a wrong format. |
 | Keep the former source in the catalog | **Chosen.** |
 
-A wrong registry that has the id needs that parameter too, which a tester found unexplained. Trying the present one after a failure would bring the swap back, so the record's reason names the parameter instead.
+A wrong registry usually has the id too, so a replay after its correction needed that parameter, unlike in 0.4.0. Trying the present one after any failure would bring the swap back.
+It is tried only if the record's bytes contradict the former schema, and the topic is the same. After other failures the record's reason names the parameter.
 
 **Second fix.** Changes from before the upgrade is finalized are not on record, but the earlier rules did keep which topics a stream has left. All that such a stream rejected by then now counts as of an unknown source, and a replay holds back the records that name a schema.
 

@@ -56,13 +56,13 @@ final class AvroRecord {
     try {
       read(schema, row.paths(), 0);
       if (!in.isEnd()) {
-        throw new BadValue("more follows the end of its Avro schema");
+        throw new BadValue(WriterSchema.AFTER_AVRO);
       }
     } catch (IOException
         | AvroRuntimeException
         | UnsupportedOperationException
         | IndexOutOfBoundsException _) {
-      throw new BadValue("it is cut short, or does not follow its Avro schema");
+      throw new BadValue(WriterSchema.NOT_AVRO);
     }
   }
 

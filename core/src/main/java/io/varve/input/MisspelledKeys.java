@@ -25,13 +25,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Rows are often sparse, so in a batch a key is cleared if any row has both. A stream's record
  * must be judged by itself, where {@code user_ip} may well be no slip for {@code user_id}. There
- * only {@link Likeness#SAME_WORDS} rejects it. If every record has another near key, its stream can
- * stop and say so.
+ * only {@link Likeness#SAME_WORDS} rejects it. Other near keys go to a {@link NearKeyTally}, so
+ * that the stream can stop and say so.
  */
 final class MisspelledKeys {
-  /** Fewer may all lack an optional field by chance. */
-  static final int RECORDS_FOR_A_SUSPICION = 10;
-
   /** The keys of one object of a record. */
   final class Keys {
     private final FieldPaths object;
@@ -82,30 +79,34 @@ final class MisspelledKeys {
   private final SequencedMap<Miss, Long> firstLinesAlone = new LinkedHashMap<>();
   private long record = 1;
 
-  /** What this record has alone, and every earlier one of a stream had too. */
-  private final Set<Miss> aloneAgain = new LinkedHashSet<>();
+  /** The near keys that this record of a stream has alone. */
+  private final List<Miss> alone = new ArrayList<>();
 
-  private final Set<Miss> alwaysAlone = new LinkedHashSet<>();
-  private long taken;
+  private final NearKeyTally tally;
 
-  private MisspelledKeys(InputLayout layout, @Nullable LongSupplier line) {
+  private MisspelledKeys(InputLayout layout, @Nullable LongSupplier line, NearKeyTally tally) {
+    this.tally = tally;
     this.layout = layout;
     this.line = line;
     names = new NearNames(layout);
   }
 
   static MisspelledKeys ofBatch(InputLayout layout, LongSupplier line) {
-    return new MisspelledKeys(layout, line);
+    return new MisspelledKeys(layout, line, new NearKeyTally());
   }
 
   static MisspelledKeys ofRecords(InputLayout layout) {
-    return new MisspelledKeys(layout, null);
+    return ofRecords(layout, new NearKeyTally());
+  }
+
+  static MisspelledKeys ofRecords(InputLayout layout, NearKeyTally tally) {
+    return new MisspelledKeys(layout, null, tally);
   }
 
   void startRecord() {
     record++;
     entered.clear();
-    aloneAgain.clear();
+    alone.clear();
   }
 
   /** For an object or a map, whose keys the caller then adds. */
@@ -177,7 +178,7 @@ final class MisspelledKeys {
         } else if (rejects(miss)) {
           throw new BadValue(complaint(miss));
         } else if (line == null && isWatched(miss)) {
-          aloneAgain.add(miss);
+          alone.add(miss);
         } else if (line != null
             && isWatched(miss)
             && firstLinesAlone.size() < NearNames.MAX_REMEMBERED) {
@@ -194,15 +195,13 @@ final class MisspelledKeys {
   private boolean isWatched(Miss miss) {
     boolean waived =
         miss.likeness() == Likeness.COLUMNS_NAME && layout.provenance().said() == RowKind.EVENTS;
-    return line == null
-        ? taken == 0 || alwaysAlone.contains(miss)
-        : !waived && !cleared.contains(miss);
+    return (line == null || !waived) && !cleared.contains(miss);
   }
 
   private void clear(Miss miss) {
     firstLinesAlone.remove(miss);
-    if (cleared.size() < NearNames.MAX_REMEMBERED) {
-      cleared.add(miss);
+    if (cleared.size() < NearNames.MAX_REMEMBERED && cleared.add(miss)) {
+      tally.clear(miss);
     }
   }
 
@@ -234,22 +233,10 @@ final class MisspelledKeys {
   }
 
   /** Notes that a stream's record was not rejected. */
-  void takeRecord() {
-    if (taken++ == 0) {
-      alwaysAlone.addAll(aloneAgain);
-    } else if (!alwaysAlone.isEmpty()) {
-      alwaysAlone.retainAll(aloneAgain);
+  void takeRecord(long id) {
+    for (int i = 0; i < alone.size(); i++) {
+      tally.add(alone.get(i), id);
     }
-  }
-
-  /** A sentence about each near key that all of a stream's records have had in a column's place. */
-  List<String> suspicions() {
-    return alwaysAlone.stream()
-        .filter(_ -> taken >= RECORDS_FOR_A_SUSPICION)
-        .map(miss ->
-            "every record has %s and none has %s, so its column would be null. Correct the column's 'path' or, if that is another field, add an unstored column for it"
-                .formatted(BadValue.quote(miss.written()), BadValue.quote(miss.meant().shown())))
-        .toList();
   }
 
   /** At the end of a batch. */

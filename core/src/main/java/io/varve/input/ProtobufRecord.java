@@ -51,7 +51,7 @@ final class ProtobufRecord {
               (field, index, value) -> readElement(field, index, value, object, lastByPath));
     } catch (ProtobufFields.Mismatch wrong) {
       FieldPaths place = Objects.requireNonNullElse(object.member(wrong.field), object);
-      throw BadValue.about(place.path(), "holds a value that is not of its Protobuf type");
+      throw BadValue.about(place.path(), WriterSchema.OTHER_WIRE_TYPE);
     }
     for (MapValue last : lastByPath.values()) {
       readValue(last.field(), last.value(), last.place());

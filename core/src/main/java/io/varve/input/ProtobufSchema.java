@@ -78,7 +78,7 @@ public final class ProtobufSchema extends WriterSchema {
               UnsafeByteOperations.unsafeWrap(record, start, record.length - start),
               row.paths());
     } catch (IOException | IndexOutOfBoundsException _) {
-      throw new BadValue("it is cut short, or does not follow its Protobuf schema");
+      throw new BadValue(NOT_PROTOBUF);
     }
   }
 

@@ -13,6 +13,8 @@ public final class RecordReader {
 
   private final InputLayout layout;
   private final MisspelledKeys keys;
+  private final NearKeyTally tally;
+  private long added;
   private TimeWindow window = TimeWindow.ANY;
   private RowAssembler row;
   private JsonRowReader json;
@@ -22,8 +24,13 @@ public final class RecordReader {
   private @Nullable String objection;
 
   public RecordReader(TableSchema schema) {
+    this(schema, new NearKeyTally());
+  }
+
+  public RecordReader(TableSchema schema, NearKeyTally tally) {
+    this.tally = tally;
     layout = InputLayout.ofEvents(schema);
-    keys = MisspelledKeys.ofRecords(layout);
+    keys = MisspelledKeys.ofRecords(layout, tally);
     row = new RowAssembler(layout, window, this::keep);
     json = new JsonRowReader(row, keys);
   }
@@ -35,11 +42,17 @@ public final class RecordReader {
    * @return null, or why the record is not a row
    */
   public @Nullable String add(byte[] record, @Nullable WriterSchema schema) {
+    return add(record, schema, added++);
+  }
+
+  /** For a record that may be read again, and then has the same id. */
+  public @Nullable String add(byte[] record, @Nullable WriterSchema schema, long id) {
     longest = Math.max(longest, record.length);
     String problem = read(record, schema);
     if (problem == null) {
-      keys.takeRecord();
-    } else if (row.objection() != null) {
+      keys.takeRecord(id);
+    }
+    if (row.objection() != null) {
       objection = row.objection();
     }
     return problem;
@@ -64,6 +77,15 @@ public final class RecordReader {
     }
   }
 
+  /**
+   * Whether a record's bytes show that it was not written with a schema. Call it between chunks.
+   */
+  public boolean contradicts(byte[] record, WriterSchema schema) {
+    String problem = read(record, schema);
+    var _ = finish();
+    return problem != null && WriterSchema.CONTRADICTIONS.stream().anyMatch(problem::endsWith);
+  }
+
   private boolean keep(RowBatch piece) {
     bytesOfPieces += piece.heapBytes();
     return true;
@@ -79,9 +101,8 @@ public final class RecordReader {
     return objection;
   }
 
-  /** The keys that seem misspelled in all records so far. No row depends on that. */
-  public List<String> suspicions() {
-    return keys.suspicions();
+  List<String> suspicions() {
+    return tally.suspicions();
   }
 
   public void setWindow(TimeWindow window) {

@@ -653,7 +653,6 @@ final class RowAssembler {
       objection =
           "column %s cannot be required, since its Protobuf field is not optional, and so looks the same whether it is unset, 0 or empty. Remove 'required' from the column"
               .formatted(BadValue.quote(fieldNames.get(unsetRequired)));
-      throw new BadValue(objection);
     }
     for (int column : required) {
       if (!builder.isPut(column) && (column < storedWidth || !layout.holdsStoredRows())) {

@@ -220,12 +220,14 @@ class BinaryRecordsTest {
     assertThat(reader.add(protobuf("meta {at {}} user {id: 1 geo {}} items {} items {}"), schema))
         .isNull();
     assertThat(reader.objection()).isNull();
-    assertThat(reader.add(protobuf("meta {at {}} user {}"), schema))
-        .contains("cannot be required")
-        .isEqualTo(reader.objection());
+    assertThat(reader.add(protobuf("meta {at {}} user {}"), schema)).isNull();
+    assertThat(reader.objection()).contains("cannot be required");
     assertThat(reader.add(protobuf("meta {at {}}"), schema)).contains("required");
     assertThat(Inputs.cells(reader.finish()))
-        .containsExactly(asList(2_005L, 4_000_000_000L, 0.0, "ROME"), asList(0L, 1L, null, "OSLO"));
+        .containsExactly(
+            asList(2_005L, 4_000_000_000L, 0.0, "ROME"),
+            asList(0L, 1L, null, "OSLO"),
+            asList(0L, 0L, null, null));
   }
 
   @Test

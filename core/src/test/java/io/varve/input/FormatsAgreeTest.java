@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 final class FormatsAgreeTest {
   private static final int TABLES = 40;
-  private static final int EVENTS = MisspelledKeys.RECORDS_FOR_A_SUSPICION;
+  private static final int EVENTS = NearKeyTally.RECORDS_FOR_A_SUSPICION;
   private static final long TIME = 1_799_000_000_000L;
   private static final List<String> WORDS =
       List.of(

@@ -295,8 +295,9 @@ class ProtobufRecordTest {
   }
 
   @Test
-  void aRequiredColumnRejectsAProto3NumberThatWasNeverSet() throws Exception {
+  void aRequiredColumnObjectsToAProto3NumberThatWasNeverSet() throws Exception {
     assertThat(complaintWithoutSpend("")).as("the complaint about the absent number").isNotNull();
+    assertThat(complaintWithoutSpend("", "spend")).contains("cannot be required");
   }
 
   @Test
@@ -335,7 +336,7 @@ class ProtobufRecordTest {
     assertThat(complaintWithoutSpend("proto3_optional: true")).contains("spend");
   }
 
-  private static String complaintWithoutSpend(String option) throws Exception {
+  private static String complaintWithoutSpend(String option, String... unique) throws Exception {
     WriterSchema writer =
         schemaOf(
             """
@@ -350,6 +351,8 @@ class ProtobufRecordTest {
     var table =
         new TableSchema(
             time, List.of(Column.TIME, spend), Granularity.HOUR, List.of(), List.of(), null);
-    return new RecordReader(table).add(new byte[] {0, 0, 0, 0, 1, 0, 1 << 3, 5}, writer);
+    var reader = new RecordReader(table.uniqueBy(List.of(unique)));
+    String problem = reader.add(new byte[] {0, 0, 0, 0, 1, 0, 1 << 3, 5}, writer);
+    return problem != null ? problem : reader.objection();
   }
 }

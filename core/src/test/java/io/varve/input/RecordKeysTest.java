@@ -37,8 +37,8 @@ final class RecordKeysTest {
   }
 
   @Test
-  void aKeyWithAWrongLetterIsSuspectedWhileEveryRecordHasIt() {
-    for (int i = 0; i < MisspelledKeys.RECORDS_FOR_A_SUSPICION; i++) {
+  void aKeyWithAWrongLetterIsSuspectedUntilARecordHasBoth() {
+    for (int i = 0; i < NearKeyTally.RECORDS_FOR_A_SUSPICION; i++) {
       assertThat(reader.suspicions()).isEmpty();
       assertThat(complaint("\"prize\": 1")).isNull();
       assertThat(complaint("\"price\": \"x\"")).isNotNull();
@@ -46,9 +46,9 @@ final class RecordKeysTest {
     assertThat(reader.suspicions())
         .singleElement()
         .asString()
-        .contains("has 'prize' and none has 'price'");
+        .contains("have 'prize' in place of 'price'");
 
-    assertThat(complaint("\"price\": 1")).isNull();
+    assertThat(complaint("\"price\": 1, \"prize\": 1")).isNull();
     assertThat(complaint("\"prize\": 1")).isNull();
     assertThat(reader.suspicions()).isEmpty();
   }
@@ -67,6 +67,20 @@ final class RecordKeysTest {
 
   @Test
   @KnownBug(id = "N963", failsWith = "the suspicion of the slip")
+  void aWrongLetterInASingleRecordIsSuspected() {
+    assertThat(complaint("\"prize\": 1")).isNull();
+    assertThat(reader.suspicions()).as("the suspicion of the slip").isNotEmpty();
+  }
+
+  @Test
+  void aRecordThatIsReadAgainCountsOnce() {
+    for (int i = 0; i < 100; i++) {
+      assertThat(reader.add("{\"ts\": 5, \"user_ip\": 1}".getBytes(UTF_8), null, 7)).isNull();
+    }
+    assertThat(reader.suspicions()).isEmpty();
+  }
+
+  @Test
   void aWrongLetterThatOnlySomeRecordsHaveIsSuspected() {
     assertThat(complaint("\"price\": 1")).isNull();
     for (int i = 0; i < 100; i++) {

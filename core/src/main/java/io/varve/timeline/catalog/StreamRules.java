@@ -286,19 +286,21 @@ final class StreamRules {
     TableBook book = state.book(table);
     Map<Integer, String> stopped = book.stopped(command.topicId(), task.partitions());
     if (!state.rules.since(Rules.V5)) {
-      return new Outcome.TaskStarted(positions, state.retentionMillis(), stopped, null, null);
+      return new Outcome.TaskStarted(positions, state.retentionMillis(), stopped, null, null, null);
     }
     Map<Integer, Integer> epochs = new TreeMap<>();
     Map<Integer, LogPosition> debts = new TreeMap<>();
     Map<Integer, ReadSpan> spans = new TreeMap<>();
+    Map<Integer, Long> owed = new TreeMap<>();
     for (int partition : task.partitions()) {
       TableBook.Offset offset = Objects.requireNonNull(book.offset(command.topicId(), partition));
       epochs.put(partition, command.ranges().get(partition).epoch());
       debts.computeIfAbsent(partition, _ -> offset.bindingDebt());
       spans.computeIfAbsent(partition, _ -> offset.span());
+      owed.put(partition, offset.owedBelow());
     }
     state.taskBooks = state.taskBooks.with(tasks.book(task.id()).withEpochsOfAtLeast(epochs));
-    return new Outcome.TaskStarted(positions, state.retentionMillis(), stopped, debts, spans);
+    return new Outcome.TaskStarted(positions, state.retentionMillis(), stopped, debts, spans, owed);
   }
 
   private @Nullable String obstacleToReading(

@@ -33,6 +33,7 @@ public sealed interface Outcome {
    * @param shown how far earlier tasks have shown rows that are owed, and the latest epoch that
    *     those can have had
    * @param spans what earlier tasks have read
+   * @param owedBelow for each partition, the offset from which on no row can have been shown
    */
   record TaskStarted(
       Map<Integer, LogPosition> positions,
@@ -40,7 +41,8 @@ public sealed interface Outcome {
       Map<Integer, String> stopped,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
           @Nullable Map<Integer, LogPosition> shown,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> owedBelow)
       implements Outcome {
     public TaskStarted {
       stopped = Objects.requireNonNullElse(stopped, Map.of());

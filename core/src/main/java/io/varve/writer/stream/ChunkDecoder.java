@@ -3,6 +3,7 @@ package io.varve.writer.stream;
 import io.varve.base.Suspects;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
+import io.varve.input.NearKeyTally;
 import io.varve.input.RecordReader;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
@@ -39,6 +40,7 @@ final class ChunkDecoder {
   private final int threads;
   private final SuspectRecords suspects;
   private final List<RecordReader> readers = new ArrayList<>();
+  private final NearKeyTally nearKeys = new NearKeyTally();
 
   ChunkDecoder(TableSchema schema, Executor helpers, int threads, SuspectRecords suspects) {
     this.suspects = suspects;
@@ -56,7 +58,7 @@ final class ChunkDecoder {
   @Nullable DecodedRecords decode(List<SourceRecord> records, long nowMillis) {
     int count = Math.clamp(records.size() / MIN_SLICE_RECORDS, 1, threads);
     while (readers.size() < count) {
-      readers.add(new RecordReader(schema));
+      readers.add(new RecordReader(schema, nearKeys));
     }
     List<CompletableFuture<Optional<Slice>>> parsing = new ArrayList<>();
     for (int nth = 0; nth < count; nth++) {
@@ -87,11 +89,7 @@ final class ChunkDecoder {
   @Nullable String objection() {
     return Stream.concat(
             readers.stream().map(RecordReader::objection).filter(Objects::nonNull),
-            readers.stream()
-                .limit(1)
-                .flatMap(first -> first.suspicions().stream())
-                .filter(each ->
-                    readers.stream().allMatch(reader -> reader.suspicions().contains(each))))
+            nearKeys.suspicions().stream())
         .findFirst()
         .orElse(null);
   }
@@ -137,6 +135,7 @@ final class ChunkDecoder {
     }
     return record.size() > BatchReader.MAX_ROW_BYTES
         ? BatchReader.ROW_TOO_LONG
-        : reader.add(record.value(), record.schema());
+        : reader.add(
+            record.value(), record.schema(), record.offset() ^ ((long) record.partition() << 48));
   }
 }

@@ -49,6 +49,12 @@ final class PartitionReader {
   /** Those that were set aside, until metadata has heard of that. */
   private final Set<Integer> stopping = new HashSet<>();
 
+  /** Those that it must go back in. Trouble further on is told when it gets there again. */
+  private final Set<Integer> passedOver = new HashSet<>();
+
+  /** Those among them that have met such trouble. */
+  private final Set<Integer> parked = new HashSet<>();
+
   private ShownMarks shown = new ShownMarks(Map.of());
   private Topic topic = new Topic("", List.of());
 
@@ -145,9 +151,16 @@ final class PartitionReader {
     return some;
   }
 
+  /** Notes that the task has not taken some records. A reset to a later offset would skip them. */
+  void passOver(int partition) {
+    passedOver.add(partition);
+  }
+
   /** The next read gives the records after these positions again. */
   void goBackTo(Map<Integer, LogPosition> positions) {
     next.replaceAll(positions::getOrDefault);
+    passedOver.clear();
+    parked.clear();
   }
 
   void holdOnly(long bytes) {
@@ -155,8 +168,10 @@ final class PartitionReader {
   }
 
   void read(Consumer<Records> then) {
+    SortedMap<Integer, LogPosition> from = new TreeMap<>(next);
+    from.keySet().removeAll(parked);
     channel.await(
-        source.fetch(topic, new TreeMap<>(next)),
+        source.fetch(topic, from),
         fetch -> onFetch(fetch, then),
         failure -> retry(failure, () -> read(then)));
   }
@@ -203,7 +218,7 @@ final class PartitionReader {
         read(then);
       }
       case Unserved unserved -> {
-        channel.report("reaching every partition", unserved.why());
+        channel.report("reaching every partition", passedOver.isEmpty() ? unserved.why() : null);
         read(then);
       }
       case TopicChanged _ -> announceTopic(() -> channel.schedule(RETRY_DELAY, () -> read(then)));
@@ -249,6 +264,10 @@ final class PartitionReader {
 
   /** Metadata hears first, because a successor might not see the loss once the log has regrown. */
   private void setAside(int partition, LongFunction<String> why) {
+    if (passedOver.contains(partition)) {
+      parked.add(partition);
+      return;
+    }
     LogPosition wanted = next.remove(partition);
     if (wanted != null) {
       stopped.add(partition);

@@ -1,6 +1,8 @@
 package io.varve.writer.stream;
 
 import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.api.RejectedRecord.Loaded;
 import io.varve.cluster.api.WriterApi.Replayed;
@@ -146,6 +148,7 @@ final class RejectRewriter {
             schema, Runnable::run, 1, new SuspectRecords(env.suspects(), table.id(), stream));
     var schemas =
         new ReplaySchemas(
+            schema,
             Objects.requireNonNull(table.stream(stream)),
             sources,
             spec -> SchemaRegistry.resolverFor(keys.open(spec)));
@@ -164,6 +167,10 @@ final class RejectRewriter {
         && buckets.size() < maxBuckets) {
       List<RejectedRecord> some = records.subList(done, Math.min(records.size(), done + step));
       DecodedRecords chunk = decoder.decode(schemas.resolve(some), nowMillis);
+      if (decoder.objection() != null) {
+        throw new VarveException(
+            ErrorCode.CONFLICT, "The replay stops, because " + decoder.objection());
+      }
       if (chunk == null || chunk.rows().buckets().length > maxBuckets) {
         step = some.size() / 2;
         continue;

@@ -3,7 +3,9 @@ package io.varve.writer.stream;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.RejectedRecord;
+import io.varve.input.RecordReader;
 import io.varve.input.WriterSchema;
+import io.varve.schema.TableSchema;
 import io.varve.timeline.FormerSource;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ final class ReplaySchemas {
   private static final String ADVICE =
       "It is from before the stream's topic, format or registry changed. If the present registry has its schema under the same id, replay with ?ignoreMoves=true";
 
+  private final RecordReader trial;
   private final StreamView stream;
   private final List<FormerSource> former;
   private final Function<StreamSpec, UnaryOperator<List<SourceRecord>>> resolverFor;
@@ -31,9 +35,11 @@ final class ReplaySchemas {
 
   /** {@code former} has the oldest first. */
   ReplaySchemas(
+      TableSchema table,
       StreamView stream,
       List<FormerSource> former,
       Function<StreamSpec, UnaryOperator<List<SourceRecord>>> resolverFor) {
+    trial = new RecordReader(table);
     this.stream = stream;
     this.former = former;
     this.resolverFor = resolverFor;
@@ -88,18 +94,24 @@ final class ReplaySchemas {
       return records.stream().map(record -> heldBack(record, failure.getMessage())).toList();
     }
     boolean sameTopic = source.topicId() != null && source.topicId().equals(stream.topicId());
+    Predicate<SourceRecord> fits =
+        record -> isOf(source, record) && !(sameTopic && contradictsItsSchema(record));
     List<SourceRecord> misfits = new ArrayList<>();
     for (int i = 0; i < records.size(); i++) {
-      if (!fits(source, found.get(i))) {
+      if (!fits.test(found.get(i))) {
         misfits.add(
             sameTopic ? records.get(i) : heldBack(records.get(i), "Its schema was not found."));
       }
     }
     Iterator<SourceRecord> others = by(stream.spec(), misfits).iterator();
-    return found.stream().map(record -> fits(source, record) ? record : others.next()).toList();
+    return found.stream().map(record -> fits.test(record) ? record : others.next()).toList();
   }
 
-  private static boolean fits(FormerSource source, SourceRecord record) {
+  private boolean contradictsItsSchema(SourceRecord record) {
+    return record.schema() != null && trial.contradicts(record.value(), record.schema());
+  }
+
+  private static boolean isOf(FormerSource source, SourceRecord record) {
     return source.spec().registry() == null
         ? WriterSchema.idOf(record.value()) < 0
         : record.schema() != null;

@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -92,6 +93,7 @@ public final class StreamTask {
   private final Deque<Records> unpublished = new ArrayDeque<>();
   private TableSchema schema;
   private ChunkDecoder decoder;
+  private OwedRecords owed = new OwedRecords(Map.of());
   private long confirmed;
   private Generation open = new Generation();
   private @Nullable Generation committing;
@@ -106,7 +108,7 @@ public final class StreamTask {
   /** Whether it has read again all that it can of what earlier tasks showed. */
   private boolean caughtUp;
 
-  /** Whether it shows nothing, and reads only to see if the decoder takes its objection back. */
+  /** Whether it shows nothing new, and reads to see if the decoder takes its objection back. */
   private boolean lookingAhead;
 
   private boolean allocating;
@@ -163,6 +165,7 @@ public final class StreamTask {
 
   private void takePositions(Outcome.TaskStarted started) {
     retentionClock.hear(started.retentionMillis());
+    owed = new OwedRecords(Objects.requireNonNullElse(started.owedBelow(), Map.of()));
     offsets.start(started.positions(), reader::knownEnd);
     checkCaughtUp();
   }
@@ -268,26 +271,58 @@ public final class StreamTask {
   }
 
   private void decode(Records records) {
-    if (lookingAhead && (records.records().isEmpty() || decoder.objection() == null)) {
+    if (lookingAhead && decoder.objection() == null) {
       lookAhead();
       return;
     }
     if (records.records().isEmpty()) {
-      advance(records);
+      if (!holdsBack(records)) {
+        advance(records);
+      }
       return;
     }
     long cells = (long) records.records().size() * schema.columns().size();
     DecodedRecords chunk =
         cells > MAX_CHUNK_CELLS ? null : decoder.decode(records.records(), readingMillis());
-    // An heir first reads what it owes.
-    if (chunk != null && (lookingAhead || (caughtUp && decoder.objection() != null))) {
-      lookAhead();
-    } else if (chunk != null && chunk.rows().buckets().length <= bucketRoom()) {
+    if (chunk != null && holdsBack(records)) {
+      return;
+    }
+    if (chunk != null && chunk.rows().buckets().length <= bucketRoom()) {
       allocateAndPublish(chunk, records);
     } else {
       splitInHalves(records);
       readOn();
     }
+  }
+
+  /**
+   * While the decoder objects, this passes over all but the owed records, and goes on with those.
+   */
+  private boolean holdsBack(Records records) {
+    if (!lookingAhead && decoder.objection() == null) {
+      return false;
+    }
+    Records due =
+        caughtUp
+            ? new Records(List.of(), Map.of(), Map.of())
+            : owed.among(records, offsets.positions());
+    if (!due.next().isEmpty() && due.next().equals(records.next())) {
+      return false;
+    }
+    lookingAhead = true;
+    records
+        .next()
+        .forEach((partition, next) -> {
+          if (!next.equals(due.next().get(partition))) {
+            reader.passOver(partition);
+          }
+        });
+    if (due.next().isEmpty()) {
+      lookAhead();
+    } else {
+      decode(due);
+    }
+    return true;
   }
 
   /**
@@ -310,6 +345,7 @@ public final class StreamTask {
     if (!lookingAhead) {
       forgetUnpublished();
     }
+    checkCaughtUp();
     channel.execute(this::readOn);
   }
 
@@ -430,7 +466,12 @@ public final class StreamTask {
   }
 
   private void checkCaughtUp() {
-    caughtUp = caughtUp || offsets.passedPredecessors(reader::canRead);
+    caughtUp = caughtUp || offsets.passedPredecessors(this::publishes);
+  }
+
+  private boolean publishes(int partition) {
+    return reader.canRead(partition)
+        && (!lookingAhead || owed.remainAt(partition, offsets.positions().get(partition)));
   }
 
   /**

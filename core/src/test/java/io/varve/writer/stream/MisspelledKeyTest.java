@@ -8,10 +8,14 @@ import io.varve.schema.InputField;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream whose records all have a key that is one letter from a column's. */
 final class MisspelledKeyTest {
   private static final Column PRICE = new Column("price", ColumnType.LONG);
+
+  private static final String BOTH = "price\":7,\"prize";
 
   private final WriterRig rig = new WriterRig(1);
   private long sent;
@@ -23,7 +27,7 @@ final class MisspelledKeyTest {
     send("prize", 20);
     send("prize", 5);
 
-    assertThat(error()).contains("every record has 'prize' and none has 'price'");
+    assertThat(error()).contains("records have 'prize' in place of 'price'");
     assertThat(rig.visible()).isEmpty();
   }
 
@@ -58,8 +62,8 @@ final class MisspelledKeyTest {
   }
 
   @Test
-  void itGoesOnByItselfOnceARecordHasTheKey() {
-    send("price", 1);
+  void itGoesOnByItselfOnceARecordHasBothKeys() {
+    send(BOTH, 1);
     send("prize", 20);
     assertAllAreCommittedOnce();
   }
@@ -71,7 +75,28 @@ final class MisspelledKeyTest {
 
     assertThat(error()).contains("'prize'");
     assertThat(rig.visible()).isEmpty();
-    send("price", 1);
+    send(BOTH, 1);
+    assertAllAreCommittedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"price", "heartbeat"})
+  void noOtherRecordHidesTheSlip(String key) {
+    send(key, 1);
+
+    assertThat(error()).contains("'prize'");
+    assertThat(rig.visible()).isEmpty();
+  }
+
+  /** A reset to the offset in an error would skip the records that it has only looked at. */
+  @Test
+  void troubleFurtherOnIsToldOnlyOnceItGetsThere() {
+    rig.topic.cutBack(0, 22);
+    sent = 22;
+    rig.loop.run(3_000);
+    assertThat(error()).doesNotContain("Reset");
+
+    rig.putTable(PRICE.readFrom(new InputField("$.prize", false)));
     assertAllAreCommittedOnce();
   }
 }

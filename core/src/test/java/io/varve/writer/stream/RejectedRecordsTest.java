@@ -11,6 +11,8 @@ import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.cluster.node.StreamKeys;
 import io.varve.meta.Verify;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
 import io.varve.schema.Transform;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Refill;
@@ -114,6 +116,23 @@ class RejectedRecordsTest {
     rig.putTable();
     rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0);
     assertThat(rig.committed()).isEqualTo(rig.produced().subList(5, 22));
+  }
+
+  @Test
+  void aReplayStoresNoNullsForAMisspelledKey() {
+    rig.retention = Duration.ofHours(1);
+    rig.putTable();
+    for (int id = 0; id < 20; id++) {
+      rig.topic.add(0, WriterRig.row(-5, id).replace("}", ",\"prize\":7}"));
+    }
+    rig.loop.run(3_000);
+    rig.retention = null;
+    rig.putTable(new Column("price", ColumnType.LONG));
+
+    assertThatThrownBy(
+            () -> rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0))
+        .hasMessageContaining("'prize' in place of 'price'");
+    assertThat(rig.committed()).isEmpty();
   }
 
   @Test

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 final class ReplaySchemasTest {
   private static final WriterSchema OLD = new AvroSchema("\"long\"", List.of());
   private static final WriterSchema NEW = new AvroSchema("\"int\"", List.of());
+  private static final WriterSchema WRONG =
+      new AvroSchema("{\"type\": \"record\", \"name\": \"Empty\", \"fields\": []}", List.of());
 
   private final WriterRig rig = new WriterRig(1);
   private String topic = "topic";
@@ -40,6 +42,18 @@ final class ReplaySchemasTest {
     rig.meta.apply(new Command.Tick());
     rig.meta.apply(new Command.Tick());
     assertThat(rig.progress().formerSources()).isEmpty();
+  }
+
+  @Test
+  void aSchemaThatItsRecordContradictsGivesWayWithinTheSameTopic() {
+    rejectOneUnder("wrong");
+    read("new");
+    assertThat(resolved()).map(SourceRecord::schema).containsExactly(NEW);
+
+    rig.topic.recreate(1);
+    rig.meta.done(new Command.ResetStream(rig.request(), TABLE, STREAM, Map.of()));
+    rig.loop.run(1_000);
+    assertThat(resolved()).map(SourceRecord::schema).containsExactly(WRONG);
   }
 
   @Test
@@ -69,6 +83,7 @@ final class ReplaySchemasTest {
     read("new");
     var schemas =
         new ReplaySchemas(
+            rig.table().schema(),
             requireNonNull(rig.table().stream(STREAM)),
             rig.progress().formerSources(),
             _ -> records -> records);
@@ -129,6 +144,7 @@ final class ReplaySchemasTest {
             .flatMap(file -> RejectedRecord.load(rig.objects, file).records().stream())
             .toList();
     return new ReplaySchemas(
+            rig.table().schema(),
             requireNonNull(rig.table().stream(STREAM)),
             rig.progress().formerSources(),
             spec -> records -> records.stream().map(record -> answer(spec, record)).toList())
@@ -142,6 +158,7 @@ final class ReplaySchemasTest {
     return switch (requireNonNull(spec.registry()).url()) {
       case "old" -> record.with(OLD, null);
       case "new" -> record.with(NEW, null);
+      case "wrong" -> record.with(WRONG, null);
       case "empty" -> record.with(null, "schema 1: not found");
       default -> throw new VarveException(ErrorCode.UNAVAILABLE, "It is gone.");
     };

@@ -1,0 +1,52 @@
+package io.varve.writer.stream;
+
+import io.varve.timeline.command.LogPosition;
+import io.varve.writer.source.RecordSource.Records;
+import io.varve.writer.source.RecordSource.SourceRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records whose rows earlier tasks may have shown. An heir stores them even if it stalls.
+ *
+ * @param below where they end. A partition that is not listed may owe any.
+ */
+record OwedRecords(Map<Integer, Long> below) {
+  /** Those of a fetch that follow what is published. */
+  Records among(Records fetched, Map<Integer, LogPosition> published) {
+    List<SourceRecord> owed = new ArrayList<>();
+    Map<Integer, LogPosition> next = new TreeMap<>();
+    for (SourceRecord record : fetched.records()) {
+      long end = endOf(record.partition());
+      if (record.offset() < end) {
+        owed.add(record);
+      }
+      if (record.offset() >= end - 1) {
+        next.computeIfAbsent(
+            record.partition(),
+            _ -> record.offset() < end ? record.next() : new LogPosition(end, record.epoch()));
+      }
+    }
+    fetched
+        .next()
+        .forEach((partition, after) ->
+            next.putIfAbsent(
+                partition,
+                after.offset() <= endOf(partition)
+                    ? after
+                    : new LogPosition(endOf(partition), after.epoch())));
+    next.keySet().removeIf(partition -> !remainAt(partition, published.get(partition)));
+    return new Records(owed, next, fetched.ends());
+  }
+
+  boolean remainAt(int partition, @Nullable LogPosition published) {
+    return published == null || published.offset() < endOf(partition);
+  }
+
+  private long endOf(int partition) {
+    return below.getOrDefault(partition, Long.MAX_VALUE);
+  }
+}
