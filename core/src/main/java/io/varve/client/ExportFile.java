@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.input.ExportedPaths;
 import io.varve.input.Provenance;
 import io.varve.output.ParquetEncoder;
 import io.varve.query.rows.Batches;
@@ -50,10 +51,11 @@ final class ExportFile implements AutoCloseable {
   ExportFile(Path path, String tableName, TableSchema table) {
     this.path = path;
     this.draft = Path.of(path + ".part");
-    this.mark = Provenance.markOf(tableName, table);
     String name = path.toString().toLowerCase(Locale.ROOT);
     this.zipped = name.endsWith(".gz");
     this.format = formatOf(name.replaceFirst("\\.gz$", ""));
+    String ofTable = Provenance.markOf(tableName, table);
+    this.mark = format == Format.NDJSON ? ExportedPaths.addTo(ofTable, table) : ofTable;
     // Parquet's footer has the mark too, but only a column outlasts a correction by another
     // program.
     this.schema =

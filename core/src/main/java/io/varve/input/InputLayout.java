@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param names what a header calls each column
  * @param fileMark the export mark of rows that have none of their own
+ * @param mayQuoteJson whether a string in a {@code json} column may be the text of its value
  */
 record InputLayout(
     TableSchema table,
@@ -27,7 +28,8 @@ record InputLayout(
     Provenance provenance,
     Verdict verdict,
     @Nullable String fileMark,
-    FieldPaths paths) {
+    FieldPaths paths,
+    boolean mayQuoteJson) {
 
   /**
    * What is known of some input before its first bytes are.
@@ -62,7 +64,8 @@ record InputLayout(
             request.provenance,
             verdict,
             request.mark,
-            FieldPaths.of(input));
+            FieldPaths.of(input),
+            false);
     return switch (verdict) {
       case STORED -> layout.stored(layout.byPath(layout::isStored), layout.byName());
       case EVENTS -> layout.readingFrom(layout.byPath(column -> !layout.isDerived(column)));
@@ -70,15 +73,26 @@ record InputLayout(
     };
   }
 
-  /**
-   * For NDJSON whose first row has these keys. An export has stored rows at their paths, and a
-   * query's result has them under their names. Both are read, so this matters only where a key is
-   * one column's name and starts another's path.
-   */
-  InputLayout forKeys(List<String> keys) {
+  /** For NDJSON whose first row has these keys, and this export mark. */
+  InputLayout forNdjson(List<String> keys, @Nullable String mark) {
     if (verdict != Verdict.STORED) {
       return this;
     }
+    if (mark != null && Provenance.namesATable(mark)) {
+      int unchanged = ExportedPaths.unchangedColumns(mark, table);
+      return stored(
+          Stream.concat(byPath(column -> column < unchanged), byName()), byPath(this::isStored));
+    }
+    return new InputLayout(
+        table, input, names, provenance, verdict, fileMark, forKeys(keys).paths, mark == null);
+  }
+
+  /**
+   * An export of release 0.4.0 has stored rows at their paths, and a query's result has them under
+   * their names. Both are read, so this matters only where a key is one column's name and starts
+   * another's path.
+   */
+  private InputLayout forKeys(List<String> keys) {
     FieldPaths exported = FieldPaths.union(byPath(this::isStored).toList());
     List<String> storedNames = table.fieldNames();
     boolean hasName = false;
@@ -117,7 +131,14 @@ record InputLayout(
 
   private InputLayout readingFrom(Stream<FieldPaths> places) {
     return new InputLayout(
-        table, input, names, provenance, verdict, fileMark, FieldPaths.union(places.toList()));
+        table,
+        input,
+        names,
+        provenance,
+        verdict,
+        fileMark,
+        FieldPaths.union(places.toList()),
+        false);
   }
 
   private Stream<FieldPaths> byPath(IntPredicate wanted) {

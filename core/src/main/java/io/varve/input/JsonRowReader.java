@@ -167,6 +167,10 @@ final class JsonRowReader {
     try {
       row.claim(column);
       if (row.nested(column) != null) {
+        if (token == JsonToken.VALUE_STRING && row.layout().mayQuoteJson()) {
+          throw new BadValue(
+              "a query gives this column as text, which JSON cannot tell from a string: send queried rows as CSV");
+        }
         row.open(column).copy(parser);
         row.close(column);
         return;

@@ -196,7 +196,7 @@ final class PlainJsonReader {
   }
 
   private int readNested(int from, int column, Nested type) {
-    int at = skipValue(from, 1);
+    int at = byteAt(from) == '"' && row.layout().mayQuoteJson() ? GIVE_UP : skipValue(from, 1);
     if (at != GIVE_UP) {
       row.setNested(column, NestedWriter.ofValid(type, bytes, from, at));
     }

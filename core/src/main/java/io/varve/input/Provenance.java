@@ -68,7 +68,8 @@ public record Provenance(String table, @Nullable RowKind said) {
       return false;
     }
     if (namesATable(mark)) {
-      return mark.length() == mark.indexOf(':') + 1 + table.length() && mark.endsWith(table);
+      String bare = ExportedPaths.removeFrom(mark);
+      return bare.length() == bare.indexOf(':') + 1 + table.length() && bare.endsWith(table);
     }
     return switch (mark.strip().toLowerCase(Locale.ROOT)) {
       case "true", "1" -> true;

@@ -60,7 +60,7 @@ record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
       // Whoever reads the row says what is wrong with it.
     }
     rewind(text);
-    return new TextInput(request.layOut(mark).forKeys(keys), null, new int[0]);
+    return new TextInput(request.layOut(mark).forNdjson(keys, mark), null, new int[0]);
   }
 
   /** Null for a text with no rows. It takes only a byte-order mark from the text. */

@@ -1,6 +1,7 @@
 package io.varve.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.InputField;
+import io.varve.schema.Nested;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.schema.Transform;
@@ -36,9 +38,11 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,11 +86,15 @@ final class ProvenanceTest {
   private FileSurvey survey;
 
   private static TableSchema table(String pathOfCost) {
+    return table(null, pathOfCost);
+  }
+
+  private static TableSchema table(String pathOfEmail, String pathOfCost) {
     return new TableSchema(
         new TimeSpec("ts", TimeSpec.Format.MILLIS),
         List.of(
             Column.TIME,
-            new Column("email", ColumnType.STRING),
+            new Column("email", ColumnType.STRING).readFrom(new InputField(pathOfEmail, false)),
             new Column("cost", ColumnType.LONG).readFrom(new InputField(pathOfCost, false))),
         Granularity.HOUR,
         List.of(),
@@ -337,7 +345,50 @@ final class ProvenanceTest {
   @Test
   void exportedJsonIsRefusedOnceItsPathHasChanged() {
     assertThat(read(export(table("$.bid.price"), "json"), table("$.bid.net"), OWN))
-        .contains("has 'price' but no 'net'");
+        .contains("had other paths");
+  }
+
+  @Test
+  void exportedJsonComesBackOrIsRefusedWhateverBecomesOfItsPaths() {
+    List<@Nullable String> paths =
+        Arrays.asList(null, "$.a.x", "$.a.y", "$.b", "$.email", "$.cost");
+    List<TableSchema> tables = new ArrayList<>();
+    for (String email : paths) {
+      for (String cost : paths) {
+        if (!requireNonNullElse(email, "$.email").equals(requireNonNullElse(cost, "$.cost"))) {
+          tables.add(table(email, cost));
+        }
+      }
+    }
+    for (TableSchema then : tables) {
+      Path file = export(then, "json");
+      for (TableSchema now : tables) {
+        String found = read(file, now, OWN);
+        if (now.equals(then) || then.equals(PLAIN) || !found.contains("had other paths")) {
+          assertThat(found).as("from %s to %s", then, now).isEqualTo(ROWS);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aQuerysTextOfAJsonValueIsNotStoredAsAString() {
+    var table =
+        new TableSchema(
+            PLAIN.time(),
+            List.of(Column.TIME, Column.of("props", Nested.JSON), MICROS),
+            Granularity.HOUR,
+            List.of(),
+            List.of(),
+            null);
+    String quoted = "{\"ts\":5,\"props\":\"[1]\"%s}";
+
+    assertThat(upload(quoted.formatted(""), table, STORED, REPLACING)).contains("props", "as CSV");
+    assertThat(upload("{\"ts\":5,\"props\":[1]}", table, STORED, REPLACING))
+        .isEqualTo("5 [1] null");
+    assertThat(upload(quoted.formatted(""), table, EVENTS, REPLACING)).isEqualTo("5 \"[1]\" null");
+    assertThat(upload(quoted.formatted(",\"__varve_export\":\"table:t\""), table, OWN, REPLACING))
+        .isEqualTo("5 \"[1]\" null");
   }
 
   @Test

@@ -1,0 +1,52 @@
+package io.varve.input;
+
+import io.varve.base.Digests;
+import io.varve.base.VarveException;
+import io.varve.schema.Column;
+import io.varve.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * An export to NDJSON has its values at their columns' paths, which may change before it is read.
+ * So if there are any, its mark ends in a space and a digest of them.
+ */
+public final class ExportedPaths {
+  private ExportedPaths() {}
+
+  public static String addTo(String mark, TableSchema table) {
+    return mark + endings(table).getLast();
+  }
+
+  static String removeFrom(String mark) {
+    int space = mark.indexOf(' ');
+    return space < 0 ? mark : mark.substring(0, space);
+  }
+
+  /**
+   * How many leading columns are at today's paths. The export has the others by name, if at all.
+   */
+  static int unchangedColumns(String mark, TableSchema table) {
+    int last = endings(table).lastIndexOf(mark.substring(removeFrom(mark).length()));
+    if (last < 0) {
+      throw VarveException.badInput(
+          "it was exported when the table's columns had other paths, and its values are at those. Read it with --rows stored into a table that has those paths, and export that as CSV or Parquet, which go by names");
+    }
+    return last + 1;
+  }
+
+  /** For each column, what the mark of a table that ended there would end in. */
+  private static List<String> endings(TableSchema table) {
+    List<String> endings = new ArrayList<>();
+    String ending = "";
+    for (Column column : table.columns()) {
+      String path = column.input() == null ? null : column.input().path();
+      if (path != null) {
+        ending = " " + HexFormat.of().toHexDigits((int) Digests.of(ending, column.name(), path));
+      }
+      endings.add(ending);
+    }
+    return endings;
+  }
+}
