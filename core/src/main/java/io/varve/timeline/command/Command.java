@@ -208,8 +208,21 @@ public sealed interface Command {
   /** Says that a task reads by the definition of this commit from now on. {@link Outcome.Done}. */
   record ConfirmDefinition(long task, long commit) implements Command {}
 
-  /** Sets or clears {@link Task#error}. {@link Outcome.Done}. */
-  record ReportTask(long task, @Nullable String error) implements Command {}
+  /** Sets or clears {@link Task#error} and {@link Task#lagging}. {@link Outcome.Done}. */
+  record ReportTask(
+      long task,
+      @Nullable String error,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging)
+      implements Command {
+    public ReportTask(long task, @Nullable String error) {
+      this(task, error, false);
+    }
+
+    @Override
+    public Command beforeVersion5() {
+      return new ReportTask(task, error);
+    }
+  }
 
   /**
    * Mints one pending origin for each listed bucket start. {@link Outcome.Allocated}.
