@@ -6,12 +6,15 @@
 
 **Cause.** For a scan without a lower bound, `RetentionGuard` listed what was known to be bad. Most of that was checked only for the last scan of a `REPLACE`.
 
-**Fix.** It lists what is safe: a scan that cannot reach dropped times, a copy of rows with their own times that hides none, and a list of values to look in.
-The last stays because the manual promises it. It holds only if time has no say in the list, and if joined rows cannot be added up later. Each part is judged as it runs, so edits are covered.
+**Fix.** It lists what is safe: a scan that cannot reach dropped times, and a copy of rows with their own times that hides none. Each part is judged as it runs, so edits are covered.
 
-**Test.** `RetainedSourceTest.aFirstTotalIsRefusedOrWholeHoweverItIsSpelled` and `anUpdateIsGuardedAsAReplaceIs`.
+**What failed.** The first fix kept a third kind, a list of values to look in, because the manual allowed it. It tried to tell such a list from a total by the part's plan.
+Another tester passed that with a sum over a join with `(SELECT id, LATEST(n) ... GROUP BY id)`, with `HAVING MAX(__time)`, and with the source's time in `ON`. It also refused a harmless `ORDER BY` in a list.
 
-**Cost.** Some harmless jobs now need a lower bound or `acceptLoss`: a first rollup of all that is kept, and a join in which the source is the larger side or whose result is aggregated.
+Three more cases would not have helped, since the plainest lookup is unsafe too. `DELETE ... WHERE id NOT IN (SELECT id FROM source)` deletes the rows whose ids retention has dropped, and a join
+writes a null for each. A list of fraud that is meant to expire has the same plan as clicks that are missed. Only the user knows which it is, so now the statement says so, with a lower bound or `acceptLoss`.
+That halved the guard.
 
-**Still open.** Another independent tester passed the new guard with a sum over a join with `(SELECT id, LATEST(n) ... GROUP BY id)`, with `HAVING MAX(__time)`, and with the source's time in `ON`.
-`RetentionGuard.check` counts only parts without aggregates as joined, and `givesOnlyValues` looks at neither `HAVING` nor the aggregates. The first form has a test that is expected to fail.
+**Test.** `RetainedSourceTest.aFirstTotalIsRefusedOrWholeHoweverItIsSpelled`, `aLookupFailsUnlessItAcceptsTheLoss` and `aDeleteByAListNeedsALowerBoundOnTheListsTimes`.
+
+**Cost.** Some jobs that were meant to read whatever is kept now need a lower bound or `acceptLoss`: a first rollup, and a lookup. Tables from which retention has dropped nothing are not affected.

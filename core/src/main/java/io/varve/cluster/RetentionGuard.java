@@ -31,20 +31,12 @@ import org.jspecify.annotations.Nullable;
  * of the rows that it asks for. A router checks what it can see of a statement, and the worker
  * checks every scan, since retention may move while the job waits.
  *
- * <p>A scan that can reach dropped times is refused, unless it has no lower bound and either copies
- * rows with their own times, or gives values to look up.
+ * <p>Two kinds of scan are safe: one that cannot reach dropped times, and a last one without a lower
+ * bound that copies rows with their own times and hides none at dropped times. A lookup is neither,
+ * since a key that was dropped makes it give a null, or leave a row out.
  */
 public final class RetentionGuard {
   private final Map<String, Long> retainedFrom = new ConcurrentHashMap<>();
-  private final Set<String> scanned = ConcurrentHashMap.newKeySet();
-
-  /** The tables with dropped rows in which values are looked up. */
-  private final NavigableSet<String> lookedIn = new ConcurrentSkipListSet<>();
-
-  /** Those of them whose rows are joined, so that a later step could add them up. */
-  private final NavigableSet<String> joined = new ConcurrentSkipListSet<>();
-
-  private volatile boolean mayAddUp;
 
   /** Asks metadata about the tables that a job names beside its own. Until then, all passes. */
   public CompletableFuture<?> learn(Metadata metadata, String target, List<String> sources) {
@@ -61,24 +53,12 @@ public final class RetentionGuard {
     retainedFrom.clear();
   }
 
-  /**
-   * Fails with {@code CONFLICT} if a part of a statement may lack rows that were dropped.
-   *
-   * @param lookup whether other rows are to be matched with its rows. If not, they go to a union, a
-   *     window or a join, where anything may be made of them.
-   */
-  public void check(PlannedQuery part, boolean lookup) {
+  /** Fails with {@code CONFLICT} if a part of a statement may lack rows that were dropped. */
+  public void check(PlannedQuery part) {
     String source = lacking(part);
     if (source != null) {
-      if (!lookup || !givesOnlyValues(part)) {
-        throw refusal(source);
-      }
-      lookedIn.add(source);
-      if (part.stages().stream().allMatch(stage -> stage.aggregates().isEmpty())) {
-        joined.add(source);
-      }
+      throw refusal(source);
     }
-    noteStep(!lookup || !givesNoTotals(part));
   }
 
   /** The same for the last scan of a REPLACE. */
@@ -86,21 +66,6 @@ public final class RetentionGuard {
     String source = lacking(scan);
     if (source != null && !(copiesRows(scan) && claimsNothing(source, target, overwritten))) {
       throw refusal(source);
-    }
-    noteStep(!givesNoTotals(scan));
-    for (String list : lookedIn) {
-      if (!scanned.contains(target.name()) && !claimsNothing(list, target, overwritten)) {
-        throw refusal(list);
-      }
-    }
-  }
-
-  private void noteStep(boolean addsUp) {
-    if (addsUp) {
-      mayAddUp = true;
-    }
-    if (mayAddUp && !joined.isEmpty()) {
-      throw refusal(joined.first());
     }
   }
 
@@ -112,7 +77,6 @@ public final class RetentionGuard {
     if (retainedFrom.isEmpty() || !(scan.source() instanceof Source.Table(String source))) {
       return null;
     }
-    scanned.add(source);
     Interval range = rangeOf(scan);
     if (range.start() >= Math.min(keptFrom(source), range.end())) {
       return null;
@@ -136,27 +100,8 @@ public final class RetentionGuard {
     Select first = scan.stages().getFirst();
     return scan.stages().size() == 1
         && Stages.onlyProjects(first)
-        && isTime(first.outputs().getFirst(), scan.input());
-  }
-
-  /** Whether it gives no totals, and time has no say in which values it gives. */
-  private static boolean givesOnlyValues(PlannedQuery part) {
-    Select first = part.stages().getFirst();
-    List<Column> input = part.input();
-    List<Expr> given = first.grouped() ? first.groupBy() : first.outputs();
-    // A join's smaller side gives its keys, and then every column, whether that is needed or not.
-    int unasked = part.stages().size() == 1 && !first.grouped() ? 1 : 0;
-    boolean newestFirst =
-        !first.grouped()
-            && first.order().stream()
-                .limit(1)
-                .anyMatch(key -> key.descending() && isTime(key.expr(), input));
-    return givesNoTotals(part)
-        && given.stream().filter(expr -> readsTime(expr, input)).count() <= unasked
-        && (first.filter() == null || !readsTime(first.filter(), input))
-        && part.stages().stream()
-            .skip(newestFirst ? 1 : 0)
-            .allMatch(each -> each.order().isEmpty());
+        && first.outputs().getFirst() instanceof Expr.ColumnRef time
+        && scan.input().get(time.index()).name().equals(Column.TIME.name());
   }
 
   private long keptFrom(String source) {
@@ -166,54 +111,8 @@ public final class RetentionGuard {
   private VarveException refusal(String source) {
     return new VarveException(
         ErrorCode.CONFLICT,
-        "Nothing was changed: retention has dropped rows of %s before %s, so the result would lack them. Read and overwrite only later times, or give \"acceptLoss\": true in the context."
+        "Nothing was changed: retention has dropped rows of %s before %s, so the result would lack them. Give each use of that table a later lower bound on __time, and overwrite only such times, or give \"acceptLoss\": true in the context."
             .formatted(source, Instant.ofEpochMilli(keptFrom(source))));
-  }
-
-  private static boolean givesNoTotals(PlannedQuery scan) {
-    List<Select> stages = scan.stages();
-    for (int i = 0; i < stages.size(); i++) {
-      for (Aggregate each : stages.get(i).aggregates()) {
-        if (!countsNullKeys(each, stages.get(i)) && !(i == 0 && picksNewest(each, scan.input()))) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  /** That is how IN learns whether its list has a null. */
-  private static boolean countsNullKeys(Aggregate aggregate, Select stage) {
-    return aggregate.kind() == Aggregate.Kind.COUNT
-        && aggregate.filter() instanceof Expr.IsNull(Expr tested)
-        && stage.groupBy().size() == 1
-        && contains(stage.groupBy().getFirst(), tested);
-  }
-
-  private static boolean contains(Expr whole, Expr part) {
-    return whole.equals(part) || whole.children().stream().anyMatch(child -> contains(child, part));
-  }
-
-  /** That is what LOOKUP does. Older rows make no difference to a key that is kept. */
-  private static boolean picksNewest(Aggregate aggregate, List<Column> input) {
-    SortKey order = aggregate.order();
-    Expr by =
-        switch (aggregate.kind()) {
-          case MAX -> aggregate.argument();
-          case LATEST -> order == null ? null : order.expr();
-          default -> null;
-        };
-    return by != null && isTime(by, input);
-  }
-
-  private static boolean isTime(Expr expr, List<Column> input) {
-    return expr instanceof Expr.ColumnRef && readsTime(expr, input);
-  }
-
-  private static boolean readsTime(Expr expr, List<Column> input) {
-    return expr instanceof Expr.ColumnRef column
-        ? input.get(column.index()).name().equals(Column.TIME.name())
-        : expr.children().stream().anyMatch(child -> readsTime(child, input));
   }
 
   private static Interval rangeOf(PlannedQuery scan) {

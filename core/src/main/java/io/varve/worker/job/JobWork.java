@@ -137,7 +137,7 @@ final class JobWork {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 ExportFolder folder = folderOf(request);
                 var runner =
-                    new SubqueryRunner(context, tables, () -> cancelled, (_, _) -> ranParts = true);
+                    new SubqueryRunner(context, tables, () -> cancelled, _ -> ranParts = true);
                 return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);
               },
               context.jobs().executor());
@@ -152,7 +152,7 @@ final class JobWork {
   }
 
   private SubqueryRunner runnerOn(Timeline tables) {
-    return new SubqueryRunner(context, tables, () -> cancelled, (_, _) -> {});
+    return new SubqueryRunner(context, tables, () -> cancelled, _ -> {});
   }
 
   /** See {@link Carry#isNeededBy}. An erasure may have taken an export's table. */
@@ -187,7 +187,7 @@ final class JobWork {
     if (query == null) {
       return null;
     }
-    retention.check(query.scan(), false);
+    retention.check(query.scan());
     return new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
   }
 
@@ -374,7 +374,7 @@ final class JobWork {
           ? failure
           : new VarveException(
               ErrorCode.TOO_LARGE,
-              "A job holds a union or a subquery in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and the statement no join, subquery or grouping"
+              "A job holds a union, a subquery or a join's smaller side in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and the statement no join, subquery or grouping"
                   .formatted(runner.limits().maxRows()),
               failure);
     }

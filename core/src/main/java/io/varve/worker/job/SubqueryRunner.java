@@ -17,27 +17,27 @@ import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Passes;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.BooleanSupplier;
 
 /**
  * Runs the subqueries and joined tables of a job's statement, on the rows committed at its lock.
  *
- * @param check may refuse a part, and is told whether it is a lookup
+ * @param check may refuse a part
  * @param heldBytes the rows of the parts so far, which stay until the statement is bound
  */
 record SubqueryRunner(
     WorkerContext context,
     Timeline tables,
     BooleanSupplier cancelled,
-    BiConsumer<PlannedQuery, Boolean> check,
+    Consumer<PlannedQuery> check,
     AtomicLong heldBytes)
     implements PlanRunner {
   SubqueryRunner(
       WorkerContext context,
       Timeline tables,
       BooleanSupplier cancelled,
-      BiConsumer<PlannedQuery, Boolean> check) {
+      Consumer<PlannedQuery> check) {
     this(context, tables, cancelled, check, new AtomicLong());
   }
 
@@ -55,7 +55,7 @@ record SubqueryRunner(
   /** One part at a time, as each may take all the memory that those before have left. */
   @Override
   public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
-    check.accept(plan, lookup);
+    check.accept(plan);
     CompletableFuture<RowBatch> rows =
         start(plan)
             .thenApply(part -> {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
 import io.varve.http.RawClient.Reply;
-import io.varve.known.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,17 +65,6 @@ final class RetainedSourceTest extends ApiSetting {
   }
 
   @Test
-  @KnownBug(id = "W48", failsWith = "a sum over each key's latest row")
-  void aLookupThatReadsTheSourcesTimesIsNoLookup() throws Exception {
-    String select =
-        "SELECT o.__time, SUM(r.n) AS n, o.s FROM OWN o JOIN (SELECT n AS k, MAX(__time) AS t, LATEST(n) AS n FROM RAW GROUP BY 1) r ON o.n = r.k GROUP BY 1, 3";
-
-    assertThat(run(replace(select)).path("state").asString())
-        .as("a sum over each key's latest row")
-        .isEqualTo("failed");
-  }
-
-  @Test
   void goesAheadIfItAsksOnlyForWhatIsKept() throws Exception {
     String kept = "__time >= MILLIS_TO_TIMESTAMP(" + (now - 20 * DAY) * 1000 + ")";
     String select =
@@ -91,11 +79,30 @@ final class RetainedSourceTest extends ApiSetting {
       strings = {
         "SELECT * FROM OWN WHERE n NOT IN (SELECT n + 1 FROM RAW)",
         "SELECT __time, n, LOOKUP(n, \\u0027RAW\\u0027) AS s FROM OWN",
-        "SELECT o.__time, o.n, r.s FROM OWN o LEFT JOIN RAW r ON o.n = r.n"
+        "SELECT o.__time, o.n, r.s FROM OWN o LEFT JOIN RAW r ON o.n = r.n",
+        "SELECT * FROM OWN WHERE n IN (SELECT n FROM RAW)",
+        "SELECT * FROM OWN WHERE EXISTS (SELECT * FROM RAW WHERE n = 100)",
+        "SELECT * FROM OWN WHERE n IN (SELECT n FROM RAW GROUP BY n HAVING MAX(__time) >= 0)",
+        "SELECT o.__time, r.n, o.s FROM OWN o JOIN RAW r ON o.n = r.n AND r.__time >= o.__time",
+        "SELECT o.__time, SUM(r.n) AS n, o.s FROM OWN o JOIN (SELECT n AS k, MAX(__time) AS t, LATEST(n) AS n FROM RAW GROUP BY 1) r ON o.n = r.k GROUP BY 1, 3"
       })
-  void goesAheadIfItOnlyLooksUpWhateverIsKept(String select) throws Exception {
-    assertThat(run(replace(select)).path("state").asString()).isEqualTo("succeeded");
+  void aLookupFailsUnlessItAcceptsTheLoss(String select) throws Exception {
+    assertThat(run(replace(select)).path("error").asString("")).contains("acceptLoss");
     assertThat(sum()).isEqualTo(101);
+
+    String accepting = "{'query': '" + replace(select) + "', 'context': {'acceptLoss': true}}";
+    assertThat(finished(ok("POST /v1/sql/task", accepting)).path("state").asString())
+        .isEqualTo("succeeded");
+  }
+
+  @Test
+  void aDeleteByAListNeedsALowerBoundOnTheListsTimes() throws Exception {
+    String sql = "DELETE FROM %s WHERE n NOT IN (SELECT n FROM %s%%s)".formatted(name, raw);
+    assertThat(run(sql.formatted("")).path("error").asString("")).contains("lower bound");
+    assertThat(sum()).isEqualTo(101);
+
+    run(sql.formatted(" WHERE __time >= " + (now - 20 * DAY) * 1000));
+    await(this::sum, total -> total == 1);
   }
 
   @Test

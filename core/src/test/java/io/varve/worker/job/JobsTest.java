@@ -341,7 +341,7 @@ class JobsTest {
         SqlPlanner.planReplace(
             new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0),
             rig.timeline(),
-            new SubqueryRunner(context, rig.timeline(), () -> false, (_, _) -> {}));
+            new SubqueryRunner(context, rig.timeline(), () -> false, _ -> {}));
 
     assertThat(PartitionedQuery.ofGroups(plan.query())).isNotNull();
   }
@@ -349,7 +349,7 @@ class JobsTest {
   @Test
   void theBranchesOfAUnionShareAJobsMemory() {
     rig.queryBytes = 5_000_000;
-    var runner = new SubqueryRunner(directContext(), rig.timeline(), () -> false, (_, _) -> {});
+    var runner = new SubqueryRunner(directContext(), rig.timeline(), () -> false, _ -> {});
     String sql =
         IntStream.range(0, 100)
             .mapToObj(branch -> select("__time", "amount + " + branch))
