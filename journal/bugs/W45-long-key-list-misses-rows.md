@@ -12,6 +12,9 @@ pretending that the file had only that request's slots. But `InputReader` had al
 **Fix.** The query's filters are never changed. The cut list is a second filter, which stands in for the one on slots. A file says outright that it has one reader
 (`RollupSet.hasOneReader`), and only `InputReader.owed` chooses between the filters. Nothing takes `Slots.ALL` for the lack of a filter any more: the reader asks whether it has one.
 
+The two meanings are also two values now. `CompiledSelect.keyFilter` gives `KeyFilter.None` or `Some(slots)`, and a mask only says where to read. `RollupCover` and `AskedSlots` ask it the same question,
+`skipsSlots`. Requests still carry a mask, and every choice is as before, so nodes of protocol 4 agree (`ReadsLittleTest.aFilterWithKeysInEverySlotIsStillAFilter`).
+
 **Rejected.** Keeping every query with a filter on the key away from these layers. All nodes must choose the same layers, so during an upgrade an old and a new store
 would have disagreed, also on ranges of keys, which were right before.
 

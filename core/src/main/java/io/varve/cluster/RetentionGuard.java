@@ -7,10 +7,8 @@ import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.function.Functions;
-import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
-import io.varve.query.plan.SortKey;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
@@ -19,11 +17,8 @@ import io.varve.timeline.TableView;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * of the rows that it asks for. A router checks what it can see of a statement, and the worker
  * checks every scan, since retention may move while the job waits.
  *
- * <p>Two kinds of scan are safe: one that cannot reach dropped times, and a last one without a lower
- * bound that copies rows with their own times and hides none at dropped times. A lookup is neither,
- * since a key that was dropped makes it give a null, or leave a row out.
+ * <p>Two kinds of scan are safe: one that cannot reach dropped times, and a last one without a
+ * lower bound that copies rows with their own times and hides none at dropped times. A lookup is
+ * neither, since a key that was dropped makes it give a null, or leave a row out.
  */
 public final class RetentionGuard {
   private final Map<String, Long> retainedFrom = new ConcurrentHashMap<>();

@@ -2,8 +2,8 @@ package io.varve.cluster;
 
 import io.varve.base.Interval;
 import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.read.KeyFilter;
 import io.varve.query.plan.Params;
-import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.rollup.RollupShape;
 import io.varve.timeline.Rollups;
@@ -152,21 +152,21 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
   }
 
   /**
-   * A query on some of the table's slots asks only their stores, and others may have the layer. One
-   * that asks all slots may still filter on the key.
+   * A query on some of the table's slots asks only their stores, and others may have the layer. A
+   * filter whose keys lie in every slot may read it, as nodes of protocol 4 also decide.
    */
   private boolean canRead(L layer) {
-    return select.canRead(layer.shape()) && (!layer.ownKey() || slots() == Slots.ALL);
+    return select.canRead(layer.shape()) && (!layer.ownKey() || !keyFilter().skipsSlots());
   }
 
   /** It goes by the query's slots, and not a request's, so that all requests agree. */
   private boolean isStale(R rollup) {
     long stale = rollup.stored().staleSlots();
-    return stale != 0 && (stale & slots()) != 0;
+    return stale != 0 && (stale & keyFilter().slotsToRead()) != 0;
   }
 
-  private long slots() {
-    return select.slots(params, schema.keyColumn());
+  private KeyFilter keyFilter() {
+    return select.keyFilter(params, schema.keyColumn());
   }
 
   /**

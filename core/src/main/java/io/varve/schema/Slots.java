@@ -9,7 +9,10 @@ import it.unimi.dsi.fastutil.HashCommon;
  */
 public final class Slots {
   public static final int COUNT = Long.SIZE;
+
+  /** Every slot. It does not mean every row: a filter on the key may have values in all of them. */
   public static final long ALL = -1L;
+
   public static final int OF_NULL = 0;
 
   private Slots() {}

@@ -111,7 +111,7 @@ final class FollowingStore {
     PlannedQuery planned = Regrouping.of(plan(sql));
     CompiledSelect stage = compile(planned);
     ScanRequest.Query query = queryOf(stage, planned.params(), lost);
-    long slots = stage.slots(planned.params(), table().schema().keyColumn());
+    long slots = stage.keyFilter(planned.params(), table().schema().keyColumn()).slotsToRead();
     List<ShardRange> asked =
         legs.stream()
             .map(leg -> new ShardRange(leg.slots() & slots, leg.stripes()))

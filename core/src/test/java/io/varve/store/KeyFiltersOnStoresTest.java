@@ -271,7 +271,9 @@ final class KeyFiltersOnStoresTest implements PlanRunner {
         CompiledSelect.compile(plan.stages().getFirst(), schema.types(), Functions.LIBRARY);
     ScanRequest.Query query = stores.getFirst().queryOf(stage, plan.params(), List.of());
     long slots = SlotsToAsk.of(table(), stage, query);
-    count(Way.FEWER_STORES_BY_OWN_KEY, slots != stage.slots(plan.params(), schema.keyColumn()));
+    count(
+        Way.FEWER_STORES_BY_OWN_KEY,
+        slots != stage.keyFilter(plan.params(), schema.keyColumn()).slotsToRead());
     List<ShardRange> asked = legs.stream().filter(leg -> (leg.slots() & slots) != 0).toList();
     var want = asked.size() == 1 ? ScanRequest.Want.ROWS : ScanRequest.Want.PARTIAL;
     Scan router = stage.open(plan.params(), Limits.NONE);

@@ -286,7 +286,7 @@ public final class StoreRig {
 
   public ScanStats readBy(String sql) {
     PlannedQuery planned = plan(sql);
-    long slots = compile(planned).slots(planned.params(), schema.keyColumn());
+    long slots = compile(planned).keyFilter(planned.params(), schema.keyColumn()).slotsToRead();
     ScanRequest request = request(planned, slots, true, ScanRequest.Want.ROWS);
     return ((ScanReply.Scanned) service.scan(request).join()).stats();
   }

@@ -9,6 +9,7 @@ import io.varve.query.exec.kernel.Bindings;
 import io.varve.query.exec.kernel.KeyStrings;
 import io.varve.query.exec.kernel.Vocabulary;
 import io.varve.query.exec.read.ExprShapes;
+import io.varve.query.exec.read.KeyFilter;
 import io.varve.query.exec.read.Pushdown;
 import io.varve.query.exec.read.ReadPlan;
 import io.varve.query.exec.read.RollupNeed;
@@ -168,9 +169,9 @@ public final class CompiledSelect {
     return fast.floors();
   }
 
-  /** The slots of the rows that the filter can pass. There may be none. */
-  public long slots(Params params, int keyColumn) {
-    return fast.pushdown().slots(bind(params), keyColumn);
+  /** What the filter says of a key column. A table without a key (-1) has no such filter. */
+  public KeyFilter keyFilter(Params params, int keyColumn) {
+    return fast.pushdown().keyFilter(bind(params), keyColumn);
   }
 
   /**

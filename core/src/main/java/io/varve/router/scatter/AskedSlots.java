@@ -7,6 +7,7 @@ import io.varve.cluster.FileShares;
 import io.varve.cluster.RollupCover;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.read.KeyFilter;
 import io.varve.query.exec.read.RollupNeed;
 import io.varve.query.plan.Params;
 import io.varve.schema.Slots;
@@ -39,14 +40,14 @@ final class AskedSlots {
   /** There may be none. */
   long of(TableView table, CompiledSelect select, ScanRequest.Query query, Interval range) {
     TableSchema schema = table.schema();
-    long slots = select.slots(query.params(), schema.keyColumn());
+    KeyFilter keys = select.keyFilter(query.params(), schema.keyColumn());
     RollupNeed need = select.rollupNeed();
-    if (slots != Slots.ALL
+    if (keys.skipsSlots()
         || need == null
         || need.sought().isEmpty()
         || !query.fastPaths()
         || table.rollups().built().isEmpty()) {
-      return slots;
+      return keys.slotsToRead();
     }
     List<Bucket> buckets = table.buckets(range);
     for (Bucket bucket : query.live() ? buckets.reversed() : List.<Bucket>of()) {
@@ -75,7 +76,9 @@ final class AskedSlots {
             reads.add(
                 new Read(
                     rollup.stored,
-                    layer.ownKey ? select.slots(params, layer.shape.sortColumn(0)) : Slots.ALL,
+                    layer.ownKey
+                        ? select.keyFilter(params, layer.shape.sortColumn(0)).slotsToRead()
+                        : Slots.ALL,
                     times)));
     long slots = reads.isEmpty() ? Slots.ALL : 0;
     for (Read read : reads) {

@@ -34,7 +34,7 @@ record ScanPlan(
 
   /** Its slots may have followed from those rollups, so they go by the table's key alone. */
   ScanPlan without(List<Long> rollups) {
-    long all = slots | select.slots(query.params(), table.schema().keyColumn());
+    long all = slots | select.keyFilter(query.params(), table.schema().keyColumn()).slotsToRead();
     return new ScanPlan(
         chosen, table, select, query.without(rollups), flow, range, all, deadlineNanos);
   }

@@ -305,7 +305,7 @@ final class Summarizer {
 
     Sample(LayoutQuery query, TableSchema schema) {
       this.query = query;
-      slots = query.select().slots(query.params(), schema.keyColumn());
+      slots = query.select().keyFilter(query.params(), schema.keyColumn()).slotsToRead();
       scan = query.select().open(query.params(), Limits.NONE);
     }
 

@@ -79,7 +79,9 @@ final class RollupChoice {
               layer,
               share,
               layer.ownKey()
-                  ? select.slots(request.query().params(), layer.shape().sortColumn(0))
+                  ? select
+                      .keyFilter(request.query().params(), layer.shape().sortColumn(0))
+                      .slotsToRead()
                   : Slots.ALL,
               times,
               WindowFiles.outward(times, bucket),

@@ -124,7 +124,7 @@ final class ExportQuery {
     CompiledSelect select =
         CompiledSelect.compile(query.stages().getFirst(), inputTypes(), Functions.LIBRARY);
     int key = table.schema().keyColumn();
-    long slots = key < 0 ? Slots.ALL : select.slots(query.params(), key);
+    long slots = select.keyFilter(query.params(), key).slotsToRead();
     return JobSource.committedIn(table, select.timeRange(query.params())).stream()
         .flatMap(List::stream)
         .filter(entry -> (InputSplitter.slotsOf(entry, key) & slots) != 0)

@@ -101,7 +101,7 @@ final class SegmentEditor {
   private InputSplit candidates() {
     Interval times = matches.timeRange(params);
     int key = schema.keyColumn();
-    long slots = key < 0 ? Slots.ALL : matches.slots(params, key);
+    long slots = matches.keyFilter(params, key).slotsToRead();
     return select(
         times,
         entry -> {

@@ -17,8 +17,8 @@ import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Passes;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Runs the subqueries and joined tables of a job's statement, on the rows committed at its lock.

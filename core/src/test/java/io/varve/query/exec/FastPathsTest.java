@@ -208,7 +208,7 @@ class FastPathsTest {
     boolean whole = (first == Slots.ALL || stage.groupsBy(keyColumn)) && random.nextBoolean();
     Scan router = stage.open(Params.NONE, Limits.NONE);
     for (long held : new long[] {first, ~first}) {
-      if ((held & stage.slots(Params.NONE, keyColumn)) != 0) {
+      if ((held & stage.keyFilter(Params.NONE, keyColumn).slotsToRead()) != 0) {
         Scan store = scanStore(stage, keyColumn, held, random);
         ByteBuf wire = Unpooled.buffer();
         if (whole) {

@@ -11,6 +11,7 @@ import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.query.exec.read.KeyFilter;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare.Op;
@@ -135,7 +136,19 @@ class ReadsLittleTest {
     CompiledSelect stage = Plans.compile(Plans.rows(filter, KEY));
     Params params = Params.of(Value.ofLong(42), Value.ofTimestamp(100));
     assertThat(stage.timeRange(params)).isEqualTo(new Interval(101, 901));
-    assertThat(stage.slots(params, 1)).isEqualTo(Slots.only(Slots.of(42)));
-    assertThat(stage.slots(params, 2)).isEqualTo(Slots.ALL);
+    assertThat(stage.keyFilter(params, 1)).isEqualTo(new KeyFilter.Some(Slots.only(Slots.of(42))));
+    assertThat(stage.keyFilter(params, 2)).isEqualTo(new KeyFilter.None());
+  }
+
+  @Test
+  void aFilterWithKeysInEverySlotIsStillAFilter() {
+    for (Expr filter :
+        List.of(
+            compare(KEY, Op.GT, 0),
+            Plans.in(KEY, IntStream.range(0, 1000).mapToObj(key -> 2 * key).toArray()))) {
+      KeyFilter keys = Plans.compile(Plans.rows(filter, KEY)).keyFilter(Params.of(), 1);
+      assertThat(keys).isEqualTo(new KeyFilter.Some(Slots.ALL));
+      assertThat(keys.skipsSlots()).isFalse();
+    }
   }
 }

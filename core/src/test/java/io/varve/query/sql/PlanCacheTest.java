@@ -93,6 +93,7 @@ class PlanCacheTest {
         .allMatch(term -> term instanceof Expr.Compare(_, Expr.ColumnRef _, Expr.Param _));
     CompiledSelect compiled = CompiledSelect.compile(select, SCHEMA.types(), Functions.LIBRARY);
     assertThat(compiled.timeRange(plan.params())).isEqualTo(new Interval(START, START + 3_600_000));
-    assertThat(compiled.slots(plan.params(), 1)).isEqualTo(Slots.only(Slots.of(2)));
+    assertThat(compiled.keyFilter(plan.params(), 1).slotsToRead())
+        .isEqualTo(Slots.only(Slots.of(2)));
   }
 }

@@ -7,7 +7,6 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.TimeBuckets;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
-import io.varve.schema.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -234,13 +233,12 @@ public final class Pushdown {
         : NumberFilter.of(column.index(), terms, bindings);
   }
 
-  /** The slots of the keys that can pass. */
-  public long slots(Bindings bindings, int keyColumn) {
+  public KeyFilter keyFilter(Bindings bindings, int keyColumn) {
     for (Map.Entry<Expr.ColumnRef, List<Expr>> entry : termsByColumn.entrySet()) {
       if (entry.getKey().index() == keyColumn) {
-        return filter(entry.getKey(), entry.getValue(), bindings).slots();
+        return new KeyFilter.Some(filter(entry.getKey(), entry.getValue(), bindings).slots());
       }
     }
-    return Slots.ALL;
+    return new KeyFilter.None();
   }
 }
