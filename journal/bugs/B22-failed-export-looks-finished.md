@@ -10,6 +10,8 @@
 
 **What the first fix got wrong.** It decided once that the markers were its own. A second tester delayed a delete for 6 s, emptied the folder and exported again, and the retry deleted the new manifest. Each try now first looks for the failed job's parts (`aSlowCleanUpSparesTheMarkersOfTheNextExport`).
 
-**Left.** A look and its delete are two requests, so a worker that is paused between them can still delete one marker of a later export, in a folder that was emptied by hand. If every worker that attempted the job dies before the job ends, the files stay. No other node has the job's request by then.
+**A lost worker** left its files too, since no other node had the job's request once the job had ended. Every worker now reads the request of a running export, and cleans up once the job has failed and its worker's session is gone (`norOneWhoseWorkerIsLostBeforeItHasCleanedUp`). That costs each worker one small read for each export.
+
+**Left.** A look and its delete are two requests, so a worker that is paused between them can still delete one marker of a later export, in a folder that was emptied by hand. A conditional delete cannot close that gap: every `_SUCCESS` has the same tag, and a directory has no such call. If all workers are lost together, the files stay.
 
 **Tests.** `LakeJobsTest.anExportWhoseManifestIsRefusedLeavesNothing`, `norDoesOneThatIsCancelled` and `norOneThatIsCancelledBetweenItsAttempts`.

@@ -1,5 +1,12 @@
 package io.varve.worker.job;
 
+import io.varve.base.Mappers;
+import io.varve.cluster.FileCheck;
+import io.varve.cluster.api.ExportRequest;
+import io.varve.objects.Lake;
+import io.varve.timeline.FileRef;
+import java.util.function.Function;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Job;
 import io.varve.timeline.Timeline;
 import io.varve.worker.env.WorkerContext;
@@ -15,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes back the files of exports that this worker has attempted, once their jobs have failed for
- * good. Until then, another attempt may take those files for finished. It runs on the loop.
+ * good. Until then, another attempt may take those files for finished. It does the same for a worker that is lost. It runs on the loop.
  */
 final class FailedExports {
   private static final Logger LOG = LoggerFactory.getLogger(FailedExports.class);
@@ -26,12 +33,17 @@ final class FailedExports {
   private static final Duration PAUSE = Duration.ofSeconds(10);
 
   private final WorkerContext context;
+  private final Lake lake;
   private final Map<Long, ExportFolder> foldersByJob = new TreeMap<>();
+
+  /** They are read while their jobs run, since a request ends with its job. */
+  private final Map<Long, CompletableFuture<ExportFolder>> othersFoldersByJob = new TreeMap<>();
 
   /** So that a lake which hangs takes only one thread. */
   private final SerialQueue turns = new SerialQueue();
 
-  FailedExports(WorkerContext context) {
+  FailedExports(WorkerContext context, Lake lake) {
+    this.lake = lake;
     this.context = context;
   }
 
@@ -46,13 +58,45 @@ final class FailedExports {
       Job job = timeline.job(id);
       if (job == null || job.finished()) {
         ExportFolder folder = Objects.requireNonNull(foldersByJob.remove(id));
-        if (job != null
-            && job.state() == Job.State.FAILED
-            && !ExportAttempt.wasRestored(job, timeline.commit())) {
+        if (job != null && mayHaveLeftFiles(job, timeline)) {
           takeBack(id, folder, 1);
         }
       }
     }
+    followOthers(timeline);
+  }
+
+  private static boolean mayHaveLeftFiles(Job job, Timeline timeline) {
+    return job.state() == Job.State.FAILED && !ExportAttempt.wasRestored(job, timeline.commit());
+  }
+
+  private void followOthers(Timeline timeline) {
+    for (Job job : timeline.jobs()) {
+      if (job.state() == Job.State.RUNNING
+          && job.spec().kind() == JobSpec.Kind.EXPORT
+          && job.session() != context.session().id()) {
+        var _ = othersFoldersByJob.computeIfAbsent(job.id(), _ -> context.fetches().supply(() -> folderOf(job)));
+      }
+    }
+    for (long id : List.copyOf(othersFoldersByJob.keySet())) {
+      Job job = timeline.job(id);
+      if (job == null || (job.finished() && !mayHaveLeftFiles(job, timeline))) {
+        var _ = othersFoldersByJob.remove(id);
+      } else if (job.finished() && timeline.node(job.session()) == null) {
+        context
+            .loop()
+            .await(Objects.requireNonNull(othersFoldersByJob.remove(id)), folder -> takeBack(id, folder, 1), _ -> {});
+      }
+    }
+  }
+
+  private ExportFolder folderOf(Job job) {
+    FileRef file = job.spec().request();
+    ExportRequest request =
+        file == null
+            ? Mappers.JSON.readValue(Objects.requireNonNull(job.spec().sql()), ExportRequest.class)
+            : Mappers.JSON.readValue(FileCheck.read(context.objects(), file), ExportRequest.class);
+    return new ExportFolder(lake, request, job.lock(), context.session().id());
   }
 
   private void takeBack(long job, ExportFolder folder, int tries) {

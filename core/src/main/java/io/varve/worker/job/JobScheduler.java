@@ -108,7 +108,7 @@ public final class JobScheduler {
     this.peers = peers;
     this.context = context;
     this.readers = readers;
-    failedExports = new FailedExports(context);
+    failedExports = new FailedExports(context, lake);
   }
 
   public void onTimeline(Timeline next) {

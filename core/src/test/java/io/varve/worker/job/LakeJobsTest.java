@@ -203,6 +203,25 @@ final class LakeJobsTest {
   }
 
   @Test
+  void norOneWhoseWorkerIsLostBeforeItHasCleanedUp() {
+    fill();
+    long job = export("SELECT * FROM t", null);
+    once("publish _SUCCESS", () -> rig.done(new Command.CancelJob(job)));
+    rig.lake.afterDelete =
+        _ -> {
+          rig.lake.afterDelete = _ -> {};
+          throw new VarveException(ErrorCode.FORBIDDEN, "it gets no further");
+        };
+    rig.await(job);
+    rig.loop.run(1_000);
+    assertThat(folder.list(10)).isNotEmpty();
+
+    rig.done(new Command.CloseSession(rig.timeline().job(job).session()));
+
+    assertLeavesNothing(job);
+  }
+
+  @Test
   void aSlowCleanUpSparesTheMarkersOfTheNextExport() {
     fill();
     once(
