@@ -5,9 +5,8 @@ import io.varve.cluster.FileCheck;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.objects.Lake;
 import io.varve.timeline.FileRef;
-import java.util.function.Function;
-import io.varve.timeline.JobSpec;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Timeline;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.lake.ExportFolder;
@@ -22,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes back the files of exports that this worker has attempted, once their jobs have failed for
- * good. Until then, another attempt may take those files for finished. It does the same for a worker that is lost. It runs on the loop.
+ * good. Until then, another attempt may take those files for finished. It does the same for a
+ * worker that is lost. It runs on the loop.
  */
 final class FailedExports {
   private static final Logger LOG = LoggerFactory.getLogger(FailedExports.class);
@@ -75,7 +75,9 @@ final class FailedExports {
       if (job.state() == Job.State.RUNNING
           && job.spec().kind() == JobSpec.Kind.EXPORT
           && job.session() != context.session().id()) {
-        var _ = othersFoldersByJob.computeIfAbsent(job.id(), _ -> context.fetches().supply(() -> folderOf(job)));
+        var _ =
+            othersFoldersByJob.computeIfAbsent(
+                job.id(), _ -> context.fetches().supply(() -> folderOf(job)));
       }
     }
     for (long id : List.copyOf(othersFoldersByJob.keySet())) {
@@ -85,7 +87,10 @@ final class FailedExports {
       } else if (job.finished() && timeline.node(job.session()) == null) {
         context
             .loop()
-            .await(Objects.requireNonNull(othersFoldersByJob.remove(id)), folder -> takeBack(id, folder, 1), _ -> {});
+            .await(
+                Objects.requireNonNull(othersFoldersByJob.remove(id)),
+                folder -> takeBack(id, folder, 1),
+                _ -> {});
       }
     }
   }
