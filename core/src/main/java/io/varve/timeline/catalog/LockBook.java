@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param edited for a DELETE or an UPDATE, the entries that its output stands for
  * @param counted how far a job's rows have been added up since its last part, if at all
  * @param spared whether a gap in the log has renewed the lease since its holder last did
+ * @param silentMillis null unless an election has done so. Else how much of the lease had passed at
+ *     the last tick.
  */
 record LockBook(
     long id,
@@ -25,7 +29,8 @@ record LockBook(
     List<Balance> balances,
     List<Bucket> edited,
     @Nullable Count counted,
-    boolean spared) {
+    boolean spared,
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long silentMillis) {
   static final Order<Long, LockBook> ORDER = Order.byLong(LockBook::id);
 
   private static final Order<Long, Part> PARTS = Order.byLong(Part::number);
@@ -51,7 +56,7 @@ record LockBook(
 
   static LockBook empty(long id, long leaseMillis, long now) {
     return new LockBook(
-        id, leaseMillis, now, List.of(), List.of(), List.of(), List.of(), null, false);
+        id, leaseMillis, now, List.of(), List.of(), List.of(), List.of(), null, false, null);
   }
 
   Index<Long, Part> partIndex() {
@@ -67,24 +72,39 @@ record LockBook(
   }
 
   LockBook renewed(long now, boolean byGap) {
-    return new LockBook(id, leaseMillis, now, parts, arrivals, balances, edited, counted, byGap);
+    return new LockBook(
+        id, leaseMillis, now, parts, arrivals, balances, edited, counted, byGap, null);
+  }
+
+  LockBook withSilence(long now, long millis) {
+    return new LockBook(
+        id, leaseMillis, now - millis, parts, arrivals, balances, edited, counted, spared, millis);
   }
 
   LockBook withArrivals(List<Arrival> others) {
     return new LockBook(
-        id, leaseMillis, renewedAt, parts, others, balances, edited, counted, spared);
+        id, leaseMillis, renewedAt, parts, others, balances, edited, counted, spared, silentMillis);
   }
 
   LockBook withBalances(List<Balance> others) {
     return new LockBook(
-        id, leaseMillis, renewedAt, parts, arrivals, others, edited, counted, spared);
+        id, leaseMillis, renewedAt, parts, arrivals, others, edited, counted, spared, silentMillis);
   }
 
   LockBook with(Part part) {
     List<Arrival> others =
         arrivals.stream().filter(arrival -> arrival.part() != part.number()).toList();
     return new LockBook(
-        id, leaseMillis, renewedAt, partIndex().with(part), others, balances, edited, null, spared);
+        id,
+        leaseMillis,
+        renewedAt,
+        partIndex().with(part),
+        others,
+        balances,
+        edited,
+        null,
+        spared,
+        silentMillis);
   }
 
   Index<Long, Bucket> editedIndex() {
@@ -93,11 +113,20 @@ record LockBook(
 
   LockBook withEdited(List<Bucket> others) {
     return new LockBook(
-        id, leaseMillis, renewedAt, parts, arrivals, balances, others, counted, spared);
+        id,
+        leaseMillis,
+        renewedAt,
+        parts,
+        arrivals,
+        balances,
+        others,
+        counted,
+        spared,
+        silentMillis);
   }
 
   LockBook with(Count count) {
     return new LockBook(
-        id, leaseMillis, renewedAt, parts, arrivals, balances, edited, count, spared);
+        id, leaseMillis, renewedAt, parts, arrivals, balances, edited, count, spared, silentMillis);
   }
 }

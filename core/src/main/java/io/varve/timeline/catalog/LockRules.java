@@ -329,8 +329,22 @@ final class LockRules {
     return state.done();
   }
 
+  /**
+   * Only the first disturbance in a holder's silence gives it a whole lease. Further ones excuse
+   * the time since the last tick, or no lease would end while elections keep coming.
+   */
   Outcome renewAll() {
-    state.lockBooks.forEach(book -> put(book.renewed(state.now, false)));
+    for (LockBook book : state.lockBooks) {
+      if (book.silentMillis() != null) {
+        put(book.withSilence(state.now, book.silentMillis()));
+      } else {
+        LockBook fresh = book.renewed(state.now, false);
+        put(
+            state.rules.since(Rules.V5) && book.leaseMillis() > 0
+                ? fresh.withSilence(state.now, 0)
+                : fresh);
+      }
+    }
     return state.done();
   }
 
@@ -338,7 +352,8 @@ final class LockRules {
   void renewAfterGap() {
     for (LockBook book : state.lockBooks) {
       if (!book.spared()) {
-        put(book.renewed(state.now, state.rules.since(Rules.V4)));
+        LockBook fresh = book.renewed(state.now, state.rules.since(Rules.V4));
+        put(book.silentMillis() == null ? fresh : fresh.withSilence(state.now, 0));
       }
     }
   }
@@ -350,6 +365,8 @@ final class LockRules {
         put(book.renewed(state.now, false));
       } else if (book.expired(state.now - (receiving ? MAX_ARRIVAL.toMillis() : 0))) {
         abort(book.id(), "its lease expired", false);
+      } else if (book.silentMillis() != null) {
+        put(book.withSilence(state.now, state.now - book.renewedAt()));
       }
     }
   }

@@ -10,6 +10,7 @@ import io.varve.timeline.StoredSegment;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Command.Advance;
 import io.varve.timeline.command.Command.Allocate;
 import io.varve.timeline.command.Command.Batch;
@@ -208,6 +209,25 @@ final class WriterRacesTest extends RaceSetting {
     world.submit(new Tick());
     assertThat(world.catalog.image().condemned(1)).isEmpty();
     writer.commit();
+  }
+
+  @Test
+  void electionsThatKeepComingEndOnlyASilentHoldersLock() {
+    long silent = world.lock(World.hours(5, 6));
+    long heard = world.lock(World.hours(6, 7));
+    for (int election = 0; election < 9; election++) {
+      world.wall += HOUR;
+      // An outage in which entries are written, but every tick fails.
+      for (long second = 0; second < World.LEASE.toSeconds(); second++) {
+        world.wall += 1_500;
+        world.done(new RenewLeases());
+      }
+      world.pass(World.LEASE.dividedBy(4));
+      world.done(new Command.RenewReplace(heard));
+      world.restart();
+      assertThat(election > 2 || world.catalog.timeline().lock(silent) != null).isTrue();
+    }
+    assertThat(world.catalog.timeline().lock(silent)).isNull();
   }
 
   @Test
