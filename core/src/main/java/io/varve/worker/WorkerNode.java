@@ -23,11 +23,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** The worker role on real threads. */
 public final class WorkerNode implements RoleNode {
+  private static final Duration DISK_CHECK = Duration.ofSeconds(2);
+
   private final NodeContext node;
   private final MetaClient meta;
   private final SuspectWatch watch;
   private final WorkerResources resources;
   private final Loop loop;
+  private volatile String diskProblem = "";
 
   private WorkerNode(NodeContext node) {
     this.node = node;
@@ -82,6 +85,8 @@ public final class WorkerNode implements RoleNode {
         new WorkerPool(context.jobs().executor(), Math.ceilDiv(context.jobs().width(), 2));
     RollupScheduler rollups =
         new RollupScheduler(context, threads, Duration.ofSeconds(Math.max(1, quiet)));
+    meta.report(() -> diskProblem);
+    watchDisk(context);
     merges.start();
     rollups.start();
     meta.session().subscribe(_ -> loop.execute(jobs::claimWhatIsFree));
@@ -93,6 +98,17 @@ public final class WorkerNode implements RoleNode {
               rollups.onTimeline(timeline);
               jobs.onTimeline(timeline);
             }));
+  }
+
+  /** Off the loop and the heartbeats, since a disk may hang. */
+  private void watchDisk(WorkerContext context) {
+    loop.await(
+        context.fetches().supply(context.scratch()::problem),
+        problem -> {
+          diskProblem = problem;
+          loop.schedule(DISK_CHECK, () -> watchDisk(context));
+        },
+        _ -> {});
   }
 
   @Override

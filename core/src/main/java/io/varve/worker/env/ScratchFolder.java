@@ -27,6 +27,9 @@ public final class ScratchFolder {
   /** One pass computes while another downloads. */
   private static final int PAGES_TO_PASS = 2;
 
+  /** With less, not even one input of the usual size fits. */
+  private static final long LEAST_FREE_BYTES = 64 << 20;
+
   /** Reserved bytes. */
   public interface Room {
     /** Gives them back, once their files are gone. */
@@ -43,12 +46,24 @@ public final class ScratchFolder {
   private final Deque<Request> waiting = new ArrayDeque<>();
   private long reserved;
 
+  /** The latest request that did not fit, unless a later one did. */
+  private volatile long refusedBytes;
+
   /** Takes an empty folder, and a way to ask how much of its disk is free just now. */
   public ScratchFolder(Path folder, LongSupplier freeBytes, long pageBytes) {
     this.folder = folder;
     this.freeBytes = freeBytes;
     this.pageBytes = pageBytes;
     pages = new PagePool(pageBytes);
+  }
+
+  /** What an operator must know of the disk, or the empty string. It may block. */
+  public String problem() {
+    long free = freeBytes.getAsLong();
+    return free >= Math.max(LEAST_FREE_BYTES, refusedBytes)
+        ? ""
+        : "Its disk has only %d MiB free, so large merges and jobs fail. Free space in %s."
+            .formatted(free >> 20, folder);
   }
 
   PagePool pages() {
@@ -113,6 +128,9 @@ public final class ScratchFolder {
   /** Returns the answer, which is to be given outside the lock. */
   private synchronized Runnable decide(Request request) {
     long free = freeBytes.getAsLong();
+    if (request.bytes() > 0) {
+      refusedBytes = request.bytes() > free ? request.bytes() : 0;
+    }
     if (request.bytes() > free) {
       String message =
           "The worker must hold %,d bytes at once in %s, and only %,d are free"
