@@ -93,8 +93,11 @@ public final class CachedSegment {
     return now == null ? null : now.segment;
   }
 
-  /** The segment, if it is partly cached and has all the pages that a scan needs. */
-  public @Nullable Segment readyFor(Wave.Need need) {
+  /**
+   * The segment, if it is partly cached and has all the pages that a scan needs. It adds to {@code
+   * uses} what would note their use.
+   */
+  public @Nullable Segment readyFor(Wave.Need need, List<Runnable> uses) {
     Open now = open;
     if (now == null || now.copy == null) {
       return null;
@@ -103,7 +106,7 @@ public final class CachedSegment {
     if (!wanted.missing().isEmpty()) {
       return null;
     }
-    pages().noteUse(wanted.all());
+    uses.add(() -> pages().noteUse(wanted.all()));
     return now.segment;
   }
 

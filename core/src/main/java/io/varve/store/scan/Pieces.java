@@ -44,6 +44,8 @@ final class Pieces {
   /** The same for a scan of many slots, which skips little. */
   private static final int LARGE_ROWS_IF_WIDE = 16_384;
 
+  private static final int FEW_FILES = 8;
+
   private static final Piece NOTHING = _ -> {};
 
   /** A result that was found earlier. */
@@ -141,6 +143,7 @@ final class Pieces {
   private final int largeRows;
   private List<Piece> list = new ArrayList<>();
   private final List<CachedSegment> files = new ArrayList<>();
+  private final List<Runnable> pageUses = new ArrayList<>(0);
   private final Deque<PartRead<?>> missing = new ArrayDeque<>(0);
   private final Upcoming<RowSet> upcomingFiles = new Upcoming<>(Scan::prefetch);
   private final Upcoming<RowSet> upcomingRolled = new Upcoming<>(Scan::prefetch);
@@ -281,7 +284,7 @@ final class Pieces {
     } else {
       metParts = true;
       PartRead<S> read = new PartRead<>(copy, view, times, use);
-      segment = copy.readyFor(read);
+      segment = copy.readyFor(read, pageUses);
       if (segment == null) {
         read.end = into == null ? NOTHING : into.include(NOTHING);
         missing.add(read);
@@ -289,8 +292,20 @@ final class Pieces {
       }
       read.addPieces(segment);
     }
-    copy.noteUse();
     files.add(copy);
+  }
+
+  /**
+   * Tells the cache what the scan has found there, unless it lacks more. The pages that happen to
+   * survive a long scan would otherwise gain from each repeat, until they outlast those in real
+   * use. If all of the scan would fit, its pages gain by being fetched again soon after they left.
+   */
+  void noteUses() {
+    if (missing.size() <= Math.max(FEW_FILES, files.size())) {
+      files.forEach(CachedSegment::noteUse);
+      pageUses.forEach(Runnable::run);
+    }
+    pageUses.clear();
   }
 
   private boolean mayHaveKeys(CachedSegment copy) {

@@ -128,6 +128,7 @@ final class Scanner {
     Layout layout = layoutFor(request, select, image);
     ScanWork work = new ScanWork(image, request, select, scan, caching, layout);
     Pieces pieces = work.pieces();
+    pieces.noteUses();
     lease.reads(pieces.files());
     int fetched = pieces.lacking().size();
     if (pieces.metParts() && request.view() == null && select.select().grouped()) {

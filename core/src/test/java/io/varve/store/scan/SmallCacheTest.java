@@ -102,7 +102,7 @@ final class SmallCacheTest {
   void aLongScanLeavesTheFilesThatAreInUse() {
     StoreRig store = start(0);
     String recent = since(HOURS - 10);
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 10; round++) {
       store.ask(recent, Slots.ALL, false);
       downloads.set(0);
       store.ask(ALL_HOURS, Slots.ALL, false);
