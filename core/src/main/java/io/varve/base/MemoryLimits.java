@@ -1,5 +1,6 @@
 package io.varve.base;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
@@ -10,6 +11,16 @@ import java.lang.management.ManagementFactory;
  * @param direct of the JVM's direct memory
  */
 public record MemoryLimits(long machine, long heap, long direct) {
+  /**
+   * As {@code -Xmx} set it. Some collectors keep a part of that from use, as the Serial one does.
+   */
+  public static long wholeHeap() {
+    return Long.parseLong(
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .getVMOption("MaxHeapSize")
+            .getValue());
+  }
+
   public static MemoryLimits ofThisProcess() {
     return new MemoryLimits(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
+import io.varve.base.MemoryLimits;
 import io.varve.base.VarveException;
 import io.varve.query.exec.QueryMemory;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import tools.jackson.core.io.NumberOutput;
 /** Collects UTF-8 in pieces, so that a big result is never copied to make room. */
 final class TextBuffer {
   /** A result is held whole before any of it is sent, so that a failure can't cut it off. */
-  static final long MAX_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+  static final long MAX_BYTES = Math.min(256 << 20, MemoryLimits.wholeHeap() / 8);
 
   private static final int MAX_PIECE = 256 << 10;
   private static final int MAX_NUMBER_LENGTH = 20;
