@@ -36,6 +36,16 @@ public final class Texts {
     return text;
   }
 
+  /** The bytes that Java keeps a text's characters in: two each, if any is beyond Latin-1. */
+  public static long heapBytes(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) > 0xff) {
+        return 2L * text.length();
+      }
+    }
+    return text.length();
+  }
+
   /** Whether a text has no half of a character, such as JSON's escapes can spell. */
   public static boolean isWhole(String text) {
     return storable(text).equals(text);

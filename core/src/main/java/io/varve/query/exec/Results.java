@@ -54,7 +54,12 @@ final class Results implements RowSink {
     this.limits = limits;
     this.charge = charge;
     this.sink = sink;
-    rows = new RowCollector(stage.select(), workspace, limits::checkWanted);
+    rows =
+        new RowCollector(
+            stage.select(),
+            workspace,
+            limits::checkWanted,
+            sink != null && stage.select().order().isEmpty() ? this::drainIfLarge : null);
     CompiledSelect outer = stage.then();
     then = outer == null ? null : new Results(outer, workspace.withOwnKeys(), limits, charge, sink);
   }
@@ -93,14 +98,18 @@ final class Results implements RowSink {
     return rows.lastUsefulText();
   }
 
-  @Override
-  public void checkLimits() {
+  private void drainIfLarge() {
     if (sink != null
         && !rows.ordered()
         && (rows.heldRows() >= STREAM_PIECE_ROWS
             || rows.bytes() >= Math.min(STREAM_PIECE_BYTES, limits.maxBytes() / 4))) {
       drainTo(sink);
     }
+  }
+
+  @Override
+  public void checkLimits() {
+    drainIfLarge();
     long bytes = bytes();
     // First, since a scan may be suspended in the check. One that is too large should hear that.
     if (bytes <= limits.maxBytes()) {

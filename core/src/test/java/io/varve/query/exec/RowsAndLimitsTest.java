@@ -120,6 +120,26 @@ class RowsAndLimitsTest {
   }
 
   @Test
+  void aWideStreamIsDrainedWithinABatch() {
+    RowBatch texts =
+        rowsOf(
+            TEXT, IntStream.range(0, 1_500).mapToObj(i -> i % 7 == 0 ? null : "t" + i).toArray());
+    Expr[] outputs =
+        IntStream.range(0, 900)
+            .mapToObj(i -> List.of(TEXT, Plans.upper(TEXT), KEY).get(i % 3))
+            .toArray(Expr[]::new);
+    Select select = page(rows(null, outputs), List.of(), 300, 1_100);
+    List<RowBatch> pieces = new ArrayList<>();
+    Scan scan = compile(select).stream(Params.NONE, limits(24 << 20, 0, 10), pieces::add);
+    scan.add(texts);
+    scan.finish();
+
+    assertThat(pieces).allMatch(piece -> piece.heapBytes() < 16 << 20);
+    assertThat(SampleRows.bag(RowBatch.concat(pieces)))
+        .isEqualTo(SampleRows.bag(compile(select).run(Params.NONE, Limits.NONE, texts)));
+  }
+
+  @Test
   void groupKeysOutliveTheStringsThatAreForgotten() {
     Select select = grouped(null, List.of(Plans.upper(TEXT)), Aggregate.countRows());
     Scan scan = compile(select).open(Params.NONE, Limits.NONE);

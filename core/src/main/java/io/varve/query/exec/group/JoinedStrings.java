@@ -1,6 +1,7 @@
 package io.varve.query.exec.group;
 
 import io.netty.buffer.ByteBuf;
+import io.varve.base.Texts;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.Doubles;
 import io.varve.query.exec.kernel.StringPool;
@@ -73,8 +74,8 @@ final class JoinedStrings implements Accumulator {
     if (items.get(group).add(item)) {
       bytes +=
           ITEM_BYTES
-              + item.text.length()
-              + 2L * (item.value.length() + aggregate.separator().length());
+              + Texts.heapBytes(item.text)
+              + 2L * (Texts.heapBytes(item.value) + Texts.heapBytes(aggregate.separator()));
     }
   }
 

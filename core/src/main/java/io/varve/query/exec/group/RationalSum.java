@@ -5,19 +5,20 @@ import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.StringPool;
 import io.varve.query.plan.Rational;
 import io.varve.rpc.Wire;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** SUM of the decimals that no long holds, which come and go as {@link Rational#text}. */
 final class RationalSum implements Accumulator {
-  /** About what a sum of 38 digits takes. */
-  private static final int BYTES_A_SUM = 140;
+  /** About what a decimal takes apart from its digits, with its share of a {@link Rational}. */
+  private static final int BYTES_A_DECIMAL = 120;
 
   private final LongFunction<String> terms;
   private final StringPool strings;
   private @Nullable Rational[] sums = {};
-  private long count;
+  private long sumBytes;
 
   /** {@code terms} gives the text for an argument's id. */
   RationalSum(LongFunction<String> terms, StringPool strings) {
@@ -45,8 +46,18 @@ final class RationalSum implements Accumulator {
 
   private void addTo(int group, Rational term) {
     Rational sum = sums[group];
-    count += sum == null ? 1 : 0;
-    sums[group] = sum == null ? term : sum.add(term);
+    Rational next = sum == null ? term : sum.add(term);
+    sums[group] = next;
+    sumBytes += bytesOf(next) - (sum == null ? 0 : bytesOf(sum));
+  }
+
+  private static long bytesOf(Rational sum) {
+    return bytesOf(sum.dividend())
+        + (sum.divisor().equals(BigDecimal.ONE) ? 0 : bytesOf(sum.divisor()));
+  }
+
+  private static long bytesOf(BigDecimal number) {
+    return BYTES_A_DECIMAL + number.precision() / 2L;
   }
 
   @Override
@@ -81,6 +92,6 @@ final class RationalSum implements Accumulator {
 
   @Override
   public long bytes() {
-    return (long) sums.length * Integer.BYTES + count * BYTES_A_SUM;
+    return (long) sums.length * Integer.BYTES + sumBytes;
   }
 }

@@ -220,12 +220,19 @@ abstract sealed class Sketches<S> implements Accumulator {
 
   /** KLL. */
   static final class Quantile extends Sketches<KllDoublesSketch> {
+    /** A sketch that has given a result keeps each value a second time, with its weight. */
+    private static final long BYTES_A_VALUE = 3 * Double.BYTES;
+
+    /** A level has room for at least 8, and each doubling of the rows adds one. */
+    private static final int VALUES_IN_LEAST_LEVELS = 8 * 40;
+
     private final boolean doubles;
     private final double fraction;
     private final int size;
 
     Quantile(ColumnType type, double fraction, int size, Meter meter) {
-      super((long) Double.BYTES * size, 5L * Double.BYTES * size, meter);
+      super(
+          (long) Double.BYTES * size, BYTES_A_VALUE * (3L * size + VALUES_IN_LEAST_LEVELS), meter);
       this.size = size;
       this.doubles = type == ColumnType.DOUBLE;
       this.fraction = fraction;

@@ -29,6 +29,11 @@ public final class KeptStrings<P extends StringIds> {
 
   /** Writes the kept id of each passing id, and 0 for the rows that {@code skip} flags. */
   public void keep(long[] ids, boolean @Nullable [] skip, int rows, long[] out, int at) {
+    keep(ids, skip, 0, rows, out, at);
+  }
+
+  /** The same for the rows that start at {@code from}. */
+  public void keep(long[] ids, boolean @Nullable [] skip, int from, int rows, long[] out, int at) {
     // Both only rise, so their sum changes when either does.
     if (epoch != passing.epoch() + kept.epoch()) {
       epoch = passing.epoch() + kept.epoch();
@@ -38,7 +43,7 @@ public final class KeptStrings<P extends StringIds> {
       known = Arrays.copyOf(known, 2 * passing.size());
     }
     for (int row = 0; row < rows; row++) {
-      out[at + row] = skip != null && skip[row] ? 0 : keep((int) ids[row]);
+      out[at + row] = skip != null && skip[from + row] ? 0 : keep((int) ids[from + row]);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.varve.query.exec.kernel;
 
+import io.varve.base.Texts;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.Utf8List;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -198,7 +199,7 @@ public final class StringPool implements StringIds {
 
   /** About how much memory it takes to hold a string. */
   public static long bytesOf(String text) {
-    return (long) BYTES_PER_ENTRY + text.length();
+    return BYTES_PER_ENTRY + Texts.heapBytes(text);
   }
 
   /** Drops all but constants, and starts a new epoch. No batch may hold an id at that moment. */

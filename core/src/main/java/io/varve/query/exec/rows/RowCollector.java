@@ -8,6 +8,7 @@ import io.varve.query.exec.kernel.Workspace;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
+import io.varve.schema.ColumnType;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
@@ -27,7 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class RowCollector {
   private static final int COMPARISONS_BETWEEN_CHECKS = 1 << 16;
 
+  /** A text cell takes up to 80 bytes beside its string, so this is 10 MiB. */
+  private static final int STREAMED_CELLS_AT_ONCE = 1 << 17;
+
   private final Select select;
+  private final @Nullable Runnable mayDrain;
   private final Runnable checkpoint;
   private final Workspace workspace;
 
@@ -36,6 +41,10 @@ public final class RowCollector {
 
   private final List<RowColumn> columns = new ArrayList<>();
   private final @Nullable Cutoff cutoff;
+
+  /** The most rows that it adds between two chances to drain. */
+  private final int step;
+
   private long toSkip;
   private long wanted;
   private int size;
@@ -45,8 +54,14 @@ public final class RowCollector {
   /** If the rows up to this one are sorted and fill the limit, it is the one to beat. Else -1. */
   private int lastWinner = -1;
 
-  /** A long sort runs {@code checkpoint} now and then, which may stop it by throwing. */
-  public RowCollector(Select select, Workspace workspace, Runnable checkpoint) {
+  /**
+   * A long sort runs {@code checkpoint} now and then, which may stop it by throwing.
+   *
+   * @param mayDrain for rows that are streamed: it runs within a wide batch
+   */
+  public RowCollector(
+      Select select, Workspace workspace, Runnable checkpoint, @Nullable Runnable mayDrain) {
+    this.mayDrain = mayDrain;
     this.checkpoint = checkpoint;
     this.select = select;
     this.workspace = workspace;
@@ -59,6 +74,11 @@ public final class RowCollector {
     for (Expr expr : exprs) {
       columns.add(new RowColumn(expr.type(), workspace.strings(), workspace.meter()));
     }
+    long texts =
+        mayDrain == null
+            ? 0
+            : exprs.stream().filter(expr -> expr.type() == ColumnType.STRING).count();
+    step = (int) Math.ceilDiv(STREAMED_CELLS_AT_ONCE, Math.max(1, texts));
     toSkip = select.offset();
     wanted = select.limit() == 0 ? 0 : toSkip + Math.min(select.limit(), Long.MAX_VALUE - toSkip);
     cutoff =
@@ -104,14 +124,21 @@ public final class RowCollector {
   }
 
   private void append(List<Kernel> kernels, int rows) {
-    if (rows > 0) {
-      for (int i = 0; i < columns.size(); i++) {
+
+    Cells[] cells = new Cells[columns.size()];
+    for (int from = 0; from < rows; from += step) {
+      if (from > 0 && mayDrain != null) {
+        mayDrain.run();
+      }
+      int count = Math.min(step, rows - from);
+      for (int i = 0; i < cells.length; i++) {
+        cells[i] = from == 0 ? kernels.get(i).evaluate(rows, null) : cells[i];
         RowColumn column = columns.get(i);
         long before = column.bytes();
-        column.append(kernels.get(i).evaluate(rows, null), rows);
+        column.append(cells[i], from, count);
         workspace.meter().grew(column.bytes() - before);
       }
-      added(rows);
+      added(count);
     }
   }
 

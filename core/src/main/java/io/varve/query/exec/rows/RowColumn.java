@@ -46,17 +46,17 @@ final class RowColumn {
     }
   }
 
-  void append(Cells cells, int rows) {
+  void append(Cells cells, int from, int rows) {
     reserve(rows);
     if (strings == null) {
-      System.arraycopy(cells.values, 0, values, size, rows);
+      System.arraycopy(cells.values, from, values, size, rows);
     } else {
-      strings.keep(cells.values, cells.nulls, rows, values, size);
+      strings.keep(cells.values, cells.nulls, from, rows, values, size);
     }
     if (cells.nulls == null) {
       Arrays.fill(nulls, size, size + rows, false);
     } else {
-      System.arraycopy(cells.nulls, 0, nulls, size, rows);
+      System.arraycopy(cells.nulls, from, nulls, size, rows);
       for (int row = size; row < size + rows; row++) {
         values[row] = nulls[row] ? 0 : values[row];
       }
