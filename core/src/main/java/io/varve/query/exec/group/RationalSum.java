@@ -53,7 +53,7 @@ final class RationalSum implements Accumulator {
 
   private static long bytesOf(Rational sum) {
     return bytesOf(sum.dividend())
-        + (sum.divisor().equals(BigDecimal.ONE) ? 0 : bytesOf(sum.divisor()));
+        + (sum.divisor().compareTo(BigDecimal.ONE) == 0 ? 0 : bytesOf(sum.divisor()));
   }
 
   private static long bytesOf(BigDecimal number) {
