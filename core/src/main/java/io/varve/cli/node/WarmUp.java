@@ -1,5 +1,6 @@
 package io.varve.cli.node;
 
+import io.varve.cluster.link.DeathNote;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.varve.cli.rehearsal.Rehearsal;
 import io.varve.cluster.node.NodeConfig;
@@ -32,7 +33,10 @@ public record WarmUp(Secrets secrets) {
       rehearse(context.config());
       return router;
     }
-    rehearse(context.config());
+    // Until a writer has blamed the record that it died of, that goes from one writer to the next.
+    if (context.config().role() != Role.WRITER || !DeathNote.isMarked(context.config().dataDir())) {
+      rehearse(context.config());
+    }
     return NodeMain.startRole(context);
   }
 

@@ -1,5 +1,6 @@
 package io.varve.cluster.link;
 
+import java.nio.file.Files;
 import io.varve.base.NoteFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,7 +33,12 @@ public final class DeathNote {
     return "-XX:OnOutOfMemoryError=: >'" + quoted + "'";
   }
 
-  /** The last run's suspects if it ran out of memory, and else none. It forgets them. */
+  /** Whether the last run ran out of memory. */
+public static boolean isMarked(Path folder) {
+return Files.exists(folder.resolve(MARK));
+}
+
+/** The last run's suspects if it ran out of memory, and else none. It forgets them. */
   List<String> take() {
     List<String> names = folder.resolve(MARK).toFile().delete() ? note.read() : List.of();
     var _ = folder.resolve(NOTE).toFile().delete();
