@@ -124,6 +124,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Three million events and 15,000 queries a second](the-target-on-machines.md)
 - [Bottlenecks on several machines](scaling-out.md)
 - [Bounding what queries and replies hold](memory-bounds.md)
+- [Work that fills a heap is not handed on for ever](suspects.md)
 - [The tail was spent waiting for a core](waiting-for-a-core.md)
 - [The first seconds under load](cold-starts.md)
 

@@ -14,6 +14,8 @@ This could also explain the 47 answers in [the audit's journal](../the-audit.md)
 
 **Fix.** The stream's `GET` waits up to 2 s for the router's queries, and `read` is then only what their timeline is known to have. It can be below `committed`.
 
+A tester had also seen `read` = `committed` = 3 and then a count of 0, beside a record of 4 MB. Such records alone did not repeat that. With both stores paused for 1.4 s, release 0.4.0 gave an unmarked count below `read` in 4 of 6 tries, and the fixed code in none.
+
 **The second cause.** A chunk with a late event waits for an origin, which takes about a second on such storage. The task's next commit closed the chunk's other origins meanwhile, so it had to ask again.
 An event thus waited for four allocations and its cut. In `SlowAllocationsTest` that came to 4 to 5 s.
 

@@ -13,5 +13,5 @@ a heartbeat's period by then. That would leave a live writer about half of its l
 
 **Test.** `TimekeeperTest.aLeaderThatKeepsPausingEndsOnlyTheSessionsOfTheDead` failed with all four of its rhythms before the fix.
 
-**Other timers that start afresh.** Each election restarts all sessions' leases, since a new leader cannot know what the old one heard. Each election or failed
-tick also renews the leases of locks from outside. So elections that never stop keep a dead client's lock until someone gives it up. Both stay as they are.
+**Other timers that start afresh.** Each election restarts all sessions' leases, since a new leader cannot know what the old one heard. Each election also
+renewed the leases of locks, which became [N1481](N1481-elections-keep-a-dead-clients-lock.md).

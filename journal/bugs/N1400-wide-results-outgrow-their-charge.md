@@ -9,4 +9,4 @@ after some thousands of rows (N1401).
 
 **Fix.** The table asks the scan's `Meter` for room, and each column reports its growth to it.
 
-**Test.** The cases of `ARRAY[s, '#']` and `BTRIM(s)` in `RegistrySweepTest.whatOnceFilledTheHeap`.
+**Test.** The cases of `ARRAY[s, '#']` and `BTRIM(s)` in `ManyCallsTest.whatOnceFilledTheHeap`.

@@ -1,8 +1,8 @@
 package io.varve.cli.node;
 
-import io.varve.cluster.link.DeathNote;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.varve.cli.rehearsal.Rehearsal;
+import io.varve.cluster.link.DeathNote;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.Role;

@@ -1,7 +1,7 @@
 package io.varve.cluster.link;
 
-import java.nio.file.Files;
 import io.varve.base.NoteFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -34,11 +34,11 @@ public final class DeathNote {
   }
 
   /** Whether the last run ran out of memory. */
-public static boolean isMarked(Path folder) {
-return Files.exists(folder.resolve(MARK));
-}
+  public static boolean isMarked(Path folder) {
+    return Files.exists(folder.resolve(MARK));
+  }
 
-/** The last run's suspects if it ran out of memory, and else none. It forgets them. */
+  /** The last run's suspects if it ran out of memory, and else none. It forgets them. */
   List<String> take() {
     List<String> names = folder.resolve(MARK).toFile().delete() ? note.read() : List.of();
     var _ = folder.resolve(NOTE).toFile().delete();

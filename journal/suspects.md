@@ -1,0 +1,48 @@
+# Work that fills a heap is not handed on for ever
+
+**Problem.** Three rounds each found queries, jobs or records that ran a node out of memory ([C26](bugs/C26-one-query-kills-every-store.md), [C27](bugs/C27-rows-outgrow-their-records.md)).
+The cluster then gave them to the next node, as it must after any crash, until none was left. Each such allocation can be charged once it is known. This is for those that are not known yet.
+
+A kill must not look like such a death, since no query may fail for one. And a full heap stalls every thread, so having been running is little evidence.
+
+| Option | Verdict |
+| --- | --- |
+| Count the nodes that were lost under some work. | A guess. The loss of a zone, or two kills in a row, would fail innocent queries, and could reject good records. |
+| Catch `OutOfMemoryError` around the work. | It may be thrown in any thread, and futures swallow it. A writer that lived on with half an update could commit it. |
+| Cancel the largest work when the heap is nearly full. | Uncounted allocations happen between two checks, by their nature. |
+| Have the JVM write a crash report, with the work in its threads' names. | It would put memory and the environment on disk, and names only the thread that asked last. |
+| Start a small JVM at the death, to tell the cluster. | It needs the node's secrets, and memory that a container may not have. |
+| **Keep a note of suspects, and have the JVM mark it.** | Chosen. |
+
+Only the last was built, so the others have no numbers.
+
+## How it works
+
+- A scan's and a job's steps add up what their threads allocate. A thread looks every 10 ms while anything runs. Records are too many to measure each, so only one that two looks find is measured.
+- Work that has allocated a sixteenth of the heap is *suspect*. Its name goes into a file, without any of the users' values.
+- `-XX:OnOutOfMemoryError` has a shell create an empty file beside that. No kill does.
+- A node that starts and finds both *blames* the suspects, and tells the other nodes of its role. The catalog does not change.
+
+A router moves a query in milliseconds, long before its store is back. So a store also tells routers of a suspect scan at once. A query ends when two stores that said so, for the same shards, are lost under it.
+One is not enough, since a large query allocates that much as garbage, and one kill must fail nothing.
+
+A blamed record is rejected, which keeps it and lets the stream go on. Stopping its partition was the other choice, but the reset past it would also skip the uncommitted records before it.
+An heir never rejects a record that queries have shown, by the means of [W67](bugs/W67-heir-rejects-shown-rows.md).
+
+## A trial
+
+A build without the charges of C26 and C27 ran with heaps of 512 MiB, once. A script restarted the dead.
+
+| Work | Nodes of its role | Deaths | End |
+| --- | --- | --- | --- |
+| A query, sent three times | 4 | 2, both at the first | 413 each time. A light query was answered after each. |
+| An export | 3 | 2 | Failed, with the worker's name |
+| A record, and its replay | 3 | 1 | Rejected. The records around it were stored. |
+
+## Costs and gaps
+
+- Each step of a scan or job reads its thread's counter twice, and each record takes one more store to memory. A busy node wakes one more thread 100 times a second. None of this was timed.
+- All suspects are blamed, since allocation does not tell who kept the memory. So a large, innocent job or query beside the guilty one fails too, with an error that says why.
+- Two kills in a row under one suspect query fail it.
+- Jobs and records are blamed only when the node is back on its folder. A writer skips its warm-up for that.
+- One huge allocation can come before any look. Merges, seals, commits, HTTP batches and a router's own work are not watched.
