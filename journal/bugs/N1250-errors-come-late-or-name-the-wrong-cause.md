@@ -10,5 +10,10 @@
 
 **Not reproduced.** N1250 said that an append to a unique table takes 16 s to fail without a quorum. On 0.4.0 with three replicas and two writers, twelve such appends failed in 8.1 to 9.0 s: with two replicas paused, with two killed, and without storage.
 
-**Still open as N1201.** In the last case the code is still `NO_QUORUM`. Sessions, the feed, the queues of batches and locks all take that code to mean that an outcome is unknown, and a router tries another writer after `UNAVAILABLE`.
-A fix must first part those two meanings. `LeaderLinkTest.theErrorIsNotNoQuorum` is marked.
+**N1201.** In the last case the code was still `NO_QUORUM`. Sessions, the feed, the queues of batches and locks all take that code to mean that no leader has served a call. Changing it at its source
+would have made a router try a second writer, and so wait 16 s. So nodes keep that code among themselves. Before a router gives it to a user, it asks the replicas, and gives `UNAVAILABLE` if a majority runs and
+either has a leader or reports a problem. That also covers a writer that is cut off alone, and writers of 0.4.0. `LeaderLinkTest.theErrorIsNotNoQuorum` shows it.
+
+On processes, ten kinds of write were sent with two replicas paused, and with storage away. Each got the right code within 8.3 s, also on a unique table. A batch that was waiting for its seal failed 8.0 s after the quorum went.
+
+**Cost.** Such an error comes up to 250 ms later.

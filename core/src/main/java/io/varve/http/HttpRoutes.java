@@ -19,6 +19,8 @@ public final class HttpRoutes {
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final Map<String, Supplier<HttpResponse>> refusals = new ConcurrentHashMap<>();
   private volatile boolean complete;
+  private volatile Function<VarveException, CompletableFuture<VarveException>> explainer =
+      CompletableFuture::completedFuture;
 
   /** Answers a whole request. */
   public interface Handler extends Function<HttpRequest, CompletableFuture<HttpResponse>> {}
@@ -114,7 +116,31 @@ public final class HttpRoutes {
       String verb, String pattern, Access access, Function<HttpRequest, Handler> opener) {
     var uri = new QueryStringDecoder(pattern);
     routes.add(
-        new Route(verb, List.of(split(uri.rawPath())), uri.parameters().keySet(), access, opener));
+        new Route(
+            verb,
+            List.of(split(uri.rawPath())),
+            uri.parameters().keySet(),
+            access,
+            head -> open(opener, head)));
+  }
+
+  private Handler open(Function<HttpRequest, Handler> opener, HttpRequest head) {
+    Handler handler = opener.apply(head);
+    return request ->
+        CompletableFuture.completedFuture(request)
+            .thenCompose(handler)
+            .exceptionallyCompose(
+                thrown -> explain(thrown).thenCompose(CompletableFuture::failedFuture));
+  }
+
+  /** Lets the node look for the true cause of each failure, before the user is told. */
+  public void explainWith(Function<VarveException, CompletableFuture<VarveException>> causes) {
+    explainer = causes;
+  }
+
+  /** For a handler that writes its own errors. */
+  public CompletableFuture<VarveException> explain(Throwable thrown) {
+    return explainer.apply(VarveException.of(thrown));
   }
 
   /** Lets the server refuse requests to a path unread, when it has more than it can even parse. */

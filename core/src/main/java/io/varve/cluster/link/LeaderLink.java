@@ -9,6 +9,7 @@ import io.varve.cluster.metadata.MetaStatus;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,14 @@ final class LeaderLink {
   private static final Duration OUTAGE = Duration.ofSeconds(3);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
+  /** Added to a call's 8 s, this stays well within the 10 s in which a write is refused. */
+  private static final Duration QUICK_STATUS_TIMEOUT = Duration.ofMillis(250);
+
   private final ReplicaAddresses replicas;
   private final Loop loop;
+
+  /** Shared by the requests that fail together. */
+  private volatile @Nullable CompletableFuture<MetaStatus> quickStatus;
 
   // All guarded by this. Nothing is sent or completed under the lock.
   private final Set<Call<?, ?>> open = new LinkedHashSet<>();
@@ -86,6 +93,25 @@ final class LeaderLink {
         replicas.names().stream().map(name -> ask(name, timeout)).toList();
     return Futures.allOf(answers)
         .thenApply(_ -> new MetaStatus(answers.stream().map(CompletableFuture::join).toList()));
+  }
+
+  /**
+   * Between nodes, {@code NO_QUORUM} means that no leader has served a call, for whatever reason. A
+   * user gets that code only if the replicas show no quorum. Never fails.
+   */
+  CompletableFuture<VarveException> forUsers(VarveException failure) {
+    if (failure.code() != ErrorCode.NO_QUORUM) {
+      return CompletableFuture.completedFuture(failure);
+    }
+    CompletableFuture<MetaStatus> asked = quickStatus;
+    if (asked == null || asked.isDone()) {
+      asked = status(QUICK_STATUS_TIMEOUT);
+      quickStatus = asked;
+    }
+    return asked.thenApply(status -> {
+      String why = whyNoService(status.replicas());
+      return why == null ? failure : new VarveException(ErrorCode.UNAVAILABLE, why, failure);
+    });
   }
 
   private CompletableFuture<MetaStatus.Replica> ask(String name, Duration timeout) {
@@ -157,17 +183,35 @@ final class LeaderLink {
   }
 
   /** A quorum that is there may be kept from its work, as by object storage. */
+  private @Nullable String problemOfAMajority(Collection<MetaStatus.Replica> all) {
+    return all.stream()
+        .filter(replica -> isMajorityAlive(all) && replica.problem() != null)
+        .findFirst()
+        .map(replica ->
+            "A majority of the metadata replicas runs, but could not serve this in time. %s: %s"
+                .formatted(replica.name(), replica.problem()))
+        .orElse(null);
+  }
+
+  private boolean isMajorityAlive(Collection<MetaStatus.Replica> all) {
+    return 2 * all.stream().filter(MetaStatus.Replica::alive).count() > replicas.names().size();
+  }
+
+  private @Nullable String whyNoService(List<MetaStatus.Replica> all) {
+    String problem = problemOfAMajority(all);
+    return problem == null
+            && isMajorityAlive(all)
+            && all.stream().anyMatch(MetaStatus.Replica::leads)
+        ? "The metadata replicas have a leader now, but a node did not reach it in time. See /v1/status."
+        : problem;
+  }
+
   private synchronized String whyUnanswered(Duration waited, String lastError) {
-    List<MetaStatus.Replica> alive =
-        accounts.values().stream().filter(MetaStatus.Replica::alive).toList();
-    for (MetaStatus.Replica replica : alive) {
-      if (2 * alive.size() > replicas.names().size() && replica.problem() != null) {
-        return "A majority of the metadata replicas runs, but could not serve this within %d s. %s: %s"
-            .formatted(waited.toSeconds(), replica.name(), replica.problem());
-      }
-    }
-    return "No metadata quorum answered within %d s (%s). See /v1/status."
-        .formatted(waited.toSeconds(), lastError);
+    String problem = problemOfAMajority(accounts.values());
+    return problem != null
+        ? problem
+        : "No metadata quorum answered within %d s (%s). See /v1/status."
+            .formatted(waited.toSeconds(), lastError);
   }
 
   private synchronized void forget(Call<?, ?> call) {

@@ -194,6 +194,11 @@ public final class MetaClient implements Metadata, AutoCloseable {
     return link.status();
   }
 
+  /** A failure with its true cause, which is {@code NO_QUORUM} only if there is none. */
+  public CompletableFuture<VarveException> forUsers(VarveException failure) {
+    return link.forUsers(failure);
+  }
+
   /**
    * The nodes whose sessions have ended, by the account of a replica that knows as much as this
    * node, or else of object storage.

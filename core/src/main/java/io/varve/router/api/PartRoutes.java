@@ -42,7 +42,8 @@ record PartRoutes(
     RowKind rows = RowKind.toPassOn(head.query("rows"), protocols.finalized());
     long owner = session.id();
     if (owner == Session.NONE) {
-      throw new VarveException(ErrorCode.NO_QUORUM, "This router cannot reach the metadata leader");
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "This router cannot reach the metadata leader");
     }
     var upload =
         new Upload(new Command.BeginPart(CatalogLink.newRequest(), lock, part, owner), format);

@@ -5,6 +5,7 @@ import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
+import io.varve.http.HttpRoutes;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.function.Times;
 import io.varve.query.sql.parse.SqlQuery;
@@ -28,12 +29,14 @@ final class QueryEndpoint {
   private final SqlService service;
   private final QueryMetrics metrics;
   private final TenantCores cores;
+  private final HttpRoutes routes;
   private final RunningQueries running = new RunningQueries();
 
-  QueryEndpoint(SqlService service, QueryMetrics metrics, TenantCores cores) {
+  QueryEndpoint(SqlService service, QueryMetrics metrics, TenantCores cores, HttpRoutes routes) {
     this.service = service;
     this.metrics = metrics;
     this.cores = cores;
+    this.routes = routes;
   }
 
   private record Call(
@@ -51,7 +54,11 @@ final class QueryEndpoint {
           Objects.requireNonNullElseGet(
               request.queryContext().queryId(), QueryEndpoint::newQueryId);
       return answer(http, request, id, sample)
-          .exceptionally(thrown -> failed(thrown, errors, sample).withHeader(QUERY_ID_HEADER, id));
+          .exceptionallyCompose(thrown ->
+              routes
+                  .explain(thrown)
+                  .thenApply(
+                      cause -> failed(cause, errors, sample).withHeader(QUERY_ID_HEADER, id)));
     } catch (RuntimeException unreadable) {
       return CompletableFuture.completedFuture(failed(unreadable, errors, sample));
     }

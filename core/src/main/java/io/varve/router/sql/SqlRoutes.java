@@ -52,7 +52,7 @@ public final class SqlRoutes {
     SqlService service = new SqlService(runner, cores, memory, log);
     service.warmUp();
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
-    QueryEndpoint queries = new QueryEndpoint(service, metrics, cores);
+    QueryEndpoint queries = new QueryEndpoint(service, metrics, cores, node.routes());
     TaskEndpoint tasks =
         new TaskEndpoint(metadata, feed, session, node.objects(), pool, memory, unread);
     HttpRoutes routes = node.routes();

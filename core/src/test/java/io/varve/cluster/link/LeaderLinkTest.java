@@ -7,7 +7,6 @@ import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.MetaStatus;
-import io.varve.known.KnownBug;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
@@ -15,36 +14,47 @@ import io.varve.rpc.Rpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Calls to replicas that all run, but cannot reach object storage. */
+/** What a user is told of a call that no replica serves. */
 final class LeaderLinkTest {
   private static final String PROBLEM = "It cannot reach object storage";
 
   @Test
   void theErrorNamesWhatKeepsAQuorumFromItsWork() {
-    assertThat(failureOfACall()).hasMessageContaining(PROBLEM);
+    assertThat(failureOfACall(Set.of(), PROBLEM)).hasMessageContaining(PROBLEM);
   }
 
   @Test
-  @KnownBug(id = "N1201", failsWith = "the code beside a quorum")
   void theErrorIsNotNoQuorum() {
-    assertThat(failureOfACall().code())
+    assertThat(failureOfACall(Set.of(), PROBLEM).code())
         .as("the code beside a quorum")
         .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
-  private static VarveException failureOfACall() {
+  @Test
+  void itIsNoQuorumIfMostReplicasAreSilentOrNoneCanBeElected() {
+    assertThat(failureOfACall(Set.of("b", "c"), PROBLEM).code()).isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(failureOfACall(Set.of(), null).code()).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  /** It must come within 10 s. */
+  private static VarveException failureOfACall(Set<String> silent, @Nullable String problem) {
     Rpc rpc =
         new Rpc() {
           @Override
           @SuppressWarnings("unchecked") // It answers only the one method.
           public <Q, R> CompletableFuture<R> call(
               String name, Method<Q, R> method, Q request, Duration timeout) {
+            if (silent.contains(name)) {
+              return CompletableFuture.failedFuture(new VarveException(ErrorCode.TIMEOUT, name));
+            }
             var status =
                 new MetaStatus.Replica(
-                    name, true, 0, 0, 7, PROBLEM, List.of(), Map.of(), null, null, 0, 0);
+                    name, true, 0, 0, 7, problem, List.of(), Map.of(), null, null, 0, 0);
             return method.equals(MetaApi.STATUS)
                 ? CompletableFuture.completedFuture((R) status)
                 : new CompletableFuture<>();
@@ -53,9 +63,12 @@ final class LeaderLinkTest {
     var loop = new VirtualLoop();
     var replicas =
         new ReplicaAddresses(Map.of("a", "a", "b", "b", "c", "c"), new MemoryObjectStore(), rpc);
-    CompletableFuture<Long> call =
-        new LeaderLink(replicas, loop).call(MetaApi.LATEST_COMMIT, Empty.INSTANCE);
+    var link = new LeaderLink(replicas, loop);
+    CompletableFuture<VarveException> told =
+        link.call(MetaApi.LATEST_COMMIT, Empty.INSTANCE)
+            .handle((_, thrown) -> VarveException.of(thrown))
+            .thenCompose(link::forUsers);
     loop.run(10_000);
-    return VarveException.of(call.exceptionNow());
+    return told.resultNow();
   }
 }
