@@ -8,6 +8,6 @@
 
 **Fix.** If a seal fits no command, the sealer has its largest append refused with 400. A lower limit would have refused batches that work today, and could still be wrong once columns are added.
 
-**Test.** `InboxRulesTest.aBatchThatIsTooLargeToSealIsRefusedAndOthersGoOn` tests the new rule. Only the tester's script covers the sealer's part.
+**Test.** `InboxRulesTest.aBatchThatIsTooLargeToSealIsRefusedAndOthersGoOn` tests the new rule. `SealSchedulerTest.aBatchWhoseSealFitsNoCommandHoldsUpNoOther` fails without the sealer's part.
 
 **Cost.** None. The fix needs version 5 of the rules.

@@ -21,3 +21,6 @@ a longer queue would still outlast the minute.
 
 **Seed -44099075 failed again** when the router's messages changed, with 25 jobs in place of 22. A quarter of its minute went to edits uploading one tiny segment each. Up to 16 small segments now share an upload,
 and the seed passes. That change also moves the run, so the gain was not measured by itself. A longer queue still outlasts the minute.
+
+**A later search.** Other changes have since moved all three seeds, which now pass by luck. Of the 30,000 seeds from -58130000, we ran those with a long run and the smallest outputs. None failed, and the slowest recovered in 36 s.
+The cause stands, so the mark stays.

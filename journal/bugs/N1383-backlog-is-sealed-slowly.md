@@ -9,6 +9,18 @@ Each seal that a correction overtakes is done again from the start.
 
 **Wrong guess.** The first seed had seven refusals in a row, so it looked like [C28](C28-corrections-starve-seals.md). Both seeds still fail with that fixed, the second with only one refusal.
 
-**Still open.** A fix would overlap seals, or keep an overtaken seal's work. It has not been seen on real processes, whose seals take up to three million rows.
+**The trace.** From the last fault on, seals followed each other without a gap, and few were refused. Most of a seal's time went to its 16 or more slices, of which only two for each thread waited for stores at once.
+A worker with fewer than 16 cores has two such threads, so real workers had the same bound.
 
-**Test.** `SimulationTest.aBacklogIsSealedWithinAMinuteOfTheLastFault` is marked.
+**Fix.** A seal keeps at least eight slices under way. Any change moves a seed's run, so we ran each seed unchanged up to its last fault, and switched one change on from there.
+
+| Seconds from the last fault to recovery | First seed | Second seed |
+| --- | --- | --- |
+| Four slices at once | 72.3 | 61.5 |
+| Eight, which we chose | 52.7 | 46.9 |
+| Sixteen, which would hold a whole seal's identities in workers' and stores' heaps | 43.4 | 37.2 |
+| Four, with two fewer changes of thread in the store, which only the simulation charges as requests | 60.6 | 54.9 |
+
+**Tests.** `SealSchedulerTest.aFullSealWaitsForStoresOnlyThreeTimes`, and both seeds in `SimulationTest`.
+
+**Cost.** A small worker may hold twice as many identities at once. A backlog that is long enough still takes over a minute.

@@ -173,10 +173,9 @@ final class SimulationTest {
     new Simulation(new World(-1688849933463008L)).run();
   }
 
-  /** Seals go on, but each takes 50 rows and two seconds of requests to remote storage. */
+  /** Each seal takes only 50 rows, and waits for many requests to remote storage. */
   @ParameterizedTest
   @ValueSource(longs = {-1688850783263982L, -1688850783262128L})
-  @KnownBug(id = "N1383", failsWith = "some rows are not committed", needs = KnownBug.Needs.LUCK)
   void aBacklogIsSealedWithinAMinuteOfTheLastFault(long seed) {
     new Simulation(new World(seed)).run();
   }

@@ -109,6 +109,9 @@ public final class Rig {
   /** Commands that take effect, but whose sender hears {@code NO_QUORUM}. */
   public Predicate<Command> losesReply = _ -> false;
 
+  /** Commands that are refused for their size. */
+  public Predicate<Command> isTooLarge = _ -> false;
+
   /** Each worker's disk, and the memory for the pages of one that starts later. */
   public long diskBytes = 1 << 30;
 
@@ -364,6 +367,9 @@ public final class Rig {
     public CompletableFuture<Outcome> submit(Command command) {
       return CompletableFuture.supplyAsync(
           () -> {
+            if (isTooLarge.test(command)) {
+              throw new VarveException(ErrorCode.TOO_LARGE, "The command is too large");
+            }
             Outcome outcome = apply(command);
             if (losesReply.test(command)) {
               throw new VarveException(ErrorCode.NO_QUORUM, "The reply was lost");

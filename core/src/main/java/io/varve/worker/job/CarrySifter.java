@@ -219,7 +219,8 @@ final class CarrySifter {
   private Passes.Step step(
       TableView table, Sieve.Rivals rivals, Function<List<Judged>, CompletableFuture<?>> then) {
     int rows = Math.ceilDiv(context.capacity().outputRows(table.schema()), SLICES_AN_OUTPUT);
-    var sieve = new Sieve(context, pool, table.schema(), rows);
+    // Each thread reads another slice while stores search for its last.
+    var sieve = new Sieve(context, pool, table.schema(), rows, 2 * pool.width());
     return (pass, fetched, _) -> {
       List<Entry> entries = pass.entries();
       return sieve

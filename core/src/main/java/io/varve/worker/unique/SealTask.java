@@ -42,6 +42,11 @@ final class SealTask {
   /** Slices are small, so that a second's rows are spread over several threads and stores. */
   private static final int SLICES_AN_OUTPUT = 16;
 
+  /**
+   * A slice mostly waits for stores, so a backlog's pace must not depend on this worker's cores.
+   */
+  private static final int LEAST_SLICES_AT_ONCE = SLICES_AN_OUTPUT / 2;
+
   /** A store that is this slow would soon make rows late. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -103,7 +108,8 @@ final class SealTask {
     }
     List<Entry> visible = plan.probed();
     int sliceRows = Math.ceilDiv(context.capacity().outputRows(schema), SLICES_AN_OUTPUT);
-    return new Sieve(context, pool, schema, sliceRows)
+    return new Sieve(
+            context, pool, schema, sliceRows, Math.max(LEAST_SLICES_AT_ONCE, 2 * pool.width()))
         .sift(
             inputs.stream().map(fetched::get).toList(),
             identities ->

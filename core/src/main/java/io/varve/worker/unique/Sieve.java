@@ -19,8 +19,10 @@ import java.util.stream.IntStream;
  *
  * @param pool for the work on each slice of the rows
  * @param sliceRows how many ordinary rows a thread takes at once
+ * @param slicesAtOnce how many slices may be in memory, most of them waiting for stores
  */
-public record Sieve(WorkerContext context, WorkerPool pool, TableSchema schema, int sliceRows) {
+public record Sieve(
+    WorkerContext context, WorkerPool pool, TableSchema schema, int sliceRows, int slicesAtOnce) {
 
   /** Tells which identities are taken already. It is called on the pool's threads. */
   public interface Rivals {
@@ -51,8 +53,7 @@ public record Sieve(WorkerContext context, WorkerPool pool, TableSchema schema, 
   public CompletableFuture<List<Verdict>> sift(List<Segment> segments, Rivals rivals) {
     Capacity capacity = context.capacity();
     int rows = (int) Math.ceil(sliceRows / capacity.bulk(schema, segments));
-    // Each thread reads another slice while stores search for its last.
-    WorkerPool inFlight = new WorkerPool(pool.executor(), 2 * pool.width());
+    WorkerPool inFlight = new WorkerPool(pool.executor(), slicesAtOnce);
     return pool.supply(() -> new IdentitySlices(schema, segments, rows, capacity.heapBytes()))
         .thenCompose(all ->
             inFlight
