@@ -119,14 +119,17 @@ record Chain(ObjectStore objects) {
   /**
    * Whether a mark that was put just after a progress mark is the last, however long ago that was
    * read. Had it filled a deleted one's place, a mark would follow within a window, or else the
-   * window before would be gone.
+   * window before would be gone. A delayed request may have brought the mark before it back, so a
+   * listing must agree. That alone would not do, as a folder's can miss the marks that come and go
+   * meanwhile.
    */
   boolean endsAt(long number) {
     return LongStream.rangeClosed(number + 1, number + WINDOW)
             .boxed()
             .gather(Gatherers.mapConcurrent(WINDOW, this::has))
             .noneMatch(has -> has)
-        && has(number - 1);
+        && has(number - 1)
+        && list().stream().noneMatch(mark -> numberOf(mark) > number);
   }
 
   /** Reads marks, or objects of the {@link Archive}, and leaves out the damaged and the deleted. */

@@ -150,6 +150,24 @@ class WitnessTest {
   }
 
   @Test
+  void aPausedCandidateDoesNotLeadFromBehindAMarkThatCameBack() {
+    Claim leader = lead(1, Position.NONE);
+    advance(leader, 1, 3);
+    String key = lastKey();
+    byte[] delayedRequest = objects.get(key);
+    beforeNextPut =
+        () -> {
+          advance(leader, 4, 90);
+          clock.run(PAST_KEEP);
+          leader.sweep();
+          objects.put(key, delayedRequest);
+        };
+
+    assertThatThrownBy(() -> witness.claim(0, 2, new Position(1, 3), false))
+        .hasMessageContaining("took longer");
+  }
+
+  @Test
   void aChainThatIsSlowToListStillGetsALeader() {
     advance(lead(1, Position.NONE), 1, 40);
     listMillis = 60_000;
