@@ -28,7 +28,6 @@ import io.varve.store.scheduler.CoreShares.Work;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.store.tail.TailBlock;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -45,8 +44,6 @@ public final class StoreNode implements RoleNode {
 
   /** A deriver with less makes summaries of few files. */
   private static final long HEAP_PER_DERIVER = 256 << 20;
-
-  private static final Duration LEFTOVER_CHECK = Duration.ofSeconds(30);
 
   private final ThreadLoop loop = new ThreadLoop("store");
   private final ExecutorService loaders = Pools.fixed("load", SegmentCache.LOADERS);
@@ -110,7 +107,9 @@ public final class StoreNode implements RoleNode {
     meta.feed().subscribe(store::accept);
     store.requestRollups(meta);
     stopGuest = guest.apply(meta);
-    loop.schedule(LEFTOVER_CHECK, this::removeLeftoversOnceWarm);
+    new LeftoverSweep(
+            loop, this::ready, meta.feed()::current, () -> loaders.execute(copies::removeLeftovers))
+        .start();
   }
 
   private CoreShares cores(MemoryLedger memory, int lanes) {
@@ -176,13 +175,5 @@ public final class StoreNode implements RoleNode {
     loop.close();
 
     List.of(loaders, fetchers, derivers, sorters, scanThreads).forEach(ExecutorService::shutdown);
-  }
-
-  private void removeLeftoversOnceWarm() {
-    if (ready()) {
-      loaders.execute(copies::removeLeftovers);
-    } else {
-      loop.schedule(LEFTOVER_CHECK, this::removeLeftoversOnceWarm);
-    }
   }
 }
