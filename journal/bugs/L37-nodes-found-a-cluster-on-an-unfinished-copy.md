@@ -9,7 +9,7 @@
 **Fix.** Replicas refuse storage without marks that has `meta/copy-of` or anything in `data/`, which covers a half-done move too. The command tells a founded cluster from a copy by its incarnation.
 At first even a replica with a log made that check, which hid the advice for lost marks. A tester noticed, and now only one that knows no cluster makes it.
 
-**Test.** `RecoveryTest.noClusterIsFoundedOnAnUnfinishedCopyOrMove` tests the new check, and so could not fail before. The tester's script did.
+**Test.** `RecoveryTest.noClusterIsFoundedOnAnUnfinishedCopyOrMove` tests the new check, and so could not fail before. `WholeClusterTest.aNodeOnOtherStorageRefusesToJoinAndSaysWhy` fails if a replica does not make that check.
 
 **Cost.** A listing when a new replica starts.
 

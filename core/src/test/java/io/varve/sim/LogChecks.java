@@ -9,6 +9,7 @@ import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.Rollups;
@@ -21,6 +22,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +57,9 @@ final class LogChecks {
 
   /** The calendar's forward steps, summed. */
   private long elapsedMillis;
+
+  /** The jobs that an erasure had a right to fail. */
+  final Set<Long> lockedOutJobs = new HashSet<>();
 
   LogChecks(World world, Ledger ledger) {
     this.world = world;
@@ -137,6 +142,7 @@ final class LogChecks {
       countLockedMerges(before, command, outcome);
       mayChangeRows |= !(command instanceof Command.Tick);
     }
+    noteLockedOutJobs(before, after);
     TableView table = after.table(Table.NAME);
     if (table != null && (mayChangeRows || table != before.table(Table.NAME))) {
       Set<String> earlierFiles = files;
@@ -144,6 +150,33 @@ final class LogChecks {
       checkCuts(before.table(Table.NAME), table);
       followLocks(after, earlierFiles);
     }
+  }
+
+  /** A racing clock makes a lock from outside last for minutes. */
+  private void noteLockedOutJobs(Timeline before, Timeline after) {
+    for (Job job : after.jobs()) {
+      Job earlier = job.state() == Job.State.FAILED ? before.job(job.id()) : null;
+      if (earlier != null
+          && earlier.state() == Job.State.QUEUED
+          && before.jobs().stream().anyMatch(erasure -> hasWaitedMinutesFor(erasure, job))
+          && isBehindALockFromOutside(before, earlier)) {
+        lockedOutJobs.add(job.id());
+        world.count("jobs that an erasure failed");
+      }
+    }
+  }
+
+  private boolean hasWaitedMinutesFor(Job erasure, Job failed) {
+    return erasure.purging()
+        && failed.id() < erasure.commit()
+        && wallMillis - erasure.finishedMillis() >= Duration.ofMinutes(3).toMillis()
+        && String.valueOf(failed.error()).startsWith("erasure " + erasure.id() + " had to delete");
+  }
+
+  private static boolean isBehindALockFromOutside(Timeline timeline, Job job) {
+    Job ahead = timeline.jobInTheWay(job);
+    return timeline.waitsForALockFromOutside(job.spec())
+        || (ahead != null && isBehindALockFromOutside(timeline, ahead));
   }
 
   private void checkOutcome(Command command, Outcome outcome) {

@@ -121,8 +121,8 @@ final class Simulation {
   }
 
   /**
-   * A job may run out of attempts, or lose the lock from outside that it fills, but has no other
-   * excuse.
+   * A job may run out of attempts, lose the lock from outside that it fills, or hold up an erasure
+   * while it waits for such a lock, but has no other excuse.
    */
   private void checkJobs(Cluster cluster) {
     for (Job job : cluster.meta.timeline().jobs()) {
@@ -134,8 +134,7 @@ final class Simulation {
                   .matches(
                       "Commit [0-9]+ (has changed those hours|of table t cannot be undone).*|"
                           + Job.ERASED_ERROR);
-      // A racing clock makes a lock from outside last for minutes.
-      boolean erased = String.valueOf(job.error()).contains("had to delete its statement");
+      boolean erased = cluster.log.lockedOutJobs.contains(job.id());
       if (job.state() == Job.State.FAILED
           && job.attempts() < 10
           && !revoked

@@ -148,6 +148,11 @@ class WholeClusterTest {
         .contains("belongs to cluster");
     assertThat(refusalOf("meta", elsewhere.resolve("m"), mistyped))
         .contains("holds no cluster's id");
+    Path halfMoved = Files.createDirectories(elsewhere.resolve("half/data")).getParent();
+    Files.createFile(halfMoved.resolve("data/1-1"));
+    String alone = "meta-3=" + cluster.node("meta-3").http().getAuthority();
+    assertThat(refusalOf("meta", elsewhere.resolve("founder"), halfMoved, alone))
+        .contains("no metadata");
 
     cluster.start("meta-3");
     push(1, 10);
@@ -185,6 +190,11 @@ class WholeClusterTest {
         cluster.nodes("meta").stream()
             .map(node -> node.name() + "=" + node.http().getAuthority())
             .collect(joining(","));
+    return refusalOf(role, dataDir, objects, replicas);
+  }
+
+  private String refusalOf(String role, Path dataDir, Path objects, String replicas)
+      throws Exception {
     Process node =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
