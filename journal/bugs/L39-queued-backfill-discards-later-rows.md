@@ -16,7 +16,8 @@ they can no longer be told apart, and the backfill fails with nothing changed.
 | Cut where the request's flush ends | Several flushes can end in one commit, and a pinned timeline is filed under its cut. |
 | Cut at the request's own commit | **Chosen.** The router has by then waited for the streams to commit all that Kafka held. |
 
-**Left as it was.** With `"caughtUp": false` the router does not wait, so rows that were live at the request commit after it, and the files may hold them. Such a backfill still replaces all that its hours hold at its lock.
+With `"caughtUp": false` the router does not wait for Kafka, and the files may hold rows that are still live. So it flushes those before it queues the job, which is refused if that flush fails.
+A job that a router of 0.4.0 queued had no such flush, so the changelog says to let those end before an upgrade is finalized.
 
 **Tests.** `BackfillRulesTest`, `MergesTest`, and the simulation's `Overwrites`, with two broken rules. It passed 1,200 seeds each for a plain and a unique table.
 

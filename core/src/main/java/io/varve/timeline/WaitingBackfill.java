@@ -5,15 +5,11 @@ import java.util.List;
 
 /**
  * A backfill that has yet to get its first lock. Its files were fixed by its request, so it must
- * not hide a row that was appended since.
+ * not hide a row that was appended since. Its router has had the live rows committed first.
  *
  * @param id of its job, which is the commit of that request
  */
 public record WaitingBackfill(long id, Interval interval) {
-  /**
-   * Those of a table. One that did not wait for the streams is left out: its files may hold rows
-   * that were live at its request.
-   */
   public static List<WaitingBackfill> of(List<Job> jobs, TableView table) {
     return jobs.stream()
         .filter(job -> job.state() == Job.State.QUEUED && job.attempts() == 0)
@@ -26,8 +22,7 @@ public record WaitingBackfill(long id, Interval interval) {
     return spec.kind() == JobSpec.Kind.BACKFILL
         && spec.locksHours()
         && spec.changesRows()
-        && spec.table().equals(table.name())
-        && (spec.awaitsStreams() || table.schema().hasIdentity());
+        && spec.table().equals(table.name());
   }
 
   /** Whether its hours have rows that came later, and that no replace has read. */

@@ -9,6 +9,7 @@ import io.varve.cluster.node.MemoryLedger;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.NodeServer;
+import io.varve.cluster.node.Role;
 import io.varve.cluster.node.RoleNode;
 import io.varve.cluster.node.Secrets;
 import io.varve.meta.MetaNode;
@@ -55,6 +56,9 @@ public final class NodeMain {
     Thread.startVirtualThread(OldGenerationLimit::followLiveData);
     NodeConfig config = file.toConfig();
     new MemoryLedger(config, MemoryLimits.ofThisProcess()).requireFit();
+    if (config.role() == Role.WRITER || config.role() == Role.WORKER) {
+      NativeCodecs.load();
+    }
     Secrets secrets = file.loadSecrets();
     NodeServer node = NodeServer.start(config, secrets, new WarmUp(secrets)::startRole);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));

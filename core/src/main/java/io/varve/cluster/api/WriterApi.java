@@ -12,6 +12,7 @@ import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
 import io.varve.timeline.Receipt;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** What routers ask of writers. */
 public final class WriterApi {
   public static final String APPEND_PATH = "/v1/tables/{table}/append?producer&seq&rows";
+
+  /** Longer than a worker's lease and a full inbox's seals take together. */
+  public static final Duration SEAL_WAIT = Duration.ofSeconds(30);
 
   /** Answers once the batch is committed. */
   public static final Method<Append, Appended> APPEND =

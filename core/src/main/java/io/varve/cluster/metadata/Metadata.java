@@ -20,12 +20,26 @@ public interface Metadata extends CommandSink {
   /** How long a feed may take to bring a commit that the leader has named. */
   Duration FEED_LAG_LIMIT = Duration.ofSeconds(5);
 
+  Duration USUAL_FEED_LAG = Duration.ofSeconds(1);
+
   /** The latest acknowledged commit. */
   CompletableFuture<Long> latestCommit();
 
   /** A timeline with everything that was acknowledged before this call. */
   default CompletableFuture<Timeline> latest(TimelineFeed feed) {
-    return latestCommit().thenCompose(commit -> reaching(feed, commit, FEED_LAG_LIMIT));
+    return latestCommit()
+        .thenCompose(commit ->
+            feed.await(commit, USUAL_FEED_LAG).exceptionallyCompose(_ -> late(feed, commit)));
+  }
+
+  /**
+   * A feed that has lost the leader gets the commit from others in the end. The caller's next
+   * command would only then begin its own wait for a leader.
+   */
+  private CompletableFuture<Timeline> late(TimelineFeed feed, long commit) {
+    CompletableFuture<?> stillLed = latestCommit();
+    return reaching(feed, commit, FEED_LAG_LIMIT.minus(USUAL_FEED_LAG))
+        .thenCompose(timeline -> stillLed.thenApply(_ -> timeline));
   }
 
   /** Awaits a commit that the leader has named. A feed that lacks it has lost that leader. */

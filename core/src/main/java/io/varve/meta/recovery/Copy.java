@@ -9,6 +9,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Identity;
+import io.varve.cluster.node.UpgradeMarks;
 import io.varve.meta.ManyFiles;
 import io.varve.meta.UnfinishedCopy;
 import io.varve.meta.Verify;
@@ -70,6 +71,7 @@ record Copy(ObjectStore source, ObjectStore target) {
               .formatted(lacking.size(), lacking.getFirst()));
     }
     Opening.store(StoredImages.backups(target), state);
+    new UpgradeMarks(target).add(new UpgradeMarks(source).latest());
     Identity.establishIn(target, null);
     Opening opening = new Opening(target, last, state, 0, List.of());
     if (opening.make(Mark.NEW_CLUSTER, Mark.NEW_CLUSTER::equals) == null) {

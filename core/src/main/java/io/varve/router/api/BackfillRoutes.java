@@ -27,6 +27,7 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.WaitingBackfill;
 import io.varve.timeline.command.Command;
 import io.varve.transport.Protocols;
 import java.util.HashSet;
@@ -134,14 +135,23 @@ record BackfillRoutes(
                         timeline -> {
                           TableView meant = timeline.requireTable(table);
                           JobSpec spec = specOf(asked, timeline, meant, http.askedBy());
-                          var submit =
-                              new Command.SubmitJob(
-                                  CatalogLink.newRequest(), spec, contents, List.of());
                           return catchUp(spec, asked)
-                              .thenCompose(_ -> catalog.write(submit.meantFor(meant)));
+                              .thenCompose(_ -> queue(spec, contents, meant));
                         },
                         CatalogLink.SLOW));
     return job.thenApply(id -> HttpResponse.json(Map.of("job", id)));
+  }
+
+  /** The job keeps what commits after it is queued, and its files may hold the live rows. */
+  private CompletableFuture<Long> queue(JobSpec spec, long contents, TableView table) {
+    CompletableFuture<Long> flushed =
+        WaitingBackfill.isOne(spec, table) && !spec.awaitsStreams()
+            ? catalog.flush(table, spec.interval())
+            : CompletableFuture.completedFuture(0L);
+    return flushed
+        .thenApply(flush ->
+            new Command.SubmitJob(CatalogLink.newRequest(), spec, contents, List.of(), flush))
+        .thenCompose(submit -> catalog.write(submit.meantFor(table)));
   }
 
   private JobSpec specOf(Asked asked, Timeline timeline, TableView table, String askedBy) {

@@ -1,6 +1,7 @@
 package io.varve.router.api;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.DefinitionChange;
 import io.varve.cluster.metadata.Metadata;
@@ -62,6 +63,16 @@ record CatalogLink(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
 
   CompletableFuture<Timeline> atLeast(long commit) {
     return Metadata.reaching(feed, commit, Metadata.FEED_LAG_LIMIT);
+  }
+
+  /** Lets writers commit the rows that the user could already see, and gives that flush's id. */
+  CompletableFuture<Long> flush(TableView table, Interval interval) {
+    Command request = new Command.RequestFlush(newRequest(), table.name(), interval);
+    return metadata
+        .submit(request.meantFor(table), Outcome.Done.class)
+        .thenApply(Outcome.Done::commit)
+        .thenCompose(
+            id -> waitWhile(table.name(), id, view -> view.flushing(id)).thenApply(_ -> id));
   }
 
   /** Follows a table from a commit on, for as long as it exists and is busy. */

@@ -17,7 +17,6 @@ import io.varve.timeline.Positions;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
-import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +78,8 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
     // An earlier export's input is fixed already, so no flush could add to it.
     CompletableFuture<Long> flushed =
         asked.exportedAt() == null
-            ? flush(table, interval)
+            ? catalog
+                .flush(table, interval)
                 .thenCompose(flush ->
                     catchUp(table, Objects.requireNonNullElse(asked.caughtUp(), !keepsUnmatched))
                         .thenApply(_ -> flush))
@@ -150,20 +150,6 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
                   }
                 },
                 CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, CatalogLink.SLOW));
-  }
-
-  /** Lets writers commit the rows that the user could already see, so that the lock covers them. */
-  private CompletableFuture<Long> flush(TableView table, Interval interval) {
-    return catalog
-        .metadata()
-        .submit(
-            new Command.RequestFlush(CatalogLink.newRequest(), table.name(), interval)
-                .meantFor(table),
-            Outcome.Done.class)
-        .thenCompose(done ->
-            catalog
-                .waitWhile(table.name(), done.commit(), view -> view.flushing(done.commit()))
-                .thenApply(_ -> done.commit()));
   }
 
   private CompletableFuture<HttpResponse> commit(HttpRequest request) {

@@ -67,10 +67,11 @@ record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
       return write(put);
     }
     // A repeat answers with the first commit, whatever streams have come to since.
-    // Without a quorum the list would come from object storage, and only delay the refusal.
+    // Without a quorum the list comes from object storage, so the leader is asked beside it.
+    CompletableFuture<NamedSnapshot.All> known = catalog.metadata().snapshots();
     return catalog
         .latest()
-        .thenCompose(_ -> catalog.metadata().snapshots())
+        .thenCompose(_ -> known)
         .thenCompose(all ->
             all.snapshots().stream().anyMatch(each -> each.name().equals(put.name()))
                 ? write(put)

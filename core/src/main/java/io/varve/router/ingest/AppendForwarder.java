@@ -35,9 +35,12 @@ final class AppendForwarder {
   private final Metadata metadata;
   private final TimelineFeed feed;
   private final RoleCalls calls;
-  private final AppendWindows windows = new AppendWindows(Clock.SYSTEM);
+  private final Clock clock;
+  private final AppendWindows windows;
 
-  AppendForwarder(Rpc rpc, Metadata metadata, TimelineFeed feed) {
+  AppendForwarder(Rpc rpc, Metadata metadata, TimelineFeed feed, Clock clock) {
+    this.clock = clock;
+    windows = new AppendWindows(clock);
     this.metadata = metadata;
     this.feed = feed;
     calls = new RoleCalls(Node.WRITER, feed, rpc);
@@ -97,21 +100,24 @@ final class AppendForwarder {
             : calls
                 .call(writer, WriterApi.PING, Empty.INSTANCE, PING_TIMEOUT)
                 .handle((_, failure) -> failure == null);
+    long sentNanos = clock.nanos();
     return present.thenCompose(there ->
         !there
             ? attempt(append, others, ifDropped)
             : send(append, writer)
-                .exceptionallyCompose(failure -> retry(append, others, failure, ifDropped)));
+                .exceptionallyCompose(
+                    failure -> retry(append, others, sentNanos, failure, ifDropped)));
   }
 
   /** If two writers are overloaded then most are, and the others should be spared the batch. */
   private CompletableFuture<Appended> retry(
-      Append append, List<Node> others, Throwable failure, IfDropped ifDropped) {
+      Append append, List<Node> others, long sentNanos, Throwable failure, IfDropped ifDropped) {
     ErrorCode code = VarveException.of(failure).code();
     if (code == ErrorCode.NOT_FOUND) {
       return ifDropped.apply(failure);
     }
-    if (others.isEmpty()) {
+    // Another writer would only wait for the same seal.
+    if (others.isEmpty() || clock.nanos() - sentNanos >= WriterApi.SEAL_WAIT.toNanos()) {
       return CompletableFuture.failedFuture(failure);
     }
     if (code == ErrorCode.OVERLOADED) {

@@ -1,5 +1,6 @@
 package io.varve.router.ingest;
 
+import io.varve.base.Clock;
 import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.link.MetaClient;
 import io.varve.cluster.node.NodeContext;
@@ -31,7 +32,7 @@ public final class IngestRoutes {
       LongFunction<CompletableFuture<Void>> observe,
       Supplier<@Nullable Timeline> serving) {
     HttpRoutes routes = node.routes();
-    AppendForwarder appends = new AppendForwarder(node.rpc(), meta, meta.feed());
+    AppendForwarder appends = new AppendForwarder(node.rpc(), meta, meta.feed(), Clock.SYSTEM);
     routes.addUpload(
         "POST",
         WriterApi.APPEND_PATH,

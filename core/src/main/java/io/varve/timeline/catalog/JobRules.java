@@ -45,6 +45,10 @@ final class JobRules {
     if (repeat != null) {
       return repeat;
     }
+    Memory.Memo failedFlush = state.failedFlushes.find(command.flush());
+    if (failedFlush != null) {
+      return failedFlush.outcome();
+    }
     JobSpec spec = command.spec();
     TableView table = state.table(spec.table());
     if (spec.locksHours()) {

@@ -620,12 +620,27 @@ public sealed interface Command {
    *
    * @param contents as in {@link RecallJob}
    * @param reads the tables whose live rows it needs, whatever their times
+   * @param flush the commit of a {@link RequestFlush} that must not have failed, or 0
    */
-  record SubmitJob(long request, JobSpec spec, long contents, List<String> reads)
+  record SubmitJob(
+      long request,
+      JobSpec spec,
+      long contents,
+      List<String> reads,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long flush)
       implements Identified {
     /** Earlier releases named no tables. */
     public SubmitJob {
       reads = Objects.requireNonNullElse(reads, List.of());
+    }
+
+    public SubmitJob(long request, JobSpec spec, long contents, List<String> reads) {
+      this(request, spec, contents, reads, 0);
+    }
+
+    @Override
+    public Command beforeVersion5() {
+      return new SubmitJob(request, spec, contents, reads);
     }
 
     /** For a job whose spec holds all that was asked. */

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.base.Version;
 import io.varve.cluster.metadata.ImageObjects;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Identity;
+import io.varve.cluster.node.UpgradeMarks;
 import io.varve.meta.Beginnings;
 import io.varve.meta.UnfinishedCopy;
 import io.varve.meta.Verify;
@@ -229,6 +231,18 @@ class RecoveryTest {
     new Restore(objects, null, true, false).copyTo(target);
 
     assertThat(target.get(key)).isEqualTo(objects.get(key));
+  }
+
+  @Test
+  void aCopyKeepsOldReleasesAwayAsItsOriginalDoes(@TempDir Path dir) throws WouldLose {
+    push();
+    backUp(dir);
+    new UpgradeMarks(objects).add(Version.PROTOCOL);
+    MemoryObjectStore target = new MemoryObjectStore();
+
+    new Restore(objects, null, true, false).copyTo(target);
+
+    assertThat(new UpgradeMarks(target).latest()).isEqualTo(Version.PROTOCOL);
   }
 
   @Test

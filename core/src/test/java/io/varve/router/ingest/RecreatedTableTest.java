@@ -42,7 +42,8 @@ class RecreatedTableTest implements Rpc {
 
   private record Sent(long tableId, CompletableFuture<?> reply) {}
 
-  private final MemoryMetadata meta = new MemoryMetadata(new VirtualLoop());
+  private final VirtualLoop loop = new VirtualLoop();
+  private final MemoryMetadata meta = new MemoryMetadata(loop);
   private final List<Sent> sent = new ArrayList<>();
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
   private final long first;
@@ -64,6 +65,16 @@ class RecreatedTableTest implements Rpc {
 
     assertThat(answer).isCompletedExceptionally();
     assertThat(sent).map(Sent::tableId).containsExactly(first, first);
+  }
+
+  @Test
+  void oneThatHasWaitedOutItsSealGoesToNoOtherWriter() {
+    CompletableFuture<?> answer = append();
+    loop.run(WriterApi.SEAL_WAIT.toMillis());
+    fail(ErrorCode.UNAVAILABLE);
+
+    assertThat(answer).isCompletedExceptionally();
+    assertThat(sent).hasSize(1);
   }
 
   @Test
@@ -110,7 +121,7 @@ class RecreatedTableTest implements Rpc {
   }
 
   private CompletableFuture<?> append() {
-    return new AppendForwarder(this, meta, meta)
+    return new AppendForwarder(this, meta, meta, loop)
         .forward(new Append(TABLE, "p", 0, 1, InputFormat.NDJSON, new byte[1]), abandoned);
   }
 

@@ -30,7 +30,7 @@ final class BackfillRulesTest {
             null,
             null,
             List.of());
-    job = world.done(new Command.SubmitJob(world.request(), spec.awaitingStreams(true)));
+    job = world.done(new Command.SubmitJob(world.request(), spec));
   }
 
   @Test

@@ -64,7 +64,7 @@ final class FlushTest extends RaceSetting {
   }
 
   @Test
-  void aLockIsRefusedIfItsFlushFailed() {
+  void aLockOrAJobIsRefusedIfItsFlushFailed() {
     world.done(new Command.ReportTask(writer.task.id(), "Rows can't be stored"));
     long flush = world.done(new Command.RequestFlush(world.request(), TABLE, THE_HOUR));
     world.pass(LONG);
@@ -73,6 +73,10 @@ final class FlushTest extends RaceSetting {
     assertThat(world.table().flushes()).isEmpty();
     var lock = new Command.LockReplace(world.request(), TABLE, THE_HOUR, null, World.LEASE, flush);
     assertThat(world.refuses(lock, Reason.NOT_READY)).contains(World.STREAM, "can't be stored");
+    var job =
+        new Command.SubmitJob(
+            world.request(), new JobSpec(TABLE, THE_HOUR, "sql", null), 0, List.of(), flush);
+    assertThat(world.refuses(job, Reason.NOT_READY)).contains("can't be stored");
   }
 
   private long submit(Interval interval) {
