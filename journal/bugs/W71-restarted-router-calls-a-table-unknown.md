@@ -10,6 +10,8 @@ After that it planned on the first timeline after all. A router that woke from a
 **Fix.** Planning uses only snapshots that the router serves. If it fails on a stale one, the query waits as its scan would, and is planned again. So it gets an answer, or the scan's own 429 or 503.
 System tables still answer while scans must wait.
 
+**The same mistake elsewhere.** A tester of this fix got an unmarked 404 for a table from a router that had just woken. The routes that show the catalog now ask the leader before they say so, and give 503 without one (`CatalogLinkTest`).
+
 **Wrong guesses.** For two releases this test's failures were put down to cold nodes that refuse queries (K16 and K20).
 
 **Test.** `SqlServiceTest`. Its stand-in for the router now never catches up within the bounded wait.

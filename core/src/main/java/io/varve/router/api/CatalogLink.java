@@ -86,24 +86,41 @@ record CatalogLink(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
         });
   }
 
-  /** Shows the latest timeline or, without quorum, the last known one marked as stale. */
+  /**
+   * Shows the latest timeline or, without quorum, the last known one marked as stale. An error has
+   * no such mark, so only the latest can tell that something does not exist.
+   */
   CompletableFuture<HttpResponse> show(Function<Timeline, Object> view) {
     Timeline known = feed.current();
-    if (known != null && queries.stale()) {
-      return CompletableFuture.supplyAsync(() -> stale(known, view), SLOW);
+    if (known == null) {
+      return showLatest(view);
+    }
+    if (queries.stale()) {
+      return CompletableFuture.supplyAsync(() -> stale(known, view), SLOW)
+          .exceptionallyCompose(failure ->
+              isNotFound(failure) ? showLatest(view) : CompletableFuture.failedFuture(failure));
     }
     return latest()
         .handleAsync(
-            (timeline, failure) -> {
-              if (failure == null) {
+            (timeline, noLeader) -> {
+              if (noLeader == null) {
                 return HttpResponse.json(view.apply(timeline));
               }
-              if (known == null) {
-                throw VarveException.of(failure);
+              try {
+                return stale(known, view);
+              } catch (VarveException failure) {
+                throw isNotFound(failure) ? VarveException.of(noLeader) : failure;
               }
-              return stale(known, view);
             },
             SLOW);
+  }
+
+  private CompletableFuture<HttpResponse> showLatest(Function<Timeline, Object> view) {
+    return latest().thenApplyAsync(timeline -> HttpResponse.json(view.apply(timeline)), SLOW);
+  }
+
+  private static boolean isNotFound(Throwable failure) {
+    return VarveException.of(failure).code() == ErrorCode.NOT_FOUND;
   }
 
   private static HttpResponse stale(Timeline known, Function<Timeline, Object> view) {
