@@ -197,6 +197,7 @@ class UniqueTablesTest {
   /** Takes the objects with mislaid ids from storage and from the store. */
   private static List<Path> mislay(Path aside) throws IOException {
     cluster.stop("store-1");
+    cluster.stop("worker-1"); // A merge that is under way would store the rows anew.
     Processes.deleteTree(cluster.node("store-1").dataDir());
     List<Path> lost;
     try (Stream<Path> objects = Files.list(cluster.objects().resolve("data"))) {
@@ -205,6 +206,7 @@ class UniqueTablesTest {
     for (Path object : lost) {
       Files.move(object, aside.resolve(object.getFileName()));
     }
+    cluster.start("worker-1");
     cluster.start("store-1");
     return lost;
   }
