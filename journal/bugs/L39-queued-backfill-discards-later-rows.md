@@ -19,6 +19,15 @@ they can no longer be told apart, and the backfill fails with nothing changed.
 With `"caughtUp": false` the router does not wait for Kafka, and the files may hold rows that are still live. So it flushes those before it queues the job, which is refused if that flush fails.
 A job that a router of 0.4.0 queued had no such flush, so the changelog says to let those end before an upgrade is finalized.
 
+**What a tester of the fix found.**
+
+| Fault | Repair |
+| --- | --- |
+| A replay of rejected records while the job waited was carried beside the files' rows, so they counted twice. That was new. | A waiting backfill holds replays back as a lock does. |
+| A compaction passed the waiting job, and so failed it. | The compaction fails instead. |
+| A unique table's replace dropped the later rows as repeats of its own output, so the backfill saw none and hid them all. | Such a commit fails the backfill. |
+| Rows that come while the request itself waits for the streams are replaced. | None. They commit among the rows that it waits for, and no commit parts the two. The request has not been answered by then, so it simply comes after them, as a lock from outside does. |
+
 **Tests.** `BackfillRulesTest`, `MergesTest`, and the simulation's `Overwrites`, with two broken rules. It passed 1,200 seeds each for a plain and a unique table.
 
 **Cost.** A backfill can now fail because it was overtaken. In the simulation, where another replace comes every second or two, a little over a third do.

@@ -91,8 +91,8 @@ final class BrokenRulesTest {
     OVERWRITE_HIDES_WHAT_ANOTHER_REPLACE_READ_MEANWHILE(
         Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
         "timeline/catalog/BackfillRules",
-        "backfill.interval().overlaps(locked)",
-        "backfill.id() < 0"),
+        "each.interval().overlaps(hours)",
+        "each.id() < 0"),
     RULE_5_A_JOB_THAT_STARTS_AGAIN_TAKES_A_NEW_CUT(
         Promise.NO_ANSWER_MIXES_VERSIONS,
         "timeline/JobSpec",

@@ -31,11 +31,12 @@ final class Overwrites {
     return requireNonNull(requireNonNull(cluster).meta.timeline().job(job)).lockCommit();
   }
 
-  /** Such a job may fail before its first lock. */
+  /** Such a job may fail before its first lock, and so may a compaction that gives way to one. */
   boolean excuses(Job failed) {
-    return isOne(failed)
-        && failed.attempts() == 0
-        && String.valueOf(failed.error()).matches("rows were appended .*|" + Job.ERASED_ERROR);
+    return cluster != null
+        && ((isOne(failed) && failed.attempts() == 0) || failed.spec().compaction())
+        && String.valueOf(failed.error())
+            .matches("(rows were appended|a backfill is waiting) .*|" + Job.ERASED_ERROR);
   }
 
   static void count(World world, Job job) {

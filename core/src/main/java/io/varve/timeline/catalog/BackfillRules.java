@@ -4,6 +4,7 @@ import io.varve.base.Interval;
 import io.varve.timeline.Job;
 import io.varve.timeline.TableView;
 import io.varve.timeline.WaitingBackfill;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +30,23 @@ record BackfillRules(State state, JobRecords records) {
                 .allMatch(replaced -> replaced.commit() < backfill.id()));
   }
 
-  /** Fails those whose later rows a new lock may mix with their earlier ones. */
-  void overtake(TableView table, Interval locked) {
-    if (!state.rules.since(Rules.V5)) {
-      return;
-    }
-    for (WaitingBackfill backfill : WaitingBackfill.of(state.jobs, table)) {
-      if (backfill.interval().overlaps(locked)
-          && new WaitingBackfill(backfill.id(), backfill.interval().intersect(locked))
-              .hasLaterAppendsIn(table)) {
-        Job job = Objects.requireNonNull(state.jobs.find(backfill.id()));
-        records.put(job.stopped(Job.State.FAILED, OVERTAKEN));
-      }
+  static List<WaitingBackfill> waitingIn(State state, TableView table) {
+    return state.rules.since(Rules.V5) ? WaitingBackfill.of(state.jobs, table) : List.of();
+  }
+
+  /** Those whose later rows a replace of these hours may mix with their earlier ones. */
+  List<WaitingBackfill> endangeredBy(TableView table, Interval hours) {
+    return waitingIn(state, table).stream()
+        .filter(each -> each.interval().overlaps(hours))
+        .map(each -> new WaitingBackfill(each.id(), each.interval().intersect(hours)))
+        .filter(each -> each.hasLaterAppendsIn(table))
+        .toList();
+  }
+
+  void overtake(TableView table, Interval hours) {
+    for (WaitingBackfill backfill : endangeredBy(table, hours)) {
+      Job job = Objects.requireNonNull(state.jobs.find(backfill.id()));
+      records.put(job.stopped(Job.State.FAILED, OVERTAKEN));
     }
   }
 }

@@ -110,6 +110,10 @@ final class JobRules {
     }
     WaitingBackfill backfill = backfills.waiting(job);
     TableView table = state.table(job.spec().table());
+    if (job.spec().compaction()
+        && !backfills.endangeredBy(table, job.spec().interval()).isEmpty()) {
+      return failAtClaim(job, "a backfill is waiting to replace its hours");
+    }
     if (backfill != null && backfill.hasLaterAppendsIn(table)) {
       if (!backfills.canCut(backfill, table)) {
         return failAtClaim(job, BackfillRules.OVERTAKEN);

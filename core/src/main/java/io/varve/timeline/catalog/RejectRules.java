@@ -170,7 +170,7 @@ final class RejectRules {
     }
   }
 
-  /** Those that have committed, and those that hold a lock: a replay's rows would be carried. */
+  /** Those that have committed, and those that have a cut: a replay's rows would be carried. */
   static List<Refill> refills(State state, RejectBook book) {
     if (state.table(book.table()).schema().hasIdentity()) {
       return List.of(); // A row that such a replace has added wins over its replay.
@@ -179,7 +179,10 @@ final class RejectRules {
         state.locks.stream()
             .filter(lock -> lock.table().equals(book.table()) && isFromElsewhere(state, lock))
             .map(lock -> new Refill(lock.interval(), lock.cut()));
-    return Stream.concat(book.refills().stream(), held).toList();
+    Stream<Refill> waiting =
+        BackfillRules.waitingIn(state, state.table(book.table())).stream()
+            .map(backfill -> new Refill(backfill.interval(), backfill.id()));
+    return Stream.of(book.refills().stream(), held, waiting).flatMap(each -> each).toList();
   }
 
   /** Commits a replace, and notes it if its rows come from outside its table. */

@@ -58,6 +58,11 @@ final class SwitchRules {
           locks.requireAllParts(book, command.parts());
           Job job = state.jobs.find(lock.job());
           LakeRules lake = new LakeRules(state);
+          if (lock.schema().hasIdentity()) {
+            // Its output wins over the same events among the carried rows.
+            new BackfillRules(state, jobs)
+                .overtake(state.table(lock.table()), lake.target(lock).interval());
+          }
           if (job == null) {
             lake.requireNoFiller(lock);
             switchBuckets(lock, book);

@@ -6,6 +6,7 @@ import static io.varve.timeline.catalog.World.THE_HOUR;
 import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Interval;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.command.Command;
 import java.util.List;
@@ -18,10 +19,14 @@ final class BackfillRulesTest {
 
   BackfillRulesTest() {
     world.push(H, ids(0, 3));
+    job = submit(THE_HOUR);
+  }
+
+  private long submit(Interval hours) {
     var spec =
         new JobSpec(
             TABLE,
-            THE_HOUR,
+            hours,
             "request",
             null,
             JobSpec.Kind.BACKFILL,
@@ -30,7 +35,7 @@ final class BackfillRulesTest {
             null,
             null,
             List.of());
-    job = world.done(new Command.SubmitJob(world.request(), spec));
+    return world.done(new Command.SubmitJob(world.request(), spec));
   }
 
   @Test
@@ -86,6 +91,22 @@ final class BackfillRulesTest {
 
     assertThat(world.follower.job(job).error()).isEqualTo(BackfillRules.OVERTAKEN);
     assertThat(world.rows()).isEqualTo(ids(0, 5));
+  }
+
+  @Test
+  void aCompactionThatWouldPassItGivesWay() {
+    world.done(new Command.CancelJob(job));
+    world.lock(World.hours(1, 2));
+    long waiting = submit(World.hours(0, 2));
+    world.push(H, ids(3, 5));
+    long compaction =
+        world.done(
+            new Command.SubmitJob(world.request(), new JobSpec(TABLE, THE_HOUR, null, null)));
+
+    world.submit(new Command.ClaimJob(world.request(), compaction, world.worker));
+
+    assertThat(world.follower.job(compaction).error()).contains("a backfill is waiting");
+    assertThat(world.follower.job(waiting).finished()).isFalse();
   }
 
   private long claim() {

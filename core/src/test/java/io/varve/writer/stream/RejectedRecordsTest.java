@@ -15,6 +15,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Transform;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StreamSpec;
@@ -270,6 +271,30 @@ class RejectedRecordsTest {
     rig.meta.apply(new Command.AbortReplace(lock, "given up", false));
     assertThat(replayHeeding(rig.progress().refills())).isEqualTo(1);
     rig.assertAllCommittedOnce();
+  }
+
+  @Test
+  void soIsOneThatAWaitingBackfillMayAdd() {
+    rejectOneRecordInEachOf(-6, -5);
+    var hour = new Interval(Duration.ofHours(-5).toMillis(), Duration.ofHours(-4).toMillis());
+    var spec =
+        new JobSpec(
+            TABLE,
+            hour,
+            "request",
+            null,
+            JobSpec.Kind.BACKFILL,
+            JobSpec.Mode.COMMIT,
+            null,
+            null,
+            null,
+            List.of());
+    long job = rig.meta.done(new Command.SubmitJob(rig.request(), spec));
+
+    assertThat(replayHeeding(rig.progress().refills())).isEqualTo(1);
+
+    rig.meta.apply(new Command.CancelJob(job));
+    assertThat(replayHeeding(rig.progress().refills())).isEqualTo(1);
   }
 
   @Test
