@@ -274,6 +274,9 @@ public abstract sealed class TimeBuckets {
     /** A year in which every zone follows its recurring rules, if it has any. */
     private static final int RULED_YEAR = 2200;
 
+    /** No two offsets differ by this much, so only a change this near to an end can end a run. */
+    private static final long MARGIN = 2 * DAY;
+
     private final LocalDateTime origin;
     private final long months;
     private final long millis;
@@ -339,7 +342,10 @@ public abstract sealed class TimeBuckets {
         return start;
       }
       long before = timeOf(change) - 1;
-      return number(before) == n ? startOfRun(n, before) : timeOf(change);
+      if (number(before) != n) {
+        return timeOf(change);
+      }
+      return startOfRun(n, isWellInside(n, before) ? start + MARGIN : before);
     }
 
     private long endOfRun(long n, long time) {
@@ -348,7 +354,16 @@ public abstract sealed class TimeBuckets {
       if (change == null || change.getInstant().isAfter(Instant.ofEpochMilli(end))) {
         return end;
       }
-      return number(timeOf(change)) == n ? endOfRun(n, timeOf(change)) : timeOf(change);
+      long after = timeOf(change);
+      if (number(after) != n) {
+        return after;
+      }
+      return endOfRun(n, isWellInside(n, after) ? end - MARGIN : after);
+    }
+
+    /** Whether the run of such a time surely reaches to the margins at both ends of its period. */
+    private boolean isWellInside(long n, long time) {
+      return time - 2 * MARGIN > start(n) && time + 2 * MARGIN < start(n + 1);
     }
 
     private long number(long time) {

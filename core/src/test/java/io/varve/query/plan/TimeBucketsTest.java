@@ -1,5 +1,7 @@
 package io.varve.query.plan;
 
+import java.time.LocalDate;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,5 +103,16 @@ class TimeBucketsTest {
   void refusesABadPeriod(String period) {
     assertThatThrownBy(() -> TimeBuckets.of(period, null, "UTC"))
         .hasMessageContaining("period '" + period + "'");
+  }
+
+  @Test
+  void aPeriodOfMillenniaDoesNotWalkThroughEveryChangeOfClocks() {
+    ZoneId zone = ZoneId.of("Europe/Berlin");
+    for (int years : List.of(1, 10_000, 5_000_000)) {
+      long start = LocalDate.of(1970, 1, 1).atStartOfDay(zone).toInstant().toEpochMilli();
+      long end = LocalDate.of(1970 + years, 1, 1).atStartOfDay(zone).toInstant().toEpochMilli();
+      TimeBuckets periods = TimeBuckets.of("P" + years + "Y", null, zone.getId());
+      assertThat(periods.runOf(end / 2)).isEqualTo(new TimeBuckets.Run(start, end, start));
+    }
   }
 }
