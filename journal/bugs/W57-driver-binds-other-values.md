@@ -14,6 +14,6 @@ The getters of numbers, booleans and text convert one value of the cell. The rou
 
 **What the first fix missed,** as another tester found. `setObject` with a `JDBCType` is a default method of the interface, which throws without reaching the driver, so the old value stayed.
 The test had excused default methods. Both forms now bind. And `setFloat(0.1f)` bound 0.10000000149011612, while `setObject` bound 0.1. The router now reads a float by its digits, as ingestion does,
-so with either driver it finds the rows that were loaded from that float.
+so with either driver it finds the rows that were loaded from that float. The driver also ignored Avatica's setting `timeZone`, so days were cut in UTC. It now refuses one that differs from `sqlTimeZone`.
 
 **Cost.** Streams and large objects are refused, and not read.

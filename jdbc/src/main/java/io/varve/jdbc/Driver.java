@@ -56,6 +56,7 @@ public final class Driver extends org.apache.calcite.avatica.remote.Driver {
     settings.putAll(ConnectStringParser.parse(parts.length > 1 ? parts[1] : ""));
     settings.putIfAbsent("transparent_reconnection", "true");
     useToken(settings);
+    requireOneZone(settings);
     try {
       Connection connection = super.connect(PREFIX + "url=" + endpoint(parts[0]), settings);
       // Avatica can reopen a connection only once it has read its properties.
@@ -63,6 +64,17 @@ public final class Driver extends org.apache.calcite.avatica.remote.Driver {
       return connection;
     } catch (RuntimeException e) {
       throw new SQLException("Cannot connect to " + parts[0] + ": " + e.getMessage(), "08001", e);
+    }
+  }
+
+  /** Avatica keeps its own {@code timeZone} from the router, and this driver has no use for it. */
+  private static void requireOneZone(Properties settings) throws SQLException {
+    String zone = settings.getProperty("sqlTimeZone", "UTC");
+    for (String key : settings.stringPropertyNames()) {
+      if (key.equalsIgnoreCase("timeZone") && !settings.getProperty(key).equals(zone)) {
+        throw new SQLNonTransientConnectionException(
+            "The setting '" + key + "' has no effect: did you mean 'sqlTimeZone'?", "08001");
+      }
     }
   }
 

@@ -387,6 +387,13 @@ class JdbcDriverTest extends OnEventsCluster {
   }
 
   @Test
+  void avaticasTimeZoneIsNotIgnored() throws SQLException {
+    String url = "jdbc:varve:" + client.base() + ";timeZone=Asia/Tokyo";
+    assertThatThrownBy(() -> DriverManager.getConnection(url)).hasMessageContaining("sqlTimeZone");
+    DriverManager.getConnection(url + ";sqlTimeZone=Asia/Tokyo").close();
+  }
+
+  @Test
   void aBadUrlOrSettingIsNamed() {
     assertThatThrownBy(() -> DriverManager.getConnection("jdbc:varve:127.0.0.1:8400"))
         .hasMessageContaining("jdbc:varve:http://HOST:PORT");
