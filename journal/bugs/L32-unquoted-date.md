@@ -13,7 +13,7 @@ A write also refuses every constant but 0 and those whose size, as milliseconds,
 The first fix checked in four places, and a tester got past it with `TIME_FLOOR(1798999200, ...)`. The check now sits in the cast itself.
 Refusing the form in the lexer was rejected: `1000/10/2` is honest arithmetic where no time is near.
 
-A third tester passed it with `MILLIS_TO_TIMESTAMP(2027-01-08)`, `TIMESTAMP_TO_MILLIS(__time) >= 2027-01-08` and `__time NOT IN (SELECT 20270103)`. Those places check too now.
+A third tester passed it with `MILLIS_TO_TIMESTAMP(2027-01-08)`, `TIMESTAMP_TO_MILLIS(__time) >= 2027-01-08` and `__time NOT IN (SELECT 20270103)`. A `TIMESTAMP` parameter in epoch seconds passed as well. Those places check too now.
 But a time can hide in any number, as in `EXTRACT(EPOCH ...)` or a `long` column, so following types cannot find them all. A write therefore refuses three written numbers that read as a year, a month and a day, wherever they stand.
 
 **Test.** `SlipsTest`.

@@ -10,6 +10,7 @@ import io.varve.http.HttpRequest;
 import io.varve.query.function.ExactNumbers;
 import io.varve.query.function.Times;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.SqlTypes;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.ColumnType;
@@ -121,6 +122,16 @@ record SqlRequest(
     if (!strays.isEmpty()) {
       throw VarveException.badInput(
           "A write does not honour " + strays + ": its settings go in the body's \"context\"");
+    }
+    if (request.parameters != null) {
+      for (Parameter given : request.parameters) {
+        if (given != null && given.value instanceof Number) {
+          Value value = given.toValue(request.queryContext().zone());
+          if (value.type() == ColumnType.TIMESTAMP) {
+            Slips.checkParameter(value.bits());
+          }
+        }
+      }
     }
     return request;
   }

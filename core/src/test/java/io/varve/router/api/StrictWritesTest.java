@@ -65,6 +65,20 @@ final class StrictWritesTest extends ApiSetting {
   }
 
   @Test
+  void aTimeParameterInSecondsIsRefused() throws IOException {
+    String body =
+        "{'query': 'DELETE FROM %s WHERE __time >= ?', 'parameters': [{'type': 'TIMESTAMP', 'value': %s}]}";
+    for (String time : List.of("1799366400", "1799366400000000")) {
+      assertRefused(400, "no likely time", "POST /v1/sql/task", body.formatted(name, time));
+    }
+    assertThat(ask("POST /v1/sql/task", body.formatted(name, "'1799366400'")).status())
+        .isEqualTo(400);
+    for (String time : List.of("1799366400000", "0", "'1970-01-02'", "null")) {
+      ok("POST /v1/sql/task", body.formatted(name, time));
+    }
+  }
+
+  @Test
   void aDefinitionWithAnUnquotedDateIsRefused() throws IOException {
     String definition = "{" + TIME + "," + COLUMNS + ", 'where': '__time >= 2026-11-01'}";
     assertRefused(400, "needs quotes", "PUT " + table, definition);

@@ -25,6 +25,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlBasicCall;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
@@ -98,11 +99,12 @@ record OperatorBinder(ExprBinder exprs) {
    */
   private static boolean joinsConditionsByBars(SqlCall call) {
     if (isBars(call)) {
-      return isPostfix(call.operand(0));
+      return isPostfix(call.operand(0)) && isBare(call.operand(0));
     }
     return (isPostfix(call) || call.isA(SqlKind.BINARY_COMPARISON))
         && call.operand(0) instanceof SqlCall first
         && (first.isA(SqlKind.BINARY_COMPARISON) || first.getKind() == SqlKind.LIKE)
+        && isBare(first)
         && isBars(first.operand(1));
   }
 
@@ -194,13 +196,17 @@ record OperatorBinder(ExprBinder exprs) {
     return sides;
   }
 
-  /** Whether an operator gives this boolean, so that it may be a side only by precedence. */
+  /** Whether this boolean is a side only by the precedence of its operator. */
   static boolean isCondition(SqlNode node, Expr bound) {
-    return bound.type() == BOOLEAN
-        && node instanceof SqlCall call
+    return bound.type() == BOOLEAN && isBare(node);
+  }
+
+  /** Whether it is an operator's call that starts with its first operand, and not with a "(". */
+  private static boolean isBare(SqlNode node) {
+    return node instanceof SqlBasicCall call
         && !(call.getOperator() instanceof SqlFunction)
-        && !(call instanceof SqlCase)
-        && !call.isA(SqlKind.QUERY);
+        && !call.isA(SqlKind.QUERY)
+        && call.getParserPosition().startsAt(call.operand(0).getParserPosition());
   }
 
   private static Expr isTrue(Expr condition) {

@@ -36,6 +36,16 @@ public record Slips(Coercion coercion) {
     }
   }
 
+  /** The same for a write's parameter, which is a time by the time that SQL sees it. */
+  public static void checkParameter(long millis) {
+    double size = Math.abs((double) millis);
+    if (millis != 0 && (size < LEAST_MILLIS || size > MOST_MILLIS)) {
+      throw SqlErrors.invalid(
+          "The parameter %d is no likely time in epoch milliseconds: give it as text, as in \"2026-11-01\""
+              .formatted(millis));
+    }
+  }
+
   /** Also for one that is parsed as a time: 2026-11-01 is 2014, and 11/01/2026 is 0. */
   public void checkForDate(Expr value) {
     if (coercion.use() != Coercion.Use.STORED_DEFINITION
