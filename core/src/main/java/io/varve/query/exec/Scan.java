@@ -2,6 +2,8 @@ package io.varve.query.exec;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.query.exec.kernel.Bindings;
 import io.varve.query.exec.kernel.KeyIds;
 import io.varve.query.exec.kernel.Meter;
@@ -42,6 +44,8 @@ public final class Scan {
   /** What only saves time may take a quarter as much memory as the groups and rows. */
   private static final int BYTES_PER_CACHED_BYTE = 4;
 
+  private static final long LEAST_BYTES_FOR_ARRAYS = 32 << 20;
+
   private final CompiledSelect stage;
   private final Limits limits;
   private final QueryMemory.Charge charge;
@@ -73,7 +77,7 @@ public final class Scan {
             bindings,
             strings,
             keyStrings,
-            Scratch.borrow().paidBy(charge::growTo),
+            Scratch.borrow().paidBy(this::payForArrays),
             () -> {
               limits.check(strings.bytes(), 0, 0);
               stringsCharge.growTo(strings.bytes());
@@ -81,6 +85,18 @@ public final class Scan {
             limits.memory(),
             new Meter(limits.maxBytes() / BYTES_PER_CACHED_BYTE, this::requireRoom));
     results = new Results(stage, workspace, limits, charge, sink);
+  }
+
+  /** A job has no pool that would stop them, so they may take at most twice the scan's limit. */
+  private void payForArrays(long bytes) {
+    long half = Math.max(limits.maxBytes(), LEAST_BYTES_FOR_ARRAYS / 2);
+    if (limits.memory().equals(QueryMemory.UNCOUNTED) && bytes / 2 > half) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "The query's expressions have so many terms that they need more than %d bytes of memory"
+              .formatted(2 * half));
+    }
+    charge.growTo(bytes);
   }
 
   private void requireRoom(long more) {

@@ -86,6 +86,21 @@ class ManyCallsTest {
         .hasMessageContaining("bytes of memory");
   }
 
+  @Test
+  void termsAreBoundedWithoutAPoolToo() {
+    SmallTables tables = new SmallTables().with("t", "x long", "1");
+    tables.limits = Limits.NONE.withMaxBytes(SCAN_BYTES);
+    IntFunction<String> nested =
+        levels ->
+            "SELECT x FROM "
+                + "(SELECT ABS(x + 1) + ABS(x + 2) AS x FROM ".repeat(levels)
+                + "t"
+                + ")".repeat(levels);
+
+    assertThat(tables.select(nested.apply(6))).isEqualTo("253");
+    assertThatThrownBy(() -> tables.select(nested.apply(12))).hasMessageContaining("so many terms");
+  }
+
   /** The same calls with room for every cache, for some, and for hardly any. */
   @Test
   void cachesChangeNoAnswer() {
