@@ -13,7 +13,7 @@ public final class SuspectApi {
   public static final Method<Blamed, Empty> BLAME =
       new Method<>("node.blame", Codec.of(Blamed.class), Empty.CODEC);
 
-  /** From a store to every router, while the scan runs. */
+  /** From a store to every router, if its heap is filling while a suspect scan runs. */
   @Since(5)
   public static final Method<SuspectScan, Empty> SUSPECT_SCAN =
       new Method<>("router.suspectScan", Codec.of(SuspectScan.class), Empty.CODEC);

@@ -5,6 +5,7 @@ import io.varve.base.Suspects;
 import io.varve.base.Suspects.Suspect;
 import io.varve.cluster.api.SuspectApi;
 import io.varve.cluster.node.NodeContext;
+import io.varve.cluster.node.Role;
 import io.varve.rpc.Empty;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
@@ -79,6 +80,12 @@ public final class SuspectWatch implements AutoCloseable {
 
   private void onTimeline(Timeline timeline) {
     nodes = timeline.nodes();
+    // Once a heap is filling, there is no time to connect and load classes.
+    for (Node router : routersToWarn()) {
+      if (toldSessions.add(router.session())) {
+        warn(router, 0);
+      }
+    }
     long millis = Suspects.BLAMED_FOR.minusNanos(Clock.SYSTEM.nanos() - startedAtNanos).toMillis();
     if (blamed.isEmpty() || millis <= 0) {
       return;
@@ -95,6 +102,11 @@ public final class SuspectWatch implements AutoCloseable {
   }
 
   private void sample() {
+    // No innocent record allocates enough to be suspect.
+    var growth =
+        new HeapGrowth(
+            node.memory().limits().heap(),
+            node.config().role() == Role.WRITER ? () -> 0 : new HeapGrowth.AfterCollections());
     try {
       for (Set<Suspect> known = Set.of(); ; ) {
         if (known.isEmpty()) {
@@ -102,12 +114,12 @@ public final class SuspectWatch implements AutoCloseable {
         }
         Thread.sleep(SAMPLE_EVERY);
         Set<Suspect> now = suspects.sample();
-        for (Suspect suspect : now) {
-          if (suspect.scan() != 0 && !known.contains(suspect)) {
-            warnRouters(new SuspectApi.SuspectScan(node.config().name(), suspect.scan()));
-          }
+
+        for (Suspect alarming : growth.alarming(now)) {
+          routersToWarn().forEach(router -> warn(router, alarming.scan()));
         }
-        note.write(now.stream().map(Suspect::name).distinct().sorted().toList());
+        Set<Suspect> toBlame = growth.likeliest().map(Set::of).orElse(now);
+        note.write(toBlame.stream().map(Suspect::name).distinct().sorted().toList());
         known = now;
       }
     } catch (InterruptedException _) {
@@ -115,10 +127,13 @@ public final class SuspectWatch implements AutoCloseable {
     }
   }
 
-  private void warnRouters(SuspectApi.SuspectScan scan) {
-    for (Node router : listeners(Node.ROUTER)) {
-      var _ = node.rpc().call(router.rpc(), SuspectApi.SUSPECT_SCAN, scan, CALL_TIMEOUT);
-    }
+  private void warn(Node router, long scan) {
+    var warning = new SuspectApi.SuspectScan(node.config().name(), scan);
+    var _ = node.rpc().call(router.rpc(), SuspectApi.SUSPECT_SCAN, warning, CALL_TIMEOUT);
+  }
+
+  private List<Node> routersToWarn() {
+    return node.config().role() == Role.STORE ? listeners(Node.ROUTER) : List.of();
   }
 
   private List<Node> listeners(String role) {

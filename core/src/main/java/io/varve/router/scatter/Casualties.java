@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The stores that one query has lost after they had said that it took much of their memory. One
- * such loss may be any crash. A second, over the same shards, ends the query.
+ * The stores that one query has lost after they had said that their heaps were filling under it.
+ * One such loss may be any crash. A second, over the same shards, ends the query.
  */
 final class Casualties {
   private final Set<SuspectScan> suspects;
@@ -31,7 +31,7 @@ final class Casualties {
           && (earlier.range().stripes() & leg.range().stripes()) != 0) {
         throw new VarveException(
             ErrorCode.TOO_LARGE,
-            "This query took much memory on %s and on %s, and both were lost while they ran it. So it is sent to no other store. See their logs before you repeat it."
+            "The heaps of %s and %s filled while they ran this query, and both were lost. So it is sent to no other store. See their logs before you repeat it."
                 .formatted(earlier.store().name, leg.store().name));
       }
     }
