@@ -20,11 +20,12 @@ Only the last was built, so the others have no numbers.
 
 - A scan's and a job's steps add up what their threads allocate. A thread looks every 10 ms while anything runs. Records are too many to measure each, so only one that two looks find is measured.
 - Work that has allocated a sixteenth of the heap is *suspect*. Its name goes into a file, without any of the users' values.
+- Most of that may be garbage. So stores and workers also watch what collections leave. If that grows by a third of the heap under some suspects, the file names only the youngest of them.
 - `-XX:OnOutOfMemoryError` has a shell create an empty file beside that. No kill does.
 - A node that starts and finds both *blames* the suspects, and tells the other nodes of its role. The catalog does not change.
 
-A router moves a query in milliseconds, long before its store is back. So a store also tells routers of a suspect scan at once. A query ends when two stores that said so, for the same shards, are lost under it.
-One is not enough, since a large query allocates that much as garbage, and one kill must fail nothing.
+A router moves a query in milliseconds, long before its store is back. So a store tells routers at once of a scan under which its heap has grown so. A query ends when two stores that said so, for the same shards, are lost under it.
+One is not enough, since one kill must fail nothing. The first version [went by allocation alone](bugs/N1486-garbage-counts-as-guilt.md).
 
 A blamed record is rejected, which keeps it and lets the stream go on. Stopping its partition was the other choice, but the reset past it would also skip the uncommitted records before it.
 An heir never rejects a record that queries have shown, by the means of [W67](bugs/W67-heir-rejects-shown-rows.md).
@@ -42,7 +43,7 @@ A build without the charges of C26 and C27 ran with heaps of 512 MiB, once. A sc
 ## Costs and gaps
 
 - Each step of a scan or job reads its thread's counter twice, and each record takes one more store to memory. A busy node wakes one more thread 100 times a second. None of this was timed.
-- All suspects are blamed, since allocation does not tell who kept the memory. So a large, innocent job or query beside the guilty one fails too, with an error that says why.
-- Two kills in a row under one suspect query fail it.
+- Nothing tells who kept the memory. An innocent job or query that began just after the guilty one is blamed in its place, and the guilty one at the next death. If no growth was seen, all suspects are blamed.
+- A job that is submitted again has a new id, and is not blamed.
 - Jobs and records are blamed only when the node is back on its folder. A writer skips its warm-up for that.
 - One huge allocation can come before any look. Merges, seals, commits, HTTP batches and a router's own work are not watched.

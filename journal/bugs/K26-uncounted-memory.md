@@ -22,3 +22,7 @@ segments may explain both, but that was not shown.
 0.9 GiB, so their growth had been the table's. In 70 minutes with 24,941 appends, the replica's live heap rose and fell between 43 and 61 MiB from minute 26 on. Class histograms put its
 growth in the Raft log's entries, which a snapshot cuts back, and in remembered requests and jobs, which have bounds. In 30 minutes with 299,528 appends it was 59 to 73 MiB in minutes 10 to 20, and
 72 to 85 in the last ten. So it is not yet shown to level off.
+
+**There is no leak.** A run of 68 minutes had 467,236 appends, none of which failed, and a class histogram each minute. From minute 14 to 41, only the remembered requests kept growing.
+They are kept in two generations of 65,536, so they grow for twice as long as their bound suggests. They reached 129,769 in minute 48, and fell to 66,974 in the next, as predicted.
+The live heap peaked then at 80 MiB, and stayed between 50 and 78 MiB afterwards, as snapshots cut the log back.
