@@ -95,7 +95,11 @@ public record Restore(
       Identity.establishIn(objects, cluster);
       Mark ended =
           new Opening(
-                  objects, planned, plan.state(), seen.applyAsLong(plan.history().latest()), kept)
+                  objects,
+                  planned,
+                  plan.withoutFailedJobs(),
+                  seen.applyAsLong(plan.history().latest()),
+                  kept)
               .make(planned, allowed);
       if (ended == null) {
         throw overtaken(planned);
@@ -113,7 +117,7 @@ public record Restore(
     try (var _ = new Hold(objects, plan.commit())) {
       RestoreReport report = plan.report(objects, last, plan.faultsIn(objects, true));
       requireAskedFor(plan, report);
-      copy.make(plan.state().ofNoCluster(), last, report.faults());
+      copy.make(plan.withoutFailedJobs().ofNoCluster(), last, report.faults());
       return report;
     }
   }

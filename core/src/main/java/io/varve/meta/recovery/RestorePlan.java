@@ -7,7 +7,9 @@ import io.varve.meta.recovery.History.Start;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.timeline.Condemned;
+import io.varve.timeline.Job;
 import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.catalog.NeededFile;
 import java.util.ArrayList;
@@ -59,6 +61,24 @@ record RestorePlan(
     return new RestorePlan(history, true, backup, backup.image(), skipped);
   }
 
+  /** The state's unfinished jobs, of which users have since been told that they took no effect. */
+  private List<Long> failedSince() {
+    Timeline latest = history.latest().timeline();
+    return state.timeline().jobs().stream()
+        .filter(job -> !job.finished())
+        .map(Job::id)
+        .filter(id -> mayHaveFailed(latest.job(id)))
+        .toList();
+  }
+
+  private static boolean mayHaveFailed(@Nullable Job job) {
+    return job == null || job.state() == Job.State.FAILED;
+  }
+
+  CatalogImage withoutFailedJobs() {
+    return state.cancelling(failedSince());
+  }
+
   long commit() {
     return state.timeline().commit();
   }
@@ -80,6 +100,7 @@ record RestorePlan(
   RestoreReport report(ObjectStore source, Mark last, List<Verify.Fault> faults) {
     List<ObjectInfo> unnamed =
         source.list(ObjectKeys.PREFIX).stream().filter(o -> state.unaccounted(o.key())).toList();
-    return new RestoreReport(state, start, last, history.backups(), skipped, unnamed, faults);
+    return new RestoreReport(
+        state, start, last, history.backups(), skipped, unnamed, faults, failedSince());
   }
 }

@@ -4,6 +4,8 @@ import io.varve.cluster.metadata.StoredImages.Stored;
 import io.varve.meta.Verify;
 import io.varve.meta.log.Mark;
 import io.varve.objects.ObjectStore.ObjectInfo;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Positions;
 import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.CatalogImage;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
  * @param skipped why each later start could not be used
  * @param unnamed the uploads that the state knows nothing of
  * @param faults the state's files that object storage lacks
+ * @param cancelled the state's unfinished jobs that do not run again
  */
 public record RestoreReport(
     CatalogImage state,
@@ -28,10 +31,11 @@ public record RestoreReport(
     List<Stored> backups,
     List<String> skipped,
     List<ObjectInfo> unnamed,
-    List<Verify.Fault> faults) {
+    List<Verify.Fault> faults,
+    List<Long> cancelled) {
 
   RestoreReport after(Mark ended) {
-    return new RestoreReport(state, start, ended, backups, skipped, unnamed, faults);
+    return new RestoreReport(state, start, ended, backups, skipped, unnamed, faults, cancelled);
   }
 
   boolean losesCommits() {
@@ -84,5 +88,20 @@ public record RestoreReport(
     new TreeMap<>(positions.producers())
         .forEach((name, seq) ->
             lines.add("  producer %s must send again from seq %d".formatted(name, seq)));
+    for (Job job : state.timeline().jobs()) {
+      if (!job.finished() && job.spec().table().equals(table.name())) {
+        lines.add("  job %d (%s) %s".formatted(job.id(), job.spec().kind(), fateOf(job)));
+      }
+    }
+  }
+
+  private String fateOf(Job job) {
+    if (cancelled.contains(job.id())) {
+      return "is cancelled, since it had ended and is not known to have succeeded";
+    }
+    if (job.spec().kind() == JobSpec.Kind.EXPORT || job.spec().replace() != 0) {
+      return "fails, and must be submitted again";
+    }
+    return "runs again by itself, so do not submit it again";
   }
 }

@@ -19,6 +19,7 @@ import io.varve.timeline.StreamProgress;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.index.Index;
 import java.io.IOException;
 import java.io.InputStream;
@@ -116,6 +117,17 @@ public final class CatalogImage {
   /** The version of the protocol whose rules and formats the cluster writes from here on. */
   public int protocol() {
     return state.protocol();
+  }
+
+  /** The same state, but with some jobs cancelled. It keeps its commit, which names its backup. */
+  public CatalogImage cancelling(List<Long> jobs) {
+    Catalog catalog = new Catalog(this);
+    var _ =
+        catalog.apply(
+            state.rules, state.wallMillis, jobs.stream().map(Command.CancelJob::new).toList());
+    State copy = catalog.image().thaw();
+    copy.commit = state.commit;
+    return new CatalogImage(copy);
   }
 
   /** The same state, for a new cluster to begin with. */

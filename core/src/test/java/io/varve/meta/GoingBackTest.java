@@ -1,0 +1,59 @@
+package io.varve.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.Interval;
+import io.varve.base.VirtualLoop;
+import io.varve.meta.recovery.History;
+import io.varve.meta.recovery.Restore;
+import io.varve.objects.MemoryObjectStore;
+import io.varve.segment.SampleRows;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
+import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What becomes of the jobs that were unfinished in a backup. */
+final class GoingBackTest {
+  private final VirtualLoop time = new VirtualLoop();
+  private final MemoryObjectStore objects = new MemoryObjectStore(time);
+  private final StoredLeader leader;
+
+  GoingBackTest(@TempDir Path dir) {
+    leader = new StoredLeader(objects, time, null, dir, 1);
+  }
+
+  @Test
+  void aCancelledJobStaysCancelledAndTheReportNamesTheOthers() throws Restore.WouldLose {
+    long worker = done(new Command.OpenSession(1, "w", Node.WORKER, "h:1", "h:2"));
+    done(new Command.PutTable(2, "t", SampleRows.schema(List.of())));
+    var spec = new JobSpec("t", Interval.ALL, "", null);
+    long mistake = done(new Command.SubmitJob(3, spec));
+    done(new Command.ClaimJob(4, mistake, worker));
+    long wanted = done(new Command.SubmitJob(5, spec));
+    long backup = leader.backUp();
+    done(new Command.CancelJob(mistake));
+
+    List<String> report = new Restore(objects, backup, false, false).run(null).lines();
+
+    CatalogImage restored = History.read(objects).latest();
+    assertThat(restored.timeline().jobs())
+        .map(Job::state)
+        .containsExactly(Job.State.FAILED, Job.State.QUEUED);
+    assertThat(restored.timeline().locks()).isEmpty();
+    assertThat(restored.backups()).contains(backup);
+    assertThat(report)
+        .anyMatch(line -> line.contains("job " + mistake) && line.contains("is cancelled"))
+        .anyMatch(line -> line.contains("job " + wanted) && line.contains("runs again"));
+  }
+
+  private long done(Command command) {
+    return leader.submit(command).expect(Outcome.Done.class).commit();
+  }
+}
