@@ -23,8 +23,12 @@ One append for all closed buckets was simpler, but if the second bucket had take
 **What failed.** The simulation's seed 2111062325330777 lost one of two buckets' rows that were set aside, after a reset. The offsets had lain only with the lost one, so a lock's positions passed the other's rows.
 They are now handed on in that case too.
 
-**Cost.** While rows are set aside, an external replace of a bucket with newer rows is refused. Streams still wait once 4 million rows are set aside. Repeats among such rows count for one of the table's streams, whichever read them.
-If their own file is lost too, the streams read again what they have passed, so an event that was deleted meanwhile comes back. All of this needs the upgrade to be finalized.
+At first, rows that were set aside and then lost were taken back like any append. A second tester showed that this undid a `DELETE` of a healthy hour, and destroyed another bucket's intact rows that Kafka had expired.
+We had foreseen the first, and wrongly accepted it as a double fault. Now the bucket stays closed until the file is back, or a user resets every partition.
+The same tester lost 60 hours' files, which were found one at a time and stopped the table for 34 s. Once a second loss shows, the worker now asks storage for each of the seal's files, and the stop was 3 s.
 
-**Tests.** `UniqueTablesTest.aLostFileHoldsUpOnlyItsOwnHour` and `aStreamSetsAsideTheRowsOfAnHourThatHasLostAFile`, and two in `InboxRulesTest`. The simulation's seeds from 15 × 2^47 hide sealed files from seals,
-beside resets, lost inbox files and locks. Its queries and jobs still see those files. `BrokenWorkerRulesTest` takes out the holding back of offsets and the refusal of locks, and a seed fails for each.
+**Cost.** While rows are set aside, an external replace of a bucket with newer rows is refused. Streams still wait once 4 million rows are set aside. Repeats among such rows count for one of the table's streams, whichever read them.
+All of this needs the upgrade to be finalized.
+
+**Tests.** `UniqueTablesTest.aLostFileHoldsUpOnlyItsOwnHour` and `aStreamSetsAsideTheRowsOfAnHourThatHasLostAFile`, and three in `InboxRulesTest`. The simulation's seeds from 15 × 2^47 hide sealed files from seals,
+beside resets, lost inbox files and locks. Its queries and jobs still see those files, and it no longer loses files that are set aside, since its ledger cannot tell which rows each holds. `BrokenWorkerRulesTest` takes out the holding back of offsets and the refusal of locks, and a seed fails for each.

@@ -64,9 +64,7 @@ public record Inbox(
       return new Append(commit, entries, read, sent, rewind, other, aside);
     }
 
-    public Append settingAside(List<Entry> all, String object) {
-      Aside old = Objects.requireNonNull(aside);
-      var now = new Aside(old.id, old.bucket, old.since, object);
+    public Append settingAside(List<Entry> all, Aside now) {
       return new Append(commit, List.copyOf(all), read, sent, rewind, replay, now);
     }
 
@@ -89,9 +87,20 @@ public record Inbox(
    *
    * @param since the first of those seals
    * @param object the key of one that is lost
+   * @param changedIn the latest commit that added or removed entries
+   * @param loss of the rows' own files
    */
   @Since(5)
-  public record Aside(long id, long bucket, long since, String object) {}
+  public record Aside(
+      long id, long bucket, long since, String object, long changedIn, @Nullable Loss loss) {
+    public Aside with(String lost, long commit, @Nullable Loss own) {
+      return new Aside(id, bucket, since, lost, commit, own);
+    }
+  }
+
+  /** Entries that are given up once a user has reset each of some partitions. */
+  @Since(5)
+  public record Loss(List<Long> origins, List<String> partitions) {}
 
   /** Where a stream's rows begin in each partition. */
   public record Read(String stream, String topicId, Map<Integer, Long> from) {}

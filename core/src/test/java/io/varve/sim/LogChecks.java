@@ -136,7 +136,7 @@ final class LogChecks {
           && command instanceof Command.DiscardAppend discard) {
         before.requireTable(Table.NAME).inbox().appends().stream()
             .filter(each -> each.entries().stream().anyMatch(it -> it.origin() == discard.origin()))
-            .forEach(each -> requireNonNull(ledger.repeats).lose(commit, each));
+            .forEach(requireNonNull(ledger.repeats)::lose);
       }
       checkOutcome(command, outcome);
       countLockedMerges(before, command, outcome);

@@ -189,10 +189,7 @@ final class Repeats {
   }
 
   /** An append's file is lost. A producer has only one batch on its way. */
-  void lose(long commit, Inbox.Append append) {
-    if (append.aside() != null) {
-      loseAside(commit, append.aside().bucket(), append.commit());
-    }
+  void lose(Inbox.Append append) {
     if (append.sent() == null) {
       world.count("lost files of streams");
       readAgain(append.commit());
@@ -202,24 +199,6 @@ final class Repeats {
     int source = producer == null ? Row.REPLAYED : Integer.parseInt(producer);
     world.count(producer == null ? "lost files of replays" : "lost files of batches");
     takeBack(copy -> copy.source == source && copy.pushedAt == append.commit());
-  }
-
-  /** The buckets that were closed later lose theirs too, and all that has passed is due again. */
-  private void loseAside(long commit, long bucket, long since) {
-    world.count("lost files of rows set aside");
-    while (asides.containsKey(bucket)) {
-      inbox.addAll(requireNonNull(asides.pollLastEntry()).getValue());
-    }
-    anyAside.put(commit, !asides.isEmpty());
-    for (Copy copy : List.copyOf(copies)) {
-      if (copy.source < Row.FIRST_PRODUCER
-          && copy.pushedAt >= since
-          && copy.pushedAt != Row.NEVER
-          && Math.min(copy.succeededAt, copy.outrankedAt) == Row.NEVER
-          && !inbox.contains(copy)) {
-        makeDueAgain(commit, copy);
-      }
-    }
   }
 
   private void makeDueAgain(long commit, Copy copy) {

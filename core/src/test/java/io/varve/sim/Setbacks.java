@@ -58,7 +58,7 @@ final class Setbacks {
   }
 
   private List<String> unsealedObjects() {
-    return cluster.table().inbox().appends().stream()
+    return cluster.table().inbox().waiting().stream()
         .map(append -> append.entries().getFirst().stored().file().key())
         .toList();
   }

@@ -147,7 +147,6 @@ final class SimulationTest {
         .containsKeys(
             "rows sealed beside a closed bucket",
             "merges of rows set aside",
-            "lost files of rows set aside",
             "buckets that opened again");
   }
 

@@ -82,6 +82,15 @@ public final class StreamProblems {
     if (asides.isEmpty()) {
       return null;
     }
+    for (Inbox.Append each : asides) {
+      Inbox.Aside aside = Objects.requireNonNull(each.aside());
+      if (aside.loss() != null) {
+        return ("Rows of %s were set aside in object %s, which is missing or damaged. Put that back, or"
+                + " reset every partition of the table's streams to its committed offset. Events from"
+                + " there on that were deleted meanwhile then come back.")
+            .formatted(Instant.ofEpochMilli(aside.bucket()), aside.object());
+      }
+    }
     Inbox.Aside first = Objects.requireNonNull(asides.getFirst().aside());
     return ("New rows of %s can't be checked for repeats, because object %s is missing or damaged."
             + " Put that back, or replace the bucket with \"caughtUp\": false. Until then the"

@@ -12,6 +12,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,7 @@ record AsideRules(State state, FileRules files) {
   /** A bucket's rows that are set aside, which must be as a seal has read them. */
   static Inbox.Append unchanged(TableView table, long bucket, long since) {
     Inbox.Append aside = table.inbox().asideOf(bucket);
-    if (aside == null || aside.entries().getLast().lastCommit() > since) {
+    if (aside == null || Objects.requireNonNull(aside.aside()).changedIn() > since) {
       throw Refusal.conflict("Other rows are set aside than at commit " + since);
     }
     return aside;
@@ -54,7 +56,7 @@ record AsideRules(State state, FileRules files) {
     if (old == null) {
       Inbox.Append first =
           appends.stream().filter(append -> append.read() != null).findFirst().orElseThrow();
-      var aside = new Inbox.Aside(state.nextId++, closed.bucket(), state.commit, "");
+      var aside = new Inbox.Aside(state.nextId++, closed.bucket(), state.commit, "", 0, null);
       old = new Inbox.Append(first.commit(), List.of(), first.read(), null, NOTHING, null, aside);
     }
     List<Entry> entries = new ArrayList<>(old.entries());
@@ -62,7 +64,81 @@ record AsideRules(State state, FileRules files) {
     files.hideUnseen(merged);
     merged.clear();
     rows.forEach(segment -> entries.add(new InboxRules(state, files).take(segment, 0)));
-    state.put(table.with(table.inbox().with(old.settingAside(entries, closed.object()))));
+    Inbox.Aside mark = Objects.requireNonNull(old.aside());
+    Inbox.Loss loss = mark.loss();
+    boolean stillLost =
+        loss != null && entries.stream().map(Entry::origin).anyMatch(loss.origins()::contains);
+    put(
+        name,
+        old.settingAside(
+            entries, mark.with(closed.object(), state.commit, stillLost ? loss : null)));
+  }
+
+  /**
+   * Takes nothing back. To read those records again would bring back the events that were deleted
+   * from other buckets meanwhile, so a user must ask for that.
+   */
+  void noteLoss(String name, Inbox.Append aside, Entry lost) {
+    Inbox.Aside mark = Objects.requireNonNull(aside.aside());
+    Set<Long> origins = new TreeSet<>(mark.loss() == null ? List.of() : mark.loss().origins());
+    if (origins.add(lost.origin())) {
+      List<String> partitions =
+          state.table(name).inbox().asides().stream()
+              .flatMap(each -> TakeBackRules.rewindOf(each).positions().stream())
+              .map(each -> each.topicId() + "/" + each.partition())
+              .distinct()
+              .toList();
+      var loss = new Inbox.Loss(List.copyOf(origins), partitions);
+      put(
+          name,
+          aside.settingAside(
+              aside.entries(), mark.with(lost.stored().file().key(), mark.changedIn(), loss)));
+    }
+  }
+
+  /**
+   * Gives up lost entries once every partition that may have fed them is reset or no longer read.
+   */
+  void noteReset(String name, String topicId, Set<Integer> partitions) {
+    TableView table = state.table(name);
+    for (Inbox.Append each : table.inbox().asides()) {
+      Inbox.Aside mark = Objects.requireNonNull(each.aside());
+      Inbox.Loss loss = mark.loss();
+      if (loss == null) {
+        continue;
+      }
+      List<String> left = new ArrayList<>(loss.partitions());
+      partitions.forEach(partition -> left.remove(topicId + "/" + partition));
+      left.removeIf(
+          key -> table.streams().stream().noneMatch(it -> key.startsWith(it.topicId() + "/")));
+      if (left.isEmpty()) {
+        giveUp(name, each, loss.origins());
+      } else {
+        var rest = new Inbox.Loss(loss.origins(), List.copyOf(left));
+        put(
+            name,
+            each.settingAside(each.entries(), mark.with(mark.object(), mark.changedIn(), rest)));
+      }
+    }
+  }
+
+  private void giveUp(String name, Inbox.Append aside, List<Long> origins) {
+    List<Entry> kept =
+        aside.entries().stream().filter(each -> !origins.contains(each.origin())).toList();
+    if (kept.isEmpty()) {
+      holdBack(name, aside);
+      new InboxRules(state, files).acknowledge(name, aside, 0, state.done());
+      return;
+    }
+    files.hideUnseen(
+        aside.entries().stream().filter(each -> origins.contains(each.origin())).toList());
+    Inbox.Aside mark = Objects.requireNonNull(aside.aside());
+    put(name, aside.settingAside(kept, mark.with(mark.object(), state.commit, null)));
+  }
+
+  private void put(String name, Inbox.Append aside) {
+    TableView table = state.table(name);
+    state.put(table.with(table.inbox().with(aside)));
   }
 
   /** A stream's append that leaves the inbox hands its offsets to the rows that it passes. */
@@ -75,7 +151,7 @@ record AsideRules(State state, FileRules files) {
     }
     Inbox.Append last = passed.getLast();
     Rewind both = TakeBackRules.rewindOf(last).and(TakeBackRules.rewindOf(leaving));
-    state.put(table.with(table.inbox().with(last.with(both))));
+    put(name, last.with(both));
   }
 
   /** Why the streams' positions do not part the rows of some buckets from those yet to come. */

@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.timeline.Entry;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.RejectFile;
@@ -112,6 +113,14 @@ record TakeBackRules(State state, FileRules files) {
   }
 
   Outcome discard(Command.DiscardAppend command, StreamRules streams) {
+    for (Inbox.Append aside : state.table(command.table()).inbox().asides()) {
+      for (Entry entry : aside.entries()) {
+        if (entry.origin() == command.origin()) {
+          new AsideRules(state, files).noteLoss(command.table(), aside, entry);
+          return state.done();
+        }
+      }
+    }
     Predicate<Inbox.Append> lost =
         each -> each.entries().stream().anyMatch(entry -> entry.origin() == command.origin());
     List<Inbox.Append> undone = takeBack(command.table(), lost, answerTo(command));
@@ -143,6 +152,7 @@ record TakeBackRules(State state, FileRules files) {
         state.put(table.with(table.inbox().with(append.with(rewind))));
       }
     }
+    new AsideRules(state, files).noteReset(name, topicId, partitions);
   }
 
   /**
@@ -158,9 +168,6 @@ record TakeBackRules(State state, FileRules files) {
     }
     InboxRules inbox = new InboxRules(state, files);
     for (Inbox.Append append : undone) {
-      if (append.aside() != null) {
-        new AsideRules(state, files).holdBack(name, append);
-      }
       inbox.acknowledge(name, append, 0, answer);
       if (append.replay() != null && append.replay().rest() != null) {
         files.hideRejects(List.of(append.replay().rest()));

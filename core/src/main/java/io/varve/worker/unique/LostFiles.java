@@ -1,9 +1,13 @@
 package io.varve.worker.unique;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
+import io.varve.timeline.Inbox;
 import io.varve.timeline.TableView;
 import io.varve.worker.env.Run;
 import io.varve.worker.env.WorkerContext;
@@ -11,6 +15,7 @@ import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Inputs;
 import io.varve.worker.rewrite.Passes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +24,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Knows which of one table's sealed files are lost. It reads each itself, since a store may fail
- * for reasons of its own. It runs on the loop.
+ * Knows which of one table's files are lost. It reads each itself, since a store may fail for
+ * reasons of its own. It runs on the loop.
  */
 final class LostFiles {
   private static final Duration LEAST_PAUSE = Duration.ofSeconds(1);
@@ -38,22 +43,57 @@ final class LostFiles {
     this.tendAgain = tendAgain;
   }
 
-  /** Looks at those of a seal's probed files that its failure names. */
+  /**
+   * Looks at those of a seal's probed files that its failure names, and for others that are gone.
+   */
   void suspect(List<Entry> probed, VarveException failure) {
-    probed.stream()
-        .filter(entry -> String.valueOf(failure.getMessage()).contains(entry.stored().file().key()))
-        .forEach(this::read);
+    Map<String, List<Entry>> byObject =
+        probed.stream()
+            .collect(groupingBy(each -> each.stored().file().key(), TreeMap::new, toList()));
+    List<List<Entry>> others = new ArrayList<>();
+    byObject.forEach((key, entries) -> {
+      if (failure.getMessage().contains(key)) {
+        entries.forEach(this::read);
+      } else {
+        others.add(entries);
+      }
+    });
+    if (others.size() < byObject.size() && !lost.isEmpty()) {
+      var _ = context.fetches().forEach(others, this::readUnlessThere);
+    }
+  }
+
+  /** It blocks, and so does not run on the loop. */
+  private void readUnlessThere(List<Entry> entries) {
+    try {
+      var _ = context.objects().get(entries.getFirst().stored().file().key(), 0, 1);
+    } catch (VarveException _) {
+      context.loop().execute(() -> entries.forEach(this::read));
+    }
+  }
+
+  /** Takes an entry that is set aside, and whose file a seal has found to be lost. */
+  void add(Entry entry) {
+    lost.put(entry.origin(), entry);
+  }
+
+  boolean contains(Entry entry) {
+    return lost.containsKey(entry.origin());
   }
 
   /** For each bucket whose new rows cannot be checked, the key of an object that it has lost. */
   Map<Long, String> closedBuckets(TableView table) {
     Map<Long, String> closed = new TreeMap<>();
     for (Entry entry : List.copyOf(lost.values())) {
-      Bucket bucket = table.bucket(Run.bucketOf(table.schema(), List.of(entry)));
-      if (bucket == null || bucket.findCommitted(entry.key()) == null) {
+      long start = Run.bucketOf(table.schema(), List.of(entry));
+      Bucket bucket = table.bucket(start);
+      Inbox.Append aside = table.inbox().asideOf(start);
+      if ((bucket == null || bucket.findCommitted(entry.key()) == null)
+          && (aside == null
+              || aside.entries().stream().noneMatch(each -> each.origin() == entry.origin()))) {
         lost.remove(entry.origin());
       } else {
-        closed.putIfAbsent(bucket.start(), entry.stored().file().key());
+        closed.putIfAbsent(start, entry.stored().file().key());
         read(entry);
       }
     }

@@ -37,13 +37,16 @@ final class SealPlan {
   /** For the batches with rows of a closed bucket. A batch is stored whole or not at all. */
   final List<Command.DiscardAppend> refusals = new ArrayList<>();
 
+  final LostFiles lostFiles;
+
   private final TableView table;
   private final int outputRows;
   private final List<Entry> entries = new ArrayList<>();
   private final SortedSet<Long> buckets = new TreeSet<>();
 
-  /** {@code lost} has an object's key for each bucket whose rows cannot be checked. */
-  SealPlan(TableView table, Map<Long, String> lost, int outputRows) {
+  SealPlan(TableView table, LostFiles lostFiles, int outputRows) {
+    this.lostFiles = lostFiles;
+    Map<Long, String> lost = lostFiles.closedBuckets(table);
     this.table = table;
     this.outputRows = outputRows;
     List<Inbox.Append> mended = mended(table, lost);
@@ -106,7 +109,7 @@ final class SealPlan {
     int count = 0;
     for (Entry entry : old.reversed()) {
       long own = entry.stored().summary().rows();
-      if (own > 2 * rows || rows + own > outputRows / MERGED_SHARE) {
+      if (lostFiles.contains(entry) || own > 2 * rows || rows + own > outputRows / MERGED_SHARE) {
         break;
       }
       rows += own;

@@ -103,7 +103,7 @@ public final class SealScheduler {
       return;
     }
     int outputRows = context.capacity().outputRows(table.schema());
-    var plan = new SealPlan(table, progress.lostFiles.closedBuckets(table), outputRows);
+    var plan = new SealPlan(table, progress.lostFiles, outputRows);
     if ((plan.appends.isEmpty() && plan.refusals.isEmpty()) || plan.isHeld()) {
       progress.busy = false;
       return;

@@ -1,6 +1,7 @@
 package io.varve.worker.unique;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Futures;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.Probe;
 import io.varve.schema.Slots;
@@ -82,8 +83,7 @@ final class SealTask {
     if (!inputs.isEmpty()) {
       steps.add(fetchAndSeal());
     }
-    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> steps.getLast());
+    return lastOf(steps);
   }
 
   private CompletableFuture<Outcome> fetchAndSeal() {
@@ -96,6 +96,13 @@ final class SealTask {
   }
 
   private CompletableFuture<Outcome> seal(Inputs fetched) {
+    List<Entry> lostAside =
+        (plan.reopened().isEmpty() ? plan.merged : inputs)
+            .stream().filter(fetched::isLost).toList();
+    if (!lostAside.isEmpty()) {
+      return CompletableFuture.completedFuture(lostAside)
+          .thenComposeAsync(this::keepClosed, context.loop());
+    }
     for (Entry input : inputs) {
       VarveException damage = fetched.damageOf(input);
       if (damage != null && fetched.isLost(input)) {
@@ -148,6 +155,22 @@ final class SealTask {
       writer.add(bucket, own, groups);
     });
     return writer.write();
+  }
+
+  private CompletableFuture<Outcome> keepClosed(List<Entry> lostAside) {
+    lostAside.forEach(plan.lostFiles::add);
+    if (plan.reopened().isEmpty()) {
+      // Their bucket is closed anyway, and they may be back by the time that it opens.
+      return CompletableFuture.completedFuture(new Outcome.Done(timeline.commit()));
+    }
+    return lastOf(
+        lostAside.stream()
+            .map(each -> context.settle(new Command.DiscardAppend(table.name(), each.origin())))
+            .toList());
+  }
+
+  private static CompletableFuture<Outcome> lastOf(List<CompletableFuture<Outcome>> steps) {
+    return Futures.allOf(steps).thenCompose(_ -> steps.getLast());
   }
 
   private CompletableFuture<Outcome> commit(

@@ -534,6 +534,29 @@ final class InboxRulesTest {
     assertThat(world.rows()).hasSize(20);
   }
 
+  @Test
+  void lostRowsThatWereSetAsideAreGivenUpOnlyOnceEachPartitionIsReset() {
+    startStream(2);
+    for (int partition = 0; partition < 2; partition++) {
+      FakeWriter writer = new FakeWriter(world, partition);
+      writer.read(H, 10);
+      writer.commit();
+      world.done(sealThatClosesTheHour());
+    }
+
+    loseTheFirstAppend();
+    world.restart();
+    assertThat(new FakeWriter(world, 0).readOffset()).isEqualTo(10);
+    world.done(new Command.ResetStream(world.request(), TABLE, World.STREAM, Map.of(1, 0L)));
+    assertThat(world.table().inbox().entries()).hasSize(2);
+    world.done(new Command.ResetStream(world.request(), TABLE, World.STREAM, Map.of(0, 0L)));
+
+    world.done(sealThatOpensTheHour());
+    assertThat(world.rows()).hasSize(10);
+    assertThat(world.offsets()).isEqualTo(Map.of(0, 0L, 1, 0L));
+    assertOnlyNeededFilesStay();
+  }
+
   private Command.Seal sealThatClosesTheHour() {
     long now = world.follower.commit();
     var closed = List.of(new Command.Closed(H, "data/1-1", 0));
