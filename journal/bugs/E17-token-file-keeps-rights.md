@@ -16,6 +16,8 @@ One fault is known to be safe: wrong commas, which carry no meaning in JSON. Suc
 | Wait longer than a second | A removed token would live that much longer than the manual says. |
 | Answer 503, so that clients try again | Avatica's HTTP client repeats a 503 in a loop, so JDBC clients would hang and flood the router. |
 
+A tester then stalled the readings for 8 s with an unclosed string of 20,000 quotes, since the search for commas began again at each. It now takes such a string whole.
+
 **Test.** `TokenReloaderTest`, and `TenantsTest.tokensChangeWithoutARestart` on real processes.
 
 **Cost.** Any other typo, any typo in a UTF-16 file, or a save that takes over half a second, stops a node's clients and its metrics until the file is whole. No restart is needed, and nothing that was acknowledged is lost.

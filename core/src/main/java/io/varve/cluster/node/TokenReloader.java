@@ -26,9 +26,12 @@ import org.slf4j.LoggerFactory;
 final class TokenReloader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TokenReloader.class);
 
-  /** The end of a value, with its commas and the start of any next value. Or a stray comma. */
+  /**
+   * The end of a value, with its commas and the start of any next value. Or a stray comma. An
+   * unclosed string matches too, or each quote in it would start a new search.
+   */
   private static final Pattern COMMAS =
-      Pattern.compile("(\"(?:[^\"\\\\]++|\\\\.)*+\"|[]}])[\\s,]*+(?=([\"\\[{])?)|,");
+      Pattern.compile("(\"(?:[^\"\\\\]++|\\\\.)*+\"?|[]}])[\\s,]*+(?=([\"\\[{])?)|,");
 
   private final Path path;
   private final Tokens tokens;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +62,13 @@ final class TokenReloaderTest {
     Path file = folder.resolve(Secrets.TOKENS);
     Files.writeString(file, Files.readString(file).replace("write", "read"));
     assertThat(grantsAfterAReading()).isFalse();
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anUnclosedStringFullOfQuotesDoesNotStallTheReadings() throws IOException {
+    write("{'" + "\\'".repeat(500_000));
+    assertSuspendedUntilMended();
   }
 
   @Test
