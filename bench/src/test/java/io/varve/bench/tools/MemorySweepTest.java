@@ -55,7 +55,7 @@ final class MemorySweepTest {
   private static final int BATCH_BYTES = 16 << 20;
   private static final int TEXT_BATCHES = 8;
 
-  private static final Map<String, String> LEAST_HEAPS =
+  static final Map<String, String> LEAST_HEAPS =
       Map.of(
           "VARVE_JAVA_OPTS", "-XX:ActiveProcessorCount=4",
           "VARVE_JAVA_OPTS_META", "-Xmx384m",
