@@ -19,8 +19,8 @@ charged nowhere. And a scan measured itself only between batches, while one batc
 Charging caches like groups was the other option. It would refuse queries that need little without them, and whether a record is rejected would depend on
 what a writer had seen before.
 
-**Test.** `RegistrySweepTest` runs queries in a JVM with a small heap. It has fixed cases, and a seeded sample of cases made from the registries of functions,
-aggregates and types. Its program `Sweep` runs all of those if it gets no argument.
+**Test.** `ManyCallsTest` runs fixed queries in a JVM with a small heap. `RegistrySweepTest` takes a seeded sample of cases made from the registries of functions,
+aggregates and types. It began in that JVM, and now tries them on a cluster, as queries, jobs, exports and derived columns.
 
 **What the first attempt missed.** The sweep ran out of memory in `KeptStrings`, where each text column of a result had a table as long as the scan's whole pool
 (N1400), and then in `RowCollector`, where 800 computed text columns grew unchecked for several batches (N1401).
@@ -28,4 +28,5 @@ aggregates and types. Its program `Sweep` runs all of those if it gets no argume
 **Cost.** A group with a default quantile sketch counts 2,000 bytes instead of 400, so such queries are refused sooner. Calls without room for a cache are slower.
 The time was not measured.
 
-**Not covered.** The sweep runs queries only, in one JVM. Rows that a job's scan streams are still measured only between batches.
+**Not covered.** The whole sweep would take hours on four cores. 380 of its trials have run, and killed no node. Many jobs among them were cancelled after 3 to 8 s. It has no streams, and calls that need a constant are only refused.
+[C44](C44-wide-export-kills-a-worker.md) and [C45](C45-many-terms-kill-a-worker.md) were found without it.

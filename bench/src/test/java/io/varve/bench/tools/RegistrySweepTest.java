@@ -45,8 +45,8 @@ import tools.jackson.databind.JsonNode;
  * Tries each {@link SweepCase} in each way, on the least heaps that the manual allows. No node
  * dies, and a light query is answered meanwhile.
  *
- * <p>It takes a sample of some thousands of trials. {@code -Dsweep.trials} sets its size, {@code -Dsweep.seed} its order, and
- * {@code -Dsweep.only} a pattern for the trials' names.
+ * <p>It takes a sample of some thousands of trials. {@code -Dsweep.trials} sets its size, {@code
+ * -Dsweep.seed} its order, and {@code -Dsweep.only} a pattern for the trials' names.
  */
 @Timeout(600)
 final class RegistrySweepTest {
@@ -57,7 +57,7 @@ final class RegistrySweepTest {
   private static final Duration ENOUGH = Duration.ofSeconds(Long.getLong("sweep.seconds", 4));
 
   private static final int MAX_EXPR_CHARS = 16_384;
-private static final int MAX_NEW_COLUMNS = 992;
+  private static final int MAX_NEW_COLUMNS = 992;
   private static final List<String> NAMES = List.of("id", "x", "flag", "s", "tags", "ids", "doc");
   private static final List<String> TYPES =
       List.of("long", "double", "boolean", "string", "string[]", "long[]", "json", "timestamp");
@@ -196,7 +196,9 @@ private static final int MAX_NEW_COLUMNS = 992;
 
   private static String replace(String table, SweepCase of) {
     int calls = Math.min(of.calls(), MAX_NEW_COLUMNS);
-define(table, IntStream.range(0, calls).mapToObj(i -> Map.of("name", "c" + i, "type", "string")))
+    define(
+            table,
+            IntStream.range(0, calls).mapToObj(i -> Map.of("name", "c" + i, "type", "string")))
         .orThrow();
     String sql =
         "REPLACE INTO %s OVERWRITE ALL SELECT %s AS __time, %s FROM %s"

@@ -42,18 +42,18 @@ record SweepCase(String call, int calls, String from, boolean aggregates) {
       }
     }
     TreeSet<String> aggregates = new TreeSet<>();
-List<SweepCase> cases = new ArrayList<>();
+    List<SweepCase> cases = new ArrayList<>();
     Stream.concat(
             Stream.of(ColumnType.values()).map(SweepCase::columnOf),
             Stream.of(Nested.values()).map(SweepCase::columnOf))
         .forEach(column -> {
           functions.add("CAST(" + column + " AS VARCHAR) || '#'");
           cases.add(new SweepCase(column, 4_096, "many", false));
-for (Aggregate.Kind kind : Aggregate.Kind.values()) {
+          for (Aggregate.Kind kind : Aggregate.Kind.values()) {
             aggregates.add(callOf(kind).replace("?", column) + " FILTER (WHERE id <> # + 1)");
           }
         });
-    
+
     for (String call : functions) {
       Stream.of("large_row", "many", "long_texts")
           .forEach(from -> cases.add(new SweepCase(call, 800, from, false)));
@@ -68,7 +68,8 @@ for (Aggregate.Kind kind : Aggregate.Kind.values()) {
         cases.add(new SweepCase(call, 600, from, true));
       }
     }
-    String terms = "(SELECT __time, ABS(x + 1) + ABS(x + 2) AS x FROM ".repeat(12) + "many" + ")".repeat(12);
+    String terms =
+        "(SELECT __time, ABS(x + 1) + ABS(x + 2) AS x FROM ".repeat(12) + "many" + ")".repeat(12);
     cases.add(new SweepCase("SUM(x + #)", 8, terms, true));
     return cases;
   }
