@@ -68,7 +68,7 @@ final class RegistrySweepTest {
   private static int serial;
 
   /** The last five are derived columns, by how their rows come. */
-  private enum Way {
+  enum Way {
     QUERY,
     JOB,
     EXPORT,
@@ -83,7 +83,7 @@ final class RegistrySweepTest {
     }
   }
 
-  private record Trial(Way way, SweepCase of) {}
+  record Trial(Way way, SweepCase of) {}
 
   @BeforeAll
   static void up(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
