@@ -37,5 +37,5 @@ Stored rows meet no expression and no filter. Everything else that is known abou
 
 - CSV and NDJSON exports of plain tables gain a field, and the mark is text.
 - `writer.append` and `worker.part` gain a byte in protocol 5. An older node would ignore `rows`, so requests with it get 409 until the upgrade is finalized. The commands read local files themselves, and need no wait.
-- A replace of events that the filter drops needs `rows`, if the table has no unstored column by which to know them.
+- A replace of events that the filter drops needs `rows`, if the table has no unstored column by which to know them. A backfill needs it only if its interval has rows that the filter would drop.
 - A batch's first row is parsed twice.

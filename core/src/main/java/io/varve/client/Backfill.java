@@ -265,6 +265,9 @@ public record Backfill(
     OptionalLong hidden = guards(lock).hiddenRows();
     guards(lock)
         .requireNothingLost(batches.survey(), allowed, column -> hiddenValues(lock, column));
+    TableQueries locked = new TableQueries(api, table, lock.context());
+    batches.survey().doubtedRows().map(Filter.of(lock.interval())::and)
+        .ifPresent(doubted -> guards(lock).requireNoneFiltered(() -> locked.count(doubted)));
     batches.warnOfGaps(output);
     LongAdder rows = new LongAdder();
     int parts;

@@ -169,7 +169,7 @@ final class FileBatches {
           file,
           partitioned.contains(file) ? Partitions.in(file.toString()) : Partitions.NONE,
           schema,
-          provenance,
+          window.replaces() ? provenance.telling(survey.doubting(file.toString())) : provenance,
           window,
           width,
           held -> reading.narrow(readersBeside(held * files) / files),

@@ -106,6 +106,17 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
     }
   }
 
+  /** If the interval has no {@link FileSurvey#doubtedRows}, the dropped ones were events. */
+  public void requireNoneFiltered(LongSupplier doubtedRows) {
+    OptionalLong rows = ifReadable(doubtedRows);
+    if (!rows.equals(NONE)) {
+      throw VarveException.badInput(
+          Provenance.askingWhich(
+              "Nothing was replaced: 'where' would drop rows of the files, which may come from the table, as it has %s like them in %s"
+                  .formatted(described(rows), interval)));
+    }
+  }
+
   /** Rows that would go missing may be those of an export that was passed over. */
   public void requireNoNeedOf(@Nullable String passedOver, long newRows, Allowed allowed) {
     if (passedOver != null && !allowed.emptyFiles() && newRows < hiddenRows().orElse(0)) {

@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
@@ -22,10 +23,11 @@ public final class FileSurvey {
    * What a file, or a part of one, turned out to hold. It has rows exactly if it fills the time.
    *
    * @param filtered whether the table's filter dropped any of its rows
+   * @param doubted whether one of those may have come from the table
    */
-  public record Findings(String file, Set<Integer> named, Set<Integer> filled, boolean filtered) {
+  public record Findings(String file, Set<Integer> named, Set<Integer> filled, boolean filtered, boolean doubted) {
     public static Findings none(String file) {
-      return new Findings(file, Set.of(), Set.of(), false);
+      return new Findings(file, Set.of(), Set.of(), false, false);
     }
 
     public static Findings of(String file, RowFile.Rows slice) {
@@ -38,12 +40,12 @@ public final class FileSurvey {
                   IntStream.range(0, rows.rows()).anyMatch(row -> !rows.isNull(column, row)))
               .boxed()
               .collect(Collectors.toSet()),
-          slice.filtered());
+          slice.filtered(), false);
     }
 
     private Findings and(Findings other) {
       return new Findings(
-          file, union(named, other.named), union(filled, other.filled), filtered || other.filtered);
+          file, union(named, other.named), union(filled, other.filled), filtered || other.filtered, doubted || other.doubted);
     }
 
     private static Set<Integer> union(Set<Integer> one, Set<Integer> other) {
@@ -76,8 +78,26 @@ public final class FileSurvey {
               file,
               sets.computeIfAbsent(both.named(), set -> set),
               sets.computeIfAbsent(both.filled(), set -> set),
-              both.filtered());
+              both.filtered(), both.doubted());
         });
+  }
+
+  /** For {@link Provenance#onDoubtfulDrop}. */
+  public Runnable doubting(String file) {
+    AtomicBoolean noted = new AtomicBoolean();
+    return () -> {
+      if (!noted.get()) {
+        add(new Findings(file, Set.of(), Set.of(), true, true));
+        noted.set(true);
+      }
+    };
+  }
+
+  /** SQL that finds stored rows like those that were dropped in doubt, if any were. */
+  public Optional<String> doubtedRows() {
+    return Optional.ofNullable(schema.transform())
+        .filter(_ -> files.values().stream().anyMatch(Findings::doubted))
+        .map(transform -> "(" + transform.where() + "\n) IS NOT TRUE");
   }
 
   public List<Findings> findings() {

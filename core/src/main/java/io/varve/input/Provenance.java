@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param table the name of the table that takes the rows
  * @param said what the request says of them
+ * @param onDoubtfulDrop hears of a row that the filter drops though it may come from the table, for a
+ *     caller that can look whether the table has such rows. Without it, that row is refused.
  */
-public record Provenance(String table, @Nullable RowKind said) {
+public record Provenance(String table, @Nullable RowKind said, @Nullable Runnable onDoubtfulDrop) {
   /** For rows whose table no mark names. */
   public static final Provenance UNSAID = new Provenance("", null);
 
@@ -32,6 +34,14 @@ public record Provenance(String table, @Nullable RowKind said) {
     PRESUMED_EVENTS,
     /** Either is likely. A row is doubted unless it has a field that only events have. */
     UNKNOWN
+  }
+
+  public Provenance(String table, @Nullable RowKind said) {
+    this(table, said, null);
+  }
+
+  public Provenance telling(@Nullable Runnable listener) {
+    return new Provenance(table, said, listener);
   }
 
   /** The mark of a table's exports. */

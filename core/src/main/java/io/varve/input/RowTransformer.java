@@ -55,6 +55,7 @@ final class RowTransformer {
   private final IntConsumer onText;
   private final int mark;
   private final int[] inputs;
+  private final boolean filtersByUnstored;
 
   /** The unstored columns whose fields no row of the table has. */
   private final int[] onlyInEvents;
@@ -70,6 +71,7 @@ final class RowTransformer {
     int width = layout.names().size();
     var read = new TransformInputs(layout.table());
     inputs = read.ofAll().stream().toArray();
+    filtersByUnstored = read.ofWhere().nextSetBit(mark) >= 0;
     BitSet unstored = new BitSet();
     unstored.set(mark + 1, width);
     Map<String, Integer> fields = fieldsByWords();
@@ -164,7 +166,7 @@ final class RowTransformer {
           put(step.column, hasValue, evaluator);
         } else if (!hasValue || evaluator.value() == 0) {
           if (doubted) {
-            throw mayComeBack("'where' would drop it");
+            doubtDrop();
           }
           return false;
         }
@@ -180,6 +182,14 @@ final class RowTransformer {
       }
     }
     return true;
+  }
+
+  private void doubtDrop() {
+    Runnable listener = layout.provenance().onDoubtfulDrop();
+    if (listener == null || filtersByUnstored || markOfRow() != null) {
+      throw mayComeBack("'where' would drop it");
+    }
+    listener.run();
   }
 
   private void requireFittingMark() {

@@ -40,6 +40,30 @@ final class LakeTest extends OnToolsCluster {
   }
 
   @Test
+  void eventsAreFilteredUnaskedUnlessTheIntervalHasRowsLikeTheDroppedOnes() throws Exception {
+    client.putTable(
+        "sifted",
+        """
+        {"time": {"field": "ts", "format": "millis"}, "columns": [{"name": "id", "type": "long"}],
+         "where": "id > 0 AND __time > TIMESTAMP '2020-01-01 00:00:00' -- no tests"}
+        """);
+    Files.createDirectories(dir.resolve("lake/sifted"));
+    ids("lake/sifted/a.csv", 3);
+    String hour = "--interval=" + INTERVAL;
+    List<String> sources = List.of("lake/sifted", uri("sifted"));
+    for (String source : sources) {
+      assertThat(varve("backfill", "sifted", source, hour, "--overwrite").succeeded()).contains("with 2 rows");
+    }
+
+    varve("backfill", "sifted", "lake/sifted", hour, "--overwrite", "--rows=stored").succeeded();
+    for (String source : sources) {
+      assertThat(varve("backfill", "sifted", source, hour, "--overwrite", "--again").failed())
+          .contains("1 row like them", "--rows");
+    }
+    assertThat(row(TOTALS + "sifted")).isEqualTo(totalsOf(3));
+  }
+
+  @Test
   void aLinkThatIsNamedLikeAPartitionGivesItsValue() throws Exception {
     createTable("linked", "millis");
     Files.createSymbolicLink(dir.resolve("name=DE"), Files.createDirectory(dir.resolve("plain")));

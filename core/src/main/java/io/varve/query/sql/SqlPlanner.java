@@ -224,7 +224,8 @@ public final class SqlPlanner {
     return planWithin(counts, table, interval, "TRUE", timeline);
   }
 
-  private static PlannedQuery planWithin(
+  /** Selects some outputs from the rows of an interval that pass a filter. */
+  public static PlannedQuery planWithin(
       String outputs, String table, Interval interval, String filter, Timeline timeline) {
     String sql =
         "SELECT %s FROM %s WHERE TIMESTAMP_TO_MILLIS(__time) >= ? AND TIMESTAMP_TO_MILLIS(__time) < ? AND (%s)"

@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.WorkerApi;
@@ -60,7 +61,8 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
               files.request().requireConsent(table, job.spec().interval());
               return read(peers, helpers)
                   .thenComposeAsync(
-                      _ -> requireNothingLost(hidden, table), context.jobs().executor());
+                      _ -> requireNothingLost(hidden, table), context.jobs().executor())
+.thenComposeAsync(_ -> requireNoneFiltered(hidden, table), context.jobs().executor());
             },
             context.loop());
   }
@@ -73,6 +75,25 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
     return new Sharing<>(context.loop(), peers, job.id(), this)
         .run(all, helpers, threads + 1)
         .thenRunAsync(files::requireUnchanged, context.jobs().executor());
+  }
+
+  private CompletableFuture<?> requireNoneFiltered(SubqueryRunner hidden, TableView table) {
+    String doubted = survey.doubtedRows().orElse(null);
+    if (doubted == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    Interval interval = job.spec().interval();
+    return hidden
+        .start(SqlPlanner.planWithin("COUNT(*)", table.name(), interval, doubted, hidden.tables()))
+        .handle((count, failure) -> {
+          BackfillRequest.guards(table, interval).requireNoneFiltered(() -> {
+            if (failure != null) {
+              throw VarveException.of(failure);
+            }
+            return count.get(0, 0);
+          });
+          return true;
+        });
   }
 
   /** The hidden rows are read only if a column would be left without values. */

@@ -144,7 +144,7 @@ public final class FileReader {
         RowFile.slice(
             part,
             schema,
-            provenance,
+            provenance.telling(window.replaces() ? survey.doubting(file.name()) : null),
             window,
             this,
             (slice, _) ->
