@@ -5,10 +5,13 @@
 **Cause.** The router looked only at finished jobs with the same URI. The command's records were only on its own disk.
 
 **Fix.** The router compares the number of files and bytes, whatever the folder, and refuses a repeat while the first job is unfinished. Only requests with `"again": false` are checked, which the command sends.
-A local backfill also leaves two marks in its table: one for the interval and its rows' values, and one for the number of rows that it left.
+A local backfill also leaves a mark in its table, for the interval and its rows' values.
+At first the mark followed the commit. A tester showed that the very run which needs a retry, one that missed its commit's answer, then left none. It now comes just before.
 
 **Not taken.** The figures of earlier jobs would need no marks, but cannot tell a repeat from a correction of strings.
 
-**Left.** Marks last 7 days, and follow the commit. A command that dies between the two is known only to its own state folder.
+**Left.** Marks last 7 days. If the commit never follows its mark, a later run needs `--again`.
 
-**Test.** `BackfillRerunsTest.aLakeBackfillIsKnownWhileItRunsAndOnceItsFolderHasMoved` and `aRepeatedBackfillIsKnownWithItsFilesInAnotherOrderOrPlace`. **Cost.** Two commits and remembered producers for each local backfill. Corrected lake files of exactly the old size need `--again` if the interval's rows have changed in number.
+**Still open (N1425).** A local backfill and a lake backfill of the same folder share no record. One knows its files by their rows, and the other by their sizes.
+
+**Test.** `BackfillRerunsTest.aLakeBackfillIsKnownWhileItRunsAndOnceItsFolderHasMoved` and `aRepeatedBackfillIsKnownWithItsFilesInAnotherOrderOrPlace`. **Cost.** A commit and a remembered producer for each local backfill of an interval, which therefore waits for a writer. Corrected lake files of exactly the old size need `--again` if the interval's rows have changed in number.

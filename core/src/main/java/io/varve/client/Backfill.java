@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,14 +38,12 @@ import org.jspecify.annotations.Nullable;
  * Replaces an interval's rows with those of files, all at once.
  *
  * @param partitioned those of the files that were found in a folder
- * @param passedOver a file of a read token's export that lies among those
  */
 public record Backfill(
     Api api,
     String table,
     List<Path> files,
     Set<Path> partitioned,
-    @Nullable String passedOver,
     @Nullable RowKind kind,
     BackfillGuards.Allowed allowed,
     int parallel,
@@ -66,22 +66,21 @@ public record Backfill(
       Api api,
       String table,
       List<Path> named,
+      boolean skipReaders,
       @Nullable RowKind kind,
       BackfillGuards.Allowed allowed,
       int parallel,
       Output output) {
     List<Path> files = new ArrayList<>();
     Set<Path> partitioned = new LinkedHashSet<>();
-    String passedOver = null;
     for (Path path : named) {
       if (Files.isDirectory(path)) {
         Path folder = Disk.at(path, path::toRealPath);
         Path base = withItsPartitions(path, folder);
         DataFiles.Found inside =
             DataFiles.in(place -> LakeFolder.local(Path.of(place)), folder.toString());
-        if (inside.passedOver() != null) {
-          passedOver = inside.passedOver();
-          output.note("Warning: a read token's export is not read, such as " + passedOver + ".");
+        if (!skipReaders) {
+          inside.requireNonePassedOver(BackfillGuards.Advice.COMMAND);
         }
         List<Path> found = inside.files().stream().map(file -> base.resolve(file.name())).toList();
         files.addAll(found);
@@ -90,8 +89,7 @@ public record Backfill(
         files.add(path);
       }
     }
-    return new Backfill(
-        api, table, files, partitioned, passedOver, kind, allowed, parallel, output);
+    return new Backfill(api, table, files, partitioned, kind, allowed, parallel, output);
   }
 
   /** A folder's real path, unless a link on the way to it is named like a partition. */
@@ -120,7 +118,7 @@ public record Backfill(
         begin(lock.toString(), batches, log);
       }
       if (lock.isHeld(api)) {
-        replace(lock, batches, checked, log);
+        replace(lock, batches, log, checked::requireUnchanged);
       } else {
         explainEnd(lock, batches, log);
       }
@@ -148,7 +146,7 @@ public record Backfill(
             now.id(),
             new EarlierBackfills.Given(
                 paths, FileBatches.size(files), bytes, rows, values.value()));
-    // These say the same to a machine that lacks the records.
+    // For a machine that lacks the records. It precedes the commit, whose answer may be missed.
     var marks = new Marks(api, table, batches);
     String mark = "backfill-" + Disk.digestOf(interval, rows, values.value());
     Path lockFile = stateOf.apply(paths.stream().sorted().toList());
@@ -177,16 +175,22 @@ public record Backfill(
           guards(lock).requireNoRows();
         }
         if (!consent.again()) {
-          earlier.rowsLeft().ifPresent(guards(lock)::requireUnchanged);
-          if (marks.has(mark)) {
-            guards(lock)
-                .requireUnchanged(count -> marks.has(mark + "-" + count), "another number of rows");
+          OptionalLong left = earlier.rowsLeft();
+          // A resumed run has passed this check, and may have set the mark itself.
+          if (left.isEmpty() && log.batches() == 0 && marks.has(mark)) {
+            left =
+                OptionalLong.of(
+                    storedRows(
+                        job -> interval.toString().equals(job.get("interval").textOrNull()), rows));
           }
+          left.ifPresent(guards(lock)::requireUnchanged);
         }
-        long stored = replace(lock, batches, checked, log);
-        earlier.note(stored);
-        marks.set(mark + "-" + stored);
-        marks.set(mark);
+        Runnable beforeCommit =
+            () -> {
+              checked.requireUnchanged();
+              marks.set(mark);
+            };
+        earlier.note(replace(lock, batches, log, beforeCommit));
       } catch (VarveException failure) {
         if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus() && lock.isHeld(api)) {
           Lock.release(api, lock.id());
@@ -202,6 +206,11 @@ public record Backfill(
    * A unique table drops repeats, and only the job that has committed its replace knows how many.
    */
   private long storedRows(Lock lock, long sent) {
+    return storedRows(job -> job.get("statement").text().equals("COMMIT " + lock.id()), sent);
+  }
+
+  /** The same, of the latest such job that passes a test. */
+  private long storedRows(Predicate<Json> meant, long sent) {
     if (!api.schema(table).hasIdentity()) {
       return sent;
     }
@@ -210,9 +219,10 @@ public record Backfill(
         .get("jobs")
         .list()
         .stream()
-        .filter(job -> ("COMMIT " + lock.id()).equals(job.get("statement").textOrNull()))
-        .mapToLong(job -> job.get("after").get("rows").number())
-        .findFirst()
+        .filter(job -> String.valueOf(job.get("statement").textOrNull()).startsWith("COMMIT "))
+        .filter(meant)
+        .max(Comparator.comparingLong(job -> job.get("id").number()))
+        .map(job -> job.get("after").get("rows").number())
         .orElse(sent);
   }
 
@@ -261,12 +271,15 @@ public record Backfill(
   }
 
   /** Gives the number of rows that were stored. */
-  private long replace(Lock lock, FileBatches batches, FileStamps checked, SentLog log) {
+  private long replace(Lock lock, FileBatches batches, SentLog log, Runnable beforeCommit) {
     OptionalLong hidden = guards(lock).hiddenRows();
     guards(lock)
         .requireNothingLost(batches.survey(), allowed, column -> hiddenValues(lock, column));
     TableQueries locked = new TableQueries(api, table, lock.context());
-    batches.survey().doubtedRows().map(Filter.of(lock.interval())::and)
+    batches
+        .survey()
+        .doubtedRows()
+        .map(Filter.of(lock.interval())::and)
         .ifPresent(doubted -> guards(lock).requireNoneFiltered(() -> locked.count(doubted)));
     batches.warnOfGaps(output);
     LongAdder rows = new LongAdder();
@@ -291,8 +304,7 @@ public record Backfill(
                   }));
       sending.finish();
     }
-    checked.requireUnchanged();
-    guards(lock).requireNoNeedOf(passedOver, rows.sum(), allowed);
+    beforeCommit.run();
     long commit = commit(lock, parts);
     long stored = storedRows(lock, rows.sum());
     output.result(

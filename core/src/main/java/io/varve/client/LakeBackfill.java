@@ -21,6 +21,7 @@ public record LakeBackfill(
     Api api,
     String table,
     String uri,
+    boolean skipReaders,
     @Nullable RowKind rows,
     BackfillGuards.Allowed allowed,
     Output output) {
@@ -55,6 +56,9 @@ public record LakeBackfill(
   private void run(Map<String, ?> target) {
     Map<String, Object> request = new HashMap<>(target);
     request.put("uri", uri);
+    if (skipReaders) {
+      request.put("skipReaders", true);
+    }
     if (rows != null) {
       request.put("rows", rows.spelling());
     }

@@ -7,10 +7,8 @@ import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a backfill that would lose what its user may not mean to lose, in a command or in a job.
@@ -28,22 +26,27 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
     COMMAND(
         "Start from 'varve export --lock' and give its --lock file, or give --overwrite",
         "--again",
+        "--skip-readers",
         "--allow-empty",
         "--allow-null %s"),
     REQUEST(
         "Take a lock, cut the files at its positions and give it as \"replace\", or give \"overwrite\": true",
         "\"again\": true",
+        "\"skipReaders\": true",
         "\"allowEmpty\": true",
         "\"allowNull\": [\"%s\"]");
 
     private final String overwrite;
     private final String again;
+    final String skipReaders;
     private final String allowEmpty;
     private final String allowNull;
 
-    Advice(String overwrite, String again, String allowEmpty, String allowNull) {
+    Advice(
+        String overwrite, String again, String skipReaders, String allowEmpty, String allowNull) {
       this.overwrite = overwrite;
       this.again = again;
+      this.skipReaders = skipReaders;
       this.allowEmpty = allowEmpty;
       this.allowNull = allowNull;
     }
@@ -53,6 +56,7 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
       return message
           .replace(REQUEST.overwrite, COMMAND.overwrite)
           .replace(REQUEST.again, COMMAND.again)
+          .replace(REQUEST.skipReaders, COMMAND.skipReaders)
           .replace(REQUEST.allowEmpty, COMMAND.allowEmpty)
           .replaceFirst("\"allowNull\": \\[\"(.*)\"]$", COMMAND.allowNull.formatted("$1"));
     }
@@ -92,17 +96,12 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
 
   /** A repeat, as by a script that missed the first answer, must not undo what came after. */
   public void requireUnchanged(long rowsThen) {
-    requireUnchanged(rows -> rows == rowsThen, Texts.rows(rowsThen));
-  }
-
-  /** The same, where a number can only be tested for whether it is the one that was left. */
-  public void requireUnchanged(LongPredicate wasLeft, String left) {
     OptionalLong rows = hiddenRows();
-    if (rows.isPresent() && !wasLeft.test(rows.getAsLong())) {
+    if (rows.isPresent() && rows.getAsLong() != rowsThen) {
       throw new VarveException(
           ErrorCode.CONFLICT,
           "Nothing was replaced: an earlier backfill of these files left %s in %s, and %s has %s there now. To discard the changes since, give %s"
-              .formatted(left, interval, table, described(rows), advice.again));
+              .formatted(Texts.rows(rowsThen), interval, table, described(rows), advice.again));
     }
   }
 
@@ -114,15 +113,6 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
           Provenance.askingWhich(
               "Nothing was replaced: 'where' would drop rows of the files, which may come from the table, as it has %s like them in %s"
                   .formatted(described(rows), interval)));
-    }
-  }
-
-  /** Rows that would go missing may be those of an export that was passed over. */
-  public void requireNoNeedOf(@Nullable String passedOver, long newRows, Allowed allowed) {
-    if (passedOver != null && !allowed.emptyFiles() && newRows < hiddenRows().orElse(0)) {
-      throw VarveException.badInput(
-          "Nothing was replaced: %s is not read, as it was exported with a token that may not write, and the other files may lack its rows. If that is meant, give %s"
-              .formatted(passedOver, advice.allowEmpty));
     }
   }
 

@@ -75,9 +75,18 @@ public final class DataFiles {
   /**
    * What a backfill reads.
    *
-   * @param passedOver a file of a read token's export, if any lies among them
+   * @param passedOver a file of a reader's export, if any lies among them
    */
-  public record Found(List<LakeFolder.Version> files, @Nullable String passedOver) {}
+  public record Found(List<LakeFolder.Version> files, @Nullable String passedOver) {
+    /** Only the user knows whether the rows of that export were meant to go back. */
+    public void requireNonePassedOver(BackfillGuards.Advice advice) {
+      if (passedOver != null) {
+        throw VarveException.badInput(
+            "%s was exported with a token that may not write, so its rows may be invented. Move it away or, to read only the other files, give %s"
+                .formatted(passedOver, advice.skipReaders));
+      }
+    }
+  }
 
   private DataFiles() {}
 
@@ -124,7 +133,7 @@ public final class DataFiles {
       paths.forEach(ReadersFiles::requireOther);
       throw VarveException.badInput("There is no file of rows at or under " + folder.uri());
     }
-    return new Found(data, ReadersFiles.firstOfAReadToken(paths));
+    return new Found(data, paths.stream().filter(ReadersFiles::isPart).findFirst().orElse(null));
   }
 
   /** A URI may name one file, through a link or with escapes. */

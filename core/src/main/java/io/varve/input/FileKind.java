@@ -13,7 +13,9 @@ enum FileKind {
   /** What a writer keeps only until it has finished. */
   UNFINISHED,
 
-  /** A format's ending with something unknown after it, as copies have that are on their way. */
+  /**
+   * A format's ending and then a word or a random tag, as on a backup or a copy that is on its way.
+   */
   SUFFIXED,
 
   /** Nothing known, under a name that Hadoop's readers would read. */
@@ -28,7 +30,8 @@ enum FileKind {
   private static final String ENDING =
       "\\.(parquet|parq|pqt|pq|csv|tsv|txt|json|jsonl|ndjson|log|gz|gzip)";
 
-  private static final Pattern WITH_SUFFIX = Pattern.compile("(?is).*" + ENDING + "[^a-z].*");
+  private static final Pattern WITH_SUFFIX =
+      Pattern.compile("(?is).*" + ENDING + "(~|_?\\.([a-z]+|\\p{XDigit}{8}))");
 
   /**
    * A format's ending, perhaps before the number or date of a shard or a rotation. Hive, Flink and

@@ -1,6 +1,5 @@
 package io.varve.input;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,7 +25,8 @@ public final class FileSurvey {
    * @param filtered whether the table's filter dropped any of its rows
    * @param doubted whether one of those may have come from the table
    */
-  public record Findings(String file, Set<Integer> named, Set<Integer> filled, boolean filtered, boolean doubted) {
+  public record Findings(
+      String file, Set<Integer> named, Set<Integer> filled, boolean filtered, boolean doubted) {
     public static Findings none(String file) {
       return new Findings(file, Set.of(), Set.of(), false, false);
     }
@@ -40,12 +41,17 @@ public final class FileSurvey {
                   IntStream.range(0, rows.rows()).anyMatch(row -> !rows.isNull(column, row)))
               .boxed()
               .collect(Collectors.toSet()),
-          slice.filtered(), false);
+          slice.filtered(),
+          false);
     }
 
     private Findings and(Findings other) {
       return new Findings(
-          file, union(named, other.named), union(filled, other.filled), filtered || other.filtered, doubted || other.doubted);
+          file,
+          union(named, other.named),
+          union(filled, other.filled),
+          filtered || other.filtered,
+          doubted || other.doubted);
     }
 
     private static Set<Integer> union(Set<Integer> one, Set<Integer> other) {
@@ -78,7 +84,8 @@ public final class FileSurvey {
               file,
               sets.computeIfAbsent(both.named(), set -> set),
               sets.computeIfAbsent(both.filled(), set -> set),
-              both.filtered(), both.doubted());
+              both.filtered(),
+              both.doubted());
         });
   }
 

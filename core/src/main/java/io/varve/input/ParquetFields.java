@@ -56,7 +56,10 @@ final class ParquetFields {
       mark = Boolean.toString(true);
     }
     return new InputLayout.Request(
-            table, ofATable ? request.provenance().telling(null) : request.provenance(), mark, request.mayComeBack() || ofATable)
+            table,
+            ofATable ? request.provenance().telling(null) : request.provenance(),
+            mark,
+            request.mayComeBack() || ofATable)
         .layOut(firstMark(table));
   }
 

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param table the name of the table that takes the rows
  * @param said what the request says of them
- * @param onDoubtfulDrop hears of a row that the filter drops though it may come from the table, for a
- *     caller that can look whether the table has such rows. Without it, that row is refused.
+ * @param onDoubtfulDrop hears of a row that the filter drops though it may come from the table, for
+ *     a caller that can look whether the table has such rows. Without it, that row is refused.
  */
 public record Provenance(String table, @Nullable RowKind said, @Nullable Runnable onDoubtfulDrop) {
   /** For rows whose table no mark names. */

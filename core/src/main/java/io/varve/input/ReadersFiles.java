@@ -6,18 +6,14 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Knows the exports of tokens that may not write, by their files' names. Such a token can export to
- * any empty folder, so its files must neither add rows to a backfill nor stop it.
+ * any empty folder, so its files must never add rows to a backfill.
  */
 public final class ReadersFiles {
   /** Begins the id of such an export. */
   public static final String BY_A_READER = "r";
-
-  /** Begins that of a tenant's, except up to release 0.4.0. */
-  public static final String BY_A_TENANT = BY_A_READER + "t";
 
   /** A directory lists the drafts in its subfolders as files. */
   private static final Pattern DRAFT =
@@ -51,20 +47,8 @@ public final class ReadersFiles {
   }
 
   static boolean isPart(String path) {
-    return isBy(BY_A_READER, path);
-  }
-
-  /** A tenant sees only some rows, but a read token's export may be meant to go back. */
-  static @Nullable String firstOfAReadToken(Collection<String> paths) {
-    return paths.stream()
-        .filter(path -> isPart(path) && !isBy(BY_A_TENANT, path))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private static boolean isBy(String start, String path) {
     Exported part = Exported.of(published(path));
-    return part != null && part.export().startsWith(start);
+    return part != null && part.export().startsWith(BY_A_READER);
   }
 
   /** For a file that is named by itself, or that is all there is. */

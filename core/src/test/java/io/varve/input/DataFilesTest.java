@@ -142,6 +142,16 @@ final class DataFilesTest {
     assertThatThrownBy(() -> DataFiles.toAppend(_ -> folder, "lake")).hasMessageContaining(name);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"a.csv0000_part_00", "a.log.web01", "a.log.b+0+0.bin", "a.log.2027-01-05T10:00Z"})
+  void itReadsShardsAndRotatedLogs(String name) {
+    MemoryLake.Folder folder = new MemoryLake().open("lake");
+    folder.put(name, new byte[1]);
+
+    assertThat(DataFiles.toAppend(_ -> folder, "lake").files()).hasSize(1);
+  }
+
   @Test
   void aManifestBindsWhateverLiesBesideIt() {
     MemoryLake.Folder folder = new MemoryLake().open("lake");
@@ -277,8 +287,8 @@ final class DataFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', r1f", "x/, r1f", "'', rt1f", "'a\nb/c/', rt1f", "beam-temp-1/, rt1f"})
-  void aReadersExportIsNeverReadAndStopsNoOtherFile(String place, String id) {
+  @CsvSource({"'', r1f", "x/, r1f", "'a\nb/c/', r1f", "beam-temp-1/, r1f"})
+  void aReadersExportIsNeverReadAndCanBePassedOver(String place, String id) {
     MemoryLake.Folder folder = new MemoryLake().open("lake");
     var export = new DataFiles.Exported("", id, 7);
     String part = export.name(2, 0);
@@ -294,7 +304,8 @@ final class DataFilesTest {
     for (DataFiles.Found found :
         List.of(DataFiles.in(_ -> folder, "lake"), DataFiles.toAppend(_ -> folder, "lake"))) {
       assertThat(found.files()).extracting(LakeFolder.Version::name).containsExactly("a.csv");
-      assertThat(found.passedOver() == null).isEqualTo(id.startsWith(ReadersFiles.BY_A_TENANT));
+      assertThatThrownBy(() -> found.requireNonePassedOver(BackfillGuards.Advice.REQUEST))
+          .hasMessageContainingAll("may not write", "skipReaders");
     }
   }
 

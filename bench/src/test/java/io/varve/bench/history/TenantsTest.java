@@ -21,8 +21,6 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -319,7 +317,7 @@ class TenantsTest {
   }
 
   @Test
-  void aReadersExportNeitherFeedsNorStopsABackfill() throws IOException {
+  void aReadersExportFeedsNoBackfill() throws IOException {
     String sql = "SELECT __time, 777 AS k FROM names";
     for (String place : List.of("_delta_log", "t/_temporary/0", "t/manifest.json")) {
       assertThat(export(sql, lake.resolve(place)).status()).isEqualTo(403);
@@ -329,21 +327,10 @@ class TenantsTest {
     assertThat(ended(export(sql, day))).contains("succeeded");
     assertThat(backfill(day, "").body()).contains("may not write");
 
-    String row = Clicks.START + ",1,a\n";
-    Files.writeString(day.resolve("a.csv"), "ts,k,v\n" + row.repeat(3));
-    assertThat(ended(backfill(day, ""))).contains("succeeded");
-    String overwrite =
-        ", \"interval\": \"%s/P1D\", \"overwrite\": true"
-            .formatted(Instant.ofEpochMilli(Clicks.START).truncatedTo(ChronoUnit.DAYS));
-    Files.writeString(day.resolve("a.csv"), "ts,k,v\n" + row.repeat(2));
-    assertThat(ended(backfill(day, overwrite))).contains("succeeded");
+    Files.writeString(day.resolve("a.csv"), "ts,k,v\n" + Clicks.START + ",1,a\n");
+    assertThat(backfill(day, "").body()).contains("skipReaders");
     assertThat(ended(export("analyst", sql, day.resolve("x")))).contains("succeeded");
-    assertThat(ended(backfill(day, overwrite))).contains("succeeded");
-
-    // The row that is missing now may be in the read token's export.
-    Files.writeString(day.resolve("a.csv"), "ts,k,v\n" + row);
-    assertThat(ended(backfill(day, overwrite))).contains("may lack its rows");
-    assertThat(ended(backfill(day, overwrite + ", \"allowEmpty\": true"))).contains("succeeded");
+    assertThat(ended(backfill(day, ", \"skipReaders\": true"))).contains("succeeded");
     assertThat(column(admin, "SELECT k AS x FROM fed")).isEqualTo("1");
     admin.send("DELETE", "/v1/tables/fed", "").orThrow();
   }

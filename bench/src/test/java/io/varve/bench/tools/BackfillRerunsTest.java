@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
 import io.varve.bench.rig.Processes;
+import io.varve.known.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -163,5 +164,20 @@ final class BackfillRerunsTest extends Reruns {
         .contains("lossy.csv was loaded before");
     varve("load", "lossy", "lossy.csv", "--as=again").succeeded();
     assertThat(row("SELECT COUNT(*) FROM lossy")).isEqualTo("12");
+  }
+
+  @Test
+  @KnownBug(id = "N1425", failsWith = "the same folder by its URI")
+  void aLocalBackfillIsKnownWhenTheLakeRepeatsIt() throws Exception {
+    createTable("crossed", "millis");
+    Path folder = Files.createDirectories(dir.resolve("lake/crossed"));
+    ids("lake/crossed/a.csv", 3);
+    String hour = "--interval=" + INTERVAL;
+    varve("backfill", "crossed", folder.toString(), hour).succeeded();
+    client.append("crossed", "{\"ts\": " + HOUR + "}");
+
+    assertThat(varve("backfill", "crossed", folder.toUri().toString(), hour, "--overwrite").exit())
+        .as("the same folder by its URI")
+        .isNotZero();
   }
 }

@@ -52,7 +52,8 @@ final class LakeTest extends OnToolsCluster {
     String hour = "--interval=" + INTERVAL;
     List<String> sources = List.of("lake/sifted", uri("sifted"));
     for (String source : sources) {
-      assertThat(varve("backfill", "sifted", source, hour, "--overwrite").succeeded()).contains("with 2 rows");
+      assertThat(varve("backfill", "sifted", source, hour, "--overwrite").succeeded())
+          .contains("with 2 rows");
     }
 
     varve("backfill", "sifted", "lake/sifted", hour, "--overwrite", "--rows=stored").succeeded();

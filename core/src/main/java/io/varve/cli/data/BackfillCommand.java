@@ -54,6 +54,11 @@ public final class BackfillCommand implements Runnable {
   boolean allowEmpty;
 
   @Option(
+      names = "--skip-readers",
+      description = "Pass over the exports of tokens that may not write.")
+  boolean skipReaders;
+
+  @Option(
       names = "--allow-null",
       paramLabel = "COLUMN",
       split = ",",
@@ -74,6 +79,7 @@ public final class BackfillCommand implements Runnable {
               router.api(),
               upload.table,
               upload.paths(),
+              skipReaders,
               upload.rows,
               allowed,
               upload.parallel(),
@@ -85,6 +91,7 @@ public final class BackfillCommand implements Runnable {
               router.api(),
               upload.table,
               upload.files.getFirst(),
+              skipReaders,
               upload.rows,
               allowed,
               RouterOptions.output());

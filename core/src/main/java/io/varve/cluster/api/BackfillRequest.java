@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param rowsBefore how many rows the interval must have, or null for any number
  * @param keepsUnmatched whether a unique table's rows stay, unless the files restate them
  * @param rows what the request says of the files' rows
- * @param passedOver a file of a read token's export that lies among the files
  */
 public record BackfillRequest(
     String uri,
@@ -29,8 +28,7 @@ public record BackfillRequest(
     @Nullable Long rowsBefore,
     BackfillGuards.Allowed allowed,
     boolean keepsUnmatched,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Since(5) @Nullable RowKind rows,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Since(5) @Nullable String passedOver) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Since(5) @Nullable RowKind rows) {
   public BackfillRequest(
       String uri,
       List<LakeFolder.Version> files,
@@ -39,7 +37,7 @@ public record BackfillRequest(
       @Nullable Long rowsBefore,
       BackfillGuards.Allowed allowed,
       boolean keepsUnmatched) {
-    this(uri, files, millis, overwrite, rowsBefore, allowed, keepsUnmatched, null, null);
+    this(uri, files, millis, overwrite, rowsBefore, allowed, keepsUnmatched, null);
   }
 
   /** Checks what can be known before a file is read. */

@@ -59,10 +59,11 @@ record BackfillRoutes(
       @Nullable Boolean caughtUp,
       @Nullable String requestId,
       @Nullable Boolean dryRun,
+      @Nullable Boolean skipReaders,
       @Nullable String rows) {
     /** A request that was first sent to release 0.4.0 must still be known as the same. */
     String contents() {
-      return toString().replace(", rows=null]", "]");
+      return toString().replace(", skipReaders=null", "").replace(", rows=null]", "]");
     }
 
     boolean appends() {
@@ -162,11 +163,8 @@ record BackfillRoutes(
             ? DataFiles.toAppend(lake, asked.checkedUri())
             : DataFiles.in(lake, asked.checkedUri());
     List<LakeFolder.Version> files = found.files();
-    // An older worker would not compare the numbers of rows.
-    boolean compares = protocols.finalized() >= 5;
-    if (!compares && !asked.appends()) {
-      BackfillRequest.guards(table, interval)
-          .requireNoNeedOf(found.passedOver(), 0, asked.allowed());
+    if (!Boolean.TRUE.equals(asked.skipReaders())) {
+      found.requireNonePassedOver(BackfillGuards.Advice.REQUEST);
     }
     String sizes =
         String.format(
@@ -187,8 +185,7 @@ record BackfillRoutes(
                 : null,
             asked.allowed(),
             asked.keepsUnmatched(table.schema()),
-            RowKind.toPassOn(asked.rows(), protocols.finalized()),
-            compares ? found.passedOver() : null);
+            RowKind.toPassOn(asked.rows(), protocols.finalized()));
     request.requireConsent(table, interval);
     return new JobSpec(
             table.name(),

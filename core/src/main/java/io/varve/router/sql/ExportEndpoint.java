@@ -64,7 +64,8 @@ record ExportEndpoint(
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest body = http.json(SqlRequest.class);
     String id =
-        startOfId(http) + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+        (mayWrite(http) ? "" : ReadersFiles.BY_A_READER)
+            + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     var request =
         new ExportRequest(id, uriOf(body), body.toQuery(System.currentTimeMillis()), http.tenant());
     // Each tenant has ids of its own.
@@ -106,13 +107,6 @@ record ExportEndpoint(
 
   private static boolean mayWrite(HttpRequest http) {
     return http.access().includes(Access.WRITE);
-  }
-
-  private static String startOfId(HttpRequest http) {
-    if (mayWrite(http)) {
-      return "";
-    }
-    return http.tenant() == null ? ReadersFiles.BY_A_READER : ReadersFiles.BY_A_TENANT;
   }
 
   private static String uriOf(SqlRequest body) {

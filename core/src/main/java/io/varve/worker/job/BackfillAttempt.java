@@ -62,7 +62,8 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
               return read(peers, helpers)
                   .thenComposeAsync(
                       _ -> requireNothingLost(hidden, table), context.jobs().executor())
-.thenComposeAsync(_ -> requireNoneFiltered(hidden, table), context.jobs().executor());
+                  .thenComposeAsync(
+                      _ -> requireNoneFiltered(hidden, table), context.jobs().executor());
             },
             context.loop());
   }
@@ -86,12 +87,13 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
     return hidden
         .start(SqlPlanner.planWithin("COUNT(*)", table.name(), interval, doubted, hidden.tables()))
         .handle((count, failure) -> {
-          BackfillRequest.guards(table, interval).requireNoneFiltered(() -> {
-            if (failure != null) {
-              throw VarveException.of(failure);
-            }
-            return count.get(0, 0);
-          });
+          BackfillRequest.guards(table, interval)
+              .requireNoneFiltered(() -> {
+                if (failure != null) {
+                  throw VarveException.of(failure);
+                }
+                return count.get(0, 0);
+              });
           return true;
         });
   }
@@ -120,9 +122,8 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
             }
             return gap < 0 ? 0 : counts.get(gap, 0);
           };
-      BackfillGuards guards = BackfillRequest.guards(table, job.spec().interval());
-      guards.requireNothingLost(survey, allowed, values);
-      guards.requireNoNeedOf(files.request().passedOver(), staging.rows(), allowed);
+      BackfillRequest.guards(table, job.spec().interval())
+          .requireNothingLost(survey, allowed, values);
       return true;
     });
   }
