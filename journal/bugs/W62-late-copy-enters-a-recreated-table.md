@@ -21,9 +21,9 @@ but only if no copy can be in a lost writer and the client is still waiting.
 **The same mistake elsewhere.**
 
 - A job, a lock and a snapshot were checked against one table, waited up to 25 s for its streams, and then went to whichever table had the name. A `DELETE` could so run on the new table.
-  One wrapper, `ForTables`, now carries the ids for these, and for flushes, hand-overs, recalled batches and rollups. A field in each command would have needed the same check nine times.
+  One wrapper, `ForTables`, now carries the ids for these, and for flushes, hand-overs, recalled batches, rollups, and the leader's own changes of widths and tasks. A field in each command would have needed the same check nine times.
 - A change of a table or stream that was overtaken was tried again on the latest timeline. So a late drop or reset passed the very fence that was meant for it. It now gets 409 if the table is another.
-- The other commands name an origin, a task, a lock or a commit, which belongs to one table. `ScaleStream` and `SetWidth` stay as they are: the leader makes them from its own state, and they change no row.
+- The other commands name an origin, a task, a lock or a commit, which belongs to one table.
 
 **The first fix was not enough.** The tester's script passed once, and we called the bug fixed. It then failed two runs of four, always in its first round.
 A node learnt of the cluster's protocol by listing object storage once a second. So for up to a second after a new cluster was up, its router took it for one of 0.4.0.

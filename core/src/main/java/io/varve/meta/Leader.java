@@ -1,4 +1,5 @@
 package io.varve.meta;
+import java.util.concurrent.CompletableFuture;
 
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
@@ -27,6 +28,11 @@ record Leader(Log log, Feed feed, Proposer proposer) {
   CatalogImage confirmedImage() {
     proposer.barrier().join();
     return feed.image();
+  }
+
+  /** Leaves out what the cluster's protocol does not have yet. */
+  CompletableFuture<Outcome> propose(Command command) {
+    return proposer.submit(image().protocol() >= 5 ? command : command.beforeVersion5());
   }
 
   void submit(Command command) {

@@ -75,20 +75,21 @@ public final class MetaNode implements RoleNode {
         Duration.ofMillis(positive(config, "meta.entryMillis", Proposer.ENTRY_EVERY.toMillis()));
     Proposer proposer =
         new Proposer(log, feed::imageOfLeader, commands, entryEvery, new SplittableRandom());
+    Leader leader = new Leader(log, feed, proposer);
     Leases leases =
         new Leases(
             Duration.ofMillis(positive(config, "meta.writerLeaseMillis", 2000)),
             Duration.ofMillis(positive(config, "meta.leaseMillis", 4000)));
     Backups backups =
         new Backups(
-            new Leader(log, feed, proposer),
+            leader,
             StoredImages.backups(node.objects()),
             new Archive(node.objects()),
             config.dataDir().resolve("backup.draft"),
             Duration.ofSeconds(positive(config, "meta.backupSeconds", 60)),
             positive(config, "meta.backupsKept", 2),
             backing);
-    Reaper reaper = new Reaper(new Leader(log, feed, proposer), node.objects(), reaping);
+    Reaper reaper = new Reaper(leader, node.objects(), reaping);
     CutKeeper cuts = new CutKeeper(commands, node.rpc(), proposer::submit);
     new MetaService(node, founding, log, feed, proposer, leases, cuts, reaper).serve();
     node.rpcServer().serve(MetaApi.BACKUP, _ -> backups.takeNow());
@@ -99,10 +100,10 @@ public final class MetaNode implements RoleNode {
             new Beginnings(node.objects()), feed, proposer, agree(node, feed), node.identity());
     ancestry.watch(machine::applied);
     founding.start(() -> log.start(machine, node.rpcServer()));
-    founding.holdCatalogToId(new Leader(log, feed, proposer));
+    founding.holdCatalogToId(leader);
     var upgrades =
         new Upgrades(
-            new Leader(log, feed, proposer),
+            leader,
             new UpgradeMarks(node.objects()),
             replicas.names(),
             replicas::call);
@@ -114,19 +115,19 @@ public final class MetaNode implements RoleNode {
                 CompletableFuture.supplyAsync(
                     () -> upgrades.finalizeAt(protocol), Thread::startVirtualThread));
     var storageClock = new StorageClock(node.objects(), timing);
-    storageClock.start(new Leader(log, feed, proposer));
+    storageClock.start(leader);
     new Timekeeper(log, feed, proposer, leases, cuts, storageClock::millis, commands).start();
     int copies = Math.toIntExact(positive(config, "meta.shardCopies", Assignment.COPIES));
     new Balancer(
             placing,
             node.rpc(),
             () -> log.reign() == null ? null : feed.imageOfLeader().timeline(),
-            proposer::submit,
+            leader::propose,
             copies,
             Math.toIntExact(positive(config, "meta.narrowTablesFrom", 3L * copies)),
             new SplittableRandom())
         .start();
-    new StreamScaler().start(new Leader(log, feed, proposer), placing);
+    new StreamScaler().start(leader, placing);
     backing.execute(CatalogWarmUp::run);
     backups.start();
     reaper.start();

@@ -77,8 +77,9 @@ final class StreamScaler {
         PERIOD,
         "scale streams",
         () -> {
-          for (ScaleStream change : review(readings(leader.image()), loop.nanos())) {
-            var _ = leader.proposer().submit(change);
+          CatalogImage image = leader.image();
+          for (ScaleStream change : review(readings(image), loop.nanos())) {
+            var _ = leader.propose(change.meantFor(image.timeline().requireTable(change.table())));
           }
         });
   }

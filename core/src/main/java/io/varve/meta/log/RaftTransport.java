@@ -135,7 +135,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   private CompletableFuture<RequestVoteReplyProto> ask(RequestVoteRequestProto request) {
     long askedNanos = Clock.SYSTEM.nanos();
     return peers
-        .call(nameOf(request.getServerRequest()), RaftApi.VOTE, request, TIMEOUT)
+        .call(nameOf(request.getServerRequest()), RaftApi.VOTE, request, VoteWait.MOST_EXTRA)
         .thenApply(reply -> {
           if (reply.getServerReply().getSuccess()) {
             votes.gotVote(askedNanos);

@@ -44,7 +44,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
   /** The high half of each incarnation's Raft group id, which keeps their messages apart. */
   private static final long GROUP_TAG = 0x5661727665L;
 
-  /** Longer than a request for a vote may take. */
+  /** Longer than a prompt request for a vote may take. */
   private static final Duration LONGEST_VOTE = Duration.ofSeconds(4);
 
   private static final Duration SNAPSHOT_CHECK_EVERY = Duration.ofSeconds(5);
@@ -366,7 +366,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
       voteRequestsSeen = requests;
     }
     return now - activeAtNanos
-        > LONGEST_VOTE.plus(settings.electionTimeout().multipliedBy(4)).toNanos();
+        > LONGEST_VOTE.plus(settings.electionTimeout().multipliedBy(4)).plus(votes.extra()).toNanos();
   }
 
   boolean isBroken() {

@@ -18,7 +18,7 @@ final class VoteWait {
   /** Ratis draws each wait at random up to the longest, so most draws are then long enough. */
   private static final int MARGIN = 4;
 
-  private static final Duration MOST_EXTRA = RaftTransport.TIMEOUT.multipliedBy(2);
+  static final Duration MOST_EXTRA = Duration.ofSeconds(20);
 
   private final Supplier<RaftServer.Division> ratis;
   private long extraNanos;
@@ -44,7 +44,7 @@ final class VoteWait {
 
   synchronized void gaveVote(long askedNanos) {
     gotVote(askedNanos);
-    voteArrivesByNanos = askedNanos + RaftTransport.TIMEOUT.toNanos();
+    voteArrivesByNanos = Clock.SYSTEM.nanos() + RaftTransport.TIMEOUT.toNanos();
   }
 
   /** Whether the one that this replica voted for may not have heard of that yet. */

@@ -106,7 +106,7 @@ final class Widths {
         wanted = new Width(groups, next, wanted.stored(), wanted.anchor());
       }
       if (!wanted.equals(width)) {
-        steps.add(new Command.SetWidth(table.name(), width, wanted));
+        steps.add(new Command.SetWidth(table.name(), width, wanted).meantFor(table));
       }
     }
     held = stillHeld;
