@@ -9,4 +9,6 @@
 **Fix.** Stored rows in NDJSON that have no export mark are refused if such a column has a string. The error says to use CSV, and so does the manual again.
 Parsing the string would have been right for a query, but wrong for an unmarked export of 0.4.0, in which `"5"` is a string.
 
+**Left.** A replace that does not say `rows=stored` still stores the strings. Events often have a string that holds JSON, so refusing those would stop backfills that work today.
+
 **Test.** `ProvenanceTest.aQuerysTextOfAJsonValueIsNotStoredAsAString`.

@@ -10,6 +10,6 @@
 
 Writing the values under their names would always be right, but would change the files that other programs and twin tables read. Guessing from the first row's keys misses two paths that were swapped.
 
-**Left.** The exports of 0.4.0 do not say what their paths were, and nothing else records it.
+**Left.** A tester found that only a file's first row is checked, so the second of two exports that were joined can still be misread. The exports of 0.4.0 do not say what their paths were, and nothing else records it.
 
 **Test.** `ProvenanceTest.exportedJsonComesBackOrIsRefusedWhateverBecomesOfItsPaths` tries every pair of 26 definitions.

@@ -31,7 +31,7 @@ public final class ExportedPaths {
     int last = endings(table).lastIndexOf(mark.substring(removeFrom(mark).length()));
     if (last < 0) {
       throw VarveException.badInput(
-          "it was exported when the table's columns had other paths, and its values are at those. Read it with --rows stored into a table that has those paths, and export that as CSV or Parquet, which go by names");
+          "it was exported from columns that had other paths, and its values are at those. If this table's paths suit it, give --rows events. Otherwise read it with --rows stored into a table that has those paths, and export that as CSV or Parquet, which go by names");
     }
     return last + 1;
   }
@@ -39,13 +39,13 @@ public final class ExportedPaths {
   /** For each column, what the mark of a table that ended there would end in. */
   private static List<String> endings(TableSchema table) {
     List<String> endings = new ArrayList<>();
-    String ending = "";
+    int digest = 0;
     for (Column column : table.columns()) {
       String path = column.input() == null ? null : column.input().path();
       if (path != null) {
-        ending = " " + HexFormat.of().toHexDigits((int) Digests.of(ending, column.name(), path));
+        digest += (int) Digests.of(column.name(), path);
       }
-      endings.add(ending);
+      endings.add(digest == 0 ? "" : " " + HexFormat.of().toHexDigits(digest));
     }
     return endings;
   }

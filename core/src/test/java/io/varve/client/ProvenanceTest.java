@@ -372,8 +372,31 @@ final class ProvenanceTest {
   }
 
   @Test
-  void aQuerysTextOfAJsonValueIsNotStoredAsAString() {
-    var table =
+  void theOrderOfItsColumnsDoesNotMatter() {
+    TableSchema then = table("$.a.x", "$.a.y");
+    var now = new TableSchema(then.time(), List.of(Column.TIME, then.columns().get(2), then.columns().get(1)), Granularity.HOUR, List.of(), List.of(), null);
+
+    assertThat(read(export(then, "json"), now, OWN)).startsWith("5 7 ann;");
+  }
+
+  @Test
+  @KnownBug(id = "W91", failsWith = "had other paths")
+  void eachOfTwoExportsInOneFileIsChecked() throws IOException {
+    TableSchema now = table("$.a.x", "$.a.y");
+    String first = Files.readString(export(now, "json"));
+    String second = Files.readString(export(table("$.a.x", "$.price"), "json"));
+
+    assertThat(read(text(first + second), now, OWN)).contains("had other paths");
+  }
+
+  @Test
+  @KnownBug(id = "W90", failsWith = "as CSV")
+  void noJsonValueIsQuotedByAReplaceThatDoesNotSayWhatItsRowsAre() {
+    assertThat(upload("{\"ts\":5,\"props\":\"[1]\"}", withJson(), OWN, REPLACING)).contains("as CSV");
+  }
+
+  private static TableSchema withJson() {
+    return 
         new TableSchema(
             PLAIN.time(),
             List.of(Column.TIME, Column.of("props", Nested.JSON), MICROS),
@@ -381,6 +404,11 @@ final class ProvenanceTest {
             List.of(),
             List.of(),
             null);
+  }
+
+  @Test
+  void aQuerysTextOfAJsonValueIsNotStoredAsAString() {
+    TableSchema table = withJson();
     String quoted = "{\"ts\":5,\"props\":\"[1]\"%s}";
 
     assertThat(upload(quoted.formatted(""), table, STORED, REPLACING)).contains("props", "as CSV");
