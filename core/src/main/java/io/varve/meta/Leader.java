@@ -1,5 +1,4 @@
 package io.varve.meta;
-import java.util.concurrent.CompletableFuture;
 
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
@@ -8,6 +7,7 @@ import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

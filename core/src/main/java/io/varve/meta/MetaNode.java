@@ -102,11 +102,7 @@ public final class MetaNode implements RoleNode {
     founding.start(() -> log.start(machine, node.rpcServer()));
     founding.holdCatalogToId(leader);
     var upgrades =
-        new Upgrades(
-            leader,
-            new UpgradeMarks(node.objects()),
-            replicas.names(),
-            replicas::call);
+        new Upgrades(leader, new UpgradeMarks(node.objects()), replicas.names(), replicas::call);
     upgrades.start(backing);
     node.rpcServer()
         .serve(

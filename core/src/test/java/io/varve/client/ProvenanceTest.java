@@ -374,7 +374,14 @@ final class ProvenanceTest {
   @Test
   void theOrderOfItsColumnsDoesNotMatter() {
     TableSchema then = table("$.a.x", "$.a.y");
-    var now = new TableSchema(then.time(), List.of(Column.TIME, then.columns().get(2), then.columns().get(1)), Granularity.HOUR, List.of(), List.of(), null);
+    var now =
+        new TableSchema(
+            then.time(),
+            List.of(Column.TIME, then.columns().get(2), then.columns().get(1)),
+            Granularity.HOUR,
+            List.of(),
+            List.of(),
+            null);
 
     assertThat(read(export(then, "json"), now, OWN)).startsWith("5 7 ann;");
   }
@@ -392,18 +399,18 @@ final class ProvenanceTest {
   @Test
   @KnownBug(id = "W90", failsWith = "as CSV")
   void noJsonValueIsQuotedByAReplaceThatDoesNotSayWhatItsRowsAre() {
-    assertThat(upload("{\"ts\":5,\"props\":\"[1]\"}", withJson(), OWN, REPLACING)).contains("as CSV");
+    assertThat(upload("{\"ts\":5,\"props\":\"[1]\"}", withJson(), OWN, REPLACING))
+        .contains("as CSV");
   }
 
   private static TableSchema withJson() {
-    return 
-        new TableSchema(
-            PLAIN.time(),
-            List.of(Column.TIME, Column.of("props", Nested.JSON), MICROS),
-            Granularity.HOUR,
-            List.of(),
-            List.of(),
-            null);
+    return new TableSchema(
+        PLAIN.time(),
+        List.of(Column.TIME, Column.of("props", Nested.JSON), MICROS),
+        Granularity.HOUR,
+        List.of(),
+        List.of(),
+        null);
   }
 
   @Test

@@ -329,7 +329,7 @@ final class BrokenRulesTest {
       delimiter = ';',
       value = {
         "NO_ROW_COUNTS_TWICE; store/scan/RollupRead; (readerOf(file) & share.slots) == 0; false",
-        "ONE_COMMIT_GIVES_ONE_ANSWER; cluster/RollupCover; slots() == Slots.ALL; true",
+        "ONE_COMMIT_GIVES_ONE_ANSWER; cluster/RollupCover; !keyFilter().skipsSlots(); true",
         "ONE_COMMIT_GIVES_ONE_ANSWER; store/scan/ScanWork; read.layer().ownKey(); false",
         "ONE_COMMIT_GIVES_ONE_ANSWER; router/scatter/SharedAnswers; answer.newest() < Math.min(own, end); true",
         "ONE_COMMIT_GIVES_ONE_ANSWER; router/scatter/SharedAnswers; bucket.floor(own - 1) == bucket.floor(end - 1); true"

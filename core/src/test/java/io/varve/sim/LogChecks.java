@@ -201,7 +201,7 @@ final class LogChecks {
       world.count("merges");
     } else if (command instanceof Command.MergeSpares) {
       world.count("merges of spares");
-    } else if (command instanceof Command.SetWidth set
+    } else if (command.bare() instanceof Command.SetWidth set
         && set.to().groups() != set.from().groups()) {
       world.count("changes of width");
     }

@@ -121,7 +121,7 @@ final class FormatsTest extends OnToolsCluster {
     varve("export", "nested", "back.ndjson").succeeded();
 
     assertThat(dir.resolve("back.ndjson"))
-        .hasContent(row.replace("}\n", ",\"__varve_export\":\"table:nested 658ce3eb\"}\n"));
+        .hasContent(row.replace("}\n", ",\"__varve_export\":\"table:nested 025c2d9d\"}\n"));
     assertThat(varve("load", "nested", "flat.csv").failed()).contains("line 2", "'id'", "required");
   }
 

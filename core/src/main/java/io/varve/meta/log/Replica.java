@@ -366,7 +366,10 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
       voteRequestsSeen = requests;
     }
     return now - activeAtNanos
-        > LONGEST_VOTE.plus(settings.electionTimeout().multipliedBy(4)).plus(votes.extra()).toNanos();
+        > LONGEST_VOTE
+            .plus(settings.electionTimeout().multipliedBy(4))
+            .plus(votes.extra())
+            .toNanos();
   }
 
   boolean isBroken() {
