@@ -24,7 +24,11 @@ An event thus waited for four allocations and its cut. In `SlowAllocationsTest` 
 **Not fixed: N1280.** In an overloaded cold start, 27 answers lacked events that had been in Kafka for over 5 s. Only that sentence of the run is left.
 A burst that takes a task over 5 s shows the same in the simulation, and is marked in `SlowStorageTest`. Slow stores and slow storage did not show it there.
 Such events are not acknowledged by Varve yet, and back-pressure leaves them in Kafka on purpose, for up to 15 s a read. No finite cluster can show every burst within 5 s.
-A mark for lag is possible, and was not tried: `partial` would then cover every catch-up, which the audits forbid, so it needs a mark of its own.
+So promise 4 does not cover them, but a dashboard cannot tell a backlog from a quiet minute. `partial` cannot say so, since the API keeps it for faults.
+
+**Tried: a mark of its own.** A task noted its partitions' ends at each fetch, and told the catalog if it had not published that far 2 s later. Successors inherited that, and routers gave a header.
+It matched the missing rows at every step of a test with random faults, and worked on a real broker. But four seeds of `SimulationTest` failed in a build that also had an early form of [W47's second fix](W47-added-column-drops-shown-rows.md).
+Three had partial answers without quorum, which that fix gave by itself too. In seed 609 a live row came late, and we did not find out whether the mark's extra commits caused that. So it was taken out.
 
 **Tests.** `ServedOffsetsTest` and `SlowAllocationsTest`.
 

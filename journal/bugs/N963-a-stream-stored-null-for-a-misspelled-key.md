@@ -12,7 +12,10 @@ It reads ahead meanwhile, and goes back to its offsets once a record breaks the 
 | Reject the records | Which ones would depend on where a task began. |
 
 **Second fix.** An independent tester, which was a model, showed that one heartbeat, or one right record before a bad deploy, ended the watch for the task's life. A stream now has the rule of a batch: only a record with both keys shows that they are two fields.
-A task counts the records that have the near key alone, each offset once, and stalls at ten. Records that `where` drops count too, since the slip may be why they are dropped. A replay stops by the same rule.
+A task counts the records that have the near key alone, each offset once, and stalls at ten. A replay stops by the same rule.
+
+Another tester found two false stalls in that. Records that `where` drops were enough for a stall, and now are only if it reads that column. And a new task or a replay had forgotten that a record had both keys.
+A task now tells the catalog, which hands up to 64 such pairs down to its successors.
 
 We considered stalling only at ten such records in a row, until a right one comes. That stores the nulls whenever one of several producers is wrong.
 

@@ -13,6 +13,13 @@ Before the upgrade is finalized the old rule holds. The router still asks for th
 
 A shorter retention is not refused, as it is meant to take rows away. It did take more than it should, which is [N1320](N1320-horizon-passes-a-shown-row.md).
 
-**Tests.** `HandOverTest.aShownRowOutlivesANewColumnThatItsRecordDoesNotFit`, and the new column's case in `StreamRulesTest` and `ShownRowsTest`. The last had asserted the bug.
+**Second fix.** That refusal broke a program that adds a column while its only writer is paused, which 0.4.0 allowed. A debt now keeps how many columns its table had, and the heir reads the owed records with just those.
+They were all produced before the change, so null is right for them. The refusal remains for a debt whose end is not known, as after a reset.
+It also remains while a running task has live rows. Without that, the simulation lost its quorum before the heir had caught up, and answers stayed partial.
+We first kept one count for each debt, and a writer that was paused again before its commit still got the refusal.
 
-**Cost.** Adding a column restarts the table's tasks, and gets 503 while a stream owes rows that it cannot commit. Until the upgrade is finalized, it pauses the streams for 5 s instead.
+We considered letting an heir store null wherever a new column does not fit. It cannot tell which columns are new without the same record in the catalog.
+
+**Tests.** `HandOverTest.aShownRowOutlivesANewColumnThatItsRecordDoesNotFit` and `AddedColumnsTest`.
+
+**Cost.** Adding a column restarts the table's tasks. Until the upgrade is finalized, it pauses the streams for 5 s instead.

@@ -14,6 +14,9 @@ It also waited only if the registry listed several contexts. Another tester show
 **Second fix.** A new task, or a replay, did not know the subject's context, so after a lag of over 3 s it took the default context's schema, and kept it for life.
 It now asks each context for the subject first, and takes no schema of a context that lacks the subject while another has it. A schema of another subject is also asked for again, at pauses that double, so a mistake lasts at most about twice the lag.
 
+At first the task waited for those questions, so a silent registry froze a stream that had all its schemas. They now run beside it.
+A stand-in that hung up on `/contexts` stalled its stream for good. Such a registry's schemas now count as of another subject: they are waited for, taken and asked for again.
+
 **Left, with no fix.** A node that has not heard of the subject's very first schema for over 3 s answers exactly as a registry does whose subjects are not named after topics. Refusing that would stop all such streams, and those of mirrored topics.
 A `url` that ends in the context, such as `/contexts/.eu`, leaves nothing to guess.
 

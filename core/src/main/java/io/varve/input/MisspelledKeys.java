@@ -8,6 +8,8 @@ import io.varve.input.NearNames.Target;
 import io.varve.schema.FieldPaths;
 import io.varve.values.BadValue;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -83,6 +85,7 @@ final class MisspelledKeys {
   private final List<Miss> alone = new ArrayList<>();
 
   private final NearKeyTally tally;
+  private @Nullable BitSet filterInputs;
 
   private MisspelledKeys(InputLayout layout, @Nullable LongSupplier line, NearKeyTally tally) {
     this.tally = tally;
@@ -232,11 +235,21 @@ final class MisspelledKeys {
             .formatted(has, BadValue.quote(miss.meant().shown()), BadValue.quote(miss.written()));
   }
 
-  /** Notes that a stream's record was not rejected. */
-  void takeRecord(long id) {
+  /**
+   * Notes that a stream's record was not rejected. One that was dropped matters if a slip may be
+   * why.
+   */
+  void takeRecord(long id, boolean dropped) {
     for (int i = 0; i < alone.size(); i++) {
-      tally.add(alone.get(i), id);
+      tally.add(alone.get(i), id, !dropped || feedsFilter(alone.get(i).meant()));
     }
+  }
+
+  private boolean feedsFilter(Target target) {
+    if (filterInputs == null) {
+      filterInputs = new TransformInputs(layout.table()).ofWhere();
+    }
+    return Arrays.stream(target.columns).anyMatch(filterInputs::get);
   }
 
   /** At the end of a batch. */

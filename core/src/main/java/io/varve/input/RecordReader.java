@@ -50,7 +50,7 @@ public final class RecordReader {
     longest = Math.max(longest, record.length);
     String problem = read(record, schema);
     if (problem == null) {
-      keys.takeRecord(id);
+      keys.takeRecord(id, row.droppedLast());
     }
     if (row.objection() != null) {
       objection = row.objection();

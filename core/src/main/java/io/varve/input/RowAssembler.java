@@ -75,6 +75,8 @@ final class RowAssembler {
   /** The piece's rows that the table's filter has dropped. */
   private final BitSet dropped = new BitSet();
 
+  private boolean droppedLast;
+
   private long filtered;
   private @Nullable NestedWriter open;
   private long attempt = 1;
@@ -637,12 +639,17 @@ final class RowAssembler {
     return objection;
   }
 
+  boolean droppedLast() {
+    return droppedLast;
+  }
+
   private void complete() {
     boolean doubted = transformer != null && transformer.doubts();
     if (!partitions.isEmpty()) {
       putPartitions();
     }
-    if (transformer != null && !transformer.apply(doubted)) {
+    droppedLast = transformer != null && !transformer.apply(doubted);
+    if (droppedLast) {
       dropped.set(builder.rows());
       return;
     }

@@ -1,7 +1,11 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
 import io.varve.timeline.index.Order;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     partitions and never gets a writer, and its error says what to do.
  * @param leaveBy 0, or when on the lease clock it is replaced at the latest. Until then its owner
  *     reads no more, and commits what it has shown.
+ * @param otherFields digests of the near keys that some record has had beside a column's own
  */
 public record Task(
     long id,
@@ -27,8 +32,10 @@ public record Task(
     @Nullable String error,
     @Nullable Notice notice,
     boolean standsIn,
-    long leaveBy) {
+    long leaveBy,
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> otherFields) {
   static final Order<Long, Task> ORDER = Order.byLong(Task::id);
+  public static final int MAX_OTHER_FIELDS = 64;
 
   /**
    * A change to how the table reads records, which the owner has yet to confirm.
@@ -44,23 +51,42 @@ public record Task(
       List<Integer> partitions,
       boolean inherits,
       @Nullable String error) {
-    this(id, stream, session, partitions, inherits, error, null, false, 0);
+    this(id, stream, session, partitions, inherits, error, null, false, 0, null);
   }
 
   public Task withNotice(@Nullable Notice other) {
-    return new Task(id, stream, session, partitions, inherits, error, other, standsIn, leaveBy);
+    return new Task(
+        id, stream, session, partitions, inherits, error, other, standsIn, leaveBy, otherFields);
   }
 
   public Task withError(@Nullable String other) {
-    return new Task(id, stream, session, partitions, inherits, other, notice, standsIn, leaveBy);
+    return new Task(
+        id, stream, session, partitions, inherits, other, notice, standsIn, leaveBy, otherFields);
+  }
+
+  public Task knowing(Collection<Long> fields) {
+    List<Long> kept = fields.isEmpty() ? null : fields.stream().limit(MAX_OTHER_FIELDS).toList();
+    return new Task(
+        id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, kept);
+  }
+
+  /** The {@link #otherFields} of any of some tasks. */
+  public static List<Long> otherFieldsOf(List<Task> tasks) {
+    return tasks.stream()
+        .map(Task::otherFields)
+        .filter(Objects::nonNull)
+        .flatMap(List::stream)
+        .toList();
   }
 
   public Task settled() {
-    return new Task(id, stream, session, partitions, false, error, notice, standsIn, leaveBy);
+    return new Task(
+        id, stream, session, partitions, false, error, notice, standsIn, leaveBy, otherFields);
   }
 
   public Task leavingBy(long deadline) {
-    return new Task(id, stream, session, partitions, inherits, error, notice, standsIn, deadline);
+    return new Task(
+        id, stream, session, partitions, inherits, error, notice, standsIn, deadline, otherFields);
   }
 
   /** One that is leaving only waits a moment for other tasks to hand over. */

@@ -180,7 +180,7 @@ public final class Catalog {
       case Command.StartTask start -> streams.startTask(start);
       case Command.StopPartition stop -> streams.stopPartition(stop);
       case Command.ConfirmDefinition confirm -> tasks.confirm(confirm.task(), confirm.commit());
-      case Command.ReportTask report -> tasks.report(report.task(), report.error());
+      case Command.ReportTask report -> tasks.report(report);
       case Command.Allocate allocate -> appends.allocate(allocate);
       case Command.CommitAppend commit -> appends.commit(commit);
       case Command.AdvanceCuts advance -> new CutRules(state).advance(advance);

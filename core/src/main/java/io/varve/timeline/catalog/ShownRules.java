@@ -6,6 +6,8 @@ import io.varve.timeline.Task;
 import io.varve.timeline.TaskCut;
 import io.varve.timeline.catalog.TableBook.Offset;
 import io.varve.timeline.catalog.TableBook.Shown;
+import io.varve.timeline.command.OlderColumns;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * tells readers.
  */
 record ShownRules(State state) {
+  private static final int MAX_DEFINITIONS = 16;
+
   /**
    * A task that ends with pending origins leaves its stream to commit the rows within its cut. One
    * that has no cut may have shown any.
@@ -33,9 +37,30 @@ record ShownRules(State state) {
       if (shown > Math.max(offset.next().offset(), offset.owedBelow())) {
         TaskBook book = state.taskBooks.find(task.id());
         Integer epoch = cut == null || book == null ? null : book.epochOf(task.partitions().get(i));
-        change(table, List.of(offset), _ -> new Shown(shown, task.stream(), epoch));
+        change(
+            table,
+            List.of(offset),
+            _ -> new Shown(shown, task.stream(), epoch, null).with(offset.olderColumns()));
       }
     }
+  }
+
+  /**
+   * Has the rows that are owed keep their columns, as the table gets more. It says whether that
+   * covers all, which takes exact debts.
+   */
+  boolean keepColumns(String table, int count) {
+    for (Offset offset : offsets(table, Offset::owed)) {
+      List<OlderColumns> older = new ArrayList<>(offset.olderColumns());
+      if (offset.bindingDebt() == null || older.size() == MAX_DEFINITIONS) {
+        return false;
+      }
+      if (older.isEmpty() || older.getLast().below() < offset.owedBelow()) {
+        older.add(new OlderColumns(offset.owedBelow(), count));
+        change(table, List.of(offset), old -> Objects.requireNonNull(old).with(List.copyOf(older)));
+      }
+    }
+    return true;
   }
 
   /** For a stream whose tasks were not followed. */
@@ -159,7 +184,7 @@ record ShownRules(State state) {
   }
 
   private void raise(String table, String stream, List<Offset> offsets) {
-    change(table, offsets, _ -> new Shown(Shown.UNKNOWN, stream, null));
+    change(table, offsets, _ -> new Shown(Shown.UNKNOWN, stream, null, null));
   }
 
   private List<Offset> readBy(String table, String stream, List<Integer> partitions) {

@@ -7,6 +7,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.OlderColumns;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.ReadSpan;
 import java.util.ArrayList;
@@ -286,21 +287,26 @@ final class StreamRules {
     TableBook book = state.book(table);
     Map<Integer, String> stopped = book.stopped(command.topicId(), task.partitions());
     if (!state.rules.since(Rules.V5)) {
-      return new Outcome.TaskStarted(positions, state.retentionMillis(), stopped, null, null, null);
+      return new Outcome.TaskStarted(
+          positions, state.retentionMillis(), stopped, null, null, null, null);
     }
     Map<Integer, Integer> epochs = new TreeMap<>();
     Map<Integer, LogPosition> debts = new TreeMap<>();
     Map<Integer, ReadSpan> spans = new TreeMap<>();
     Map<Integer, Long> owed = new TreeMap<>();
+    Map<Integer, List<OlderColumns>> older = new TreeMap<>();
     for (int partition : task.partitions()) {
       TableBook.Offset offset = Objects.requireNonNull(book.offset(command.topicId(), partition));
       epochs.put(partition, command.ranges().get(partition).epoch());
       debts.computeIfAbsent(partition, _ -> offset.bindingDebt());
       spans.computeIfAbsent(partition, _ -> offset.span());
       owed.put(partition, offset.owedBelow());
+      older.put(partition, offset.olderColumns());
     }
+    older.values().removeIf(List::isEmpty);
     state.taskBooks = state.taskBooks.with(tasks.book(task.id()).withEpochsOfAtLeast(epochs));
-    return new Outcome.TaskStarted(positions, state.retentionMillis(), stopped, debts, spans, owed);
+    return new Outcome.TaskStarted(
+        positions, state.retentionMillis(), stopped, debts, spans, owed, older);
   }
 
   private @Nullable String obstacleToReading(

@@ -6,6 +6,7 @@ import io.varve.base.Since;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.OlderColumns;
 import io.varve.timeline.command.ReadSpan;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
@@ -69,6 +70,13 @@ record TableBook(
           : null;
     }
 
+    /** For the owed rows that were shown before a column was added, oldest first. */
+    List<OlderColumns> olderColumns() {
+      return shown == null || shown.columns() == null
+          ? List.of()
+          : shown.columns().stream().filter(older -> next.offset() < older.below()).toList();
+    }
+
     /** The offset below which rows are owed, or 0 if none are. */
     long owedBelow() {
       return shown != null && owed() ? shown.offset() : 0;
@@ -97,16 +105,21 @@ record TableBook(
   record Shown(
       long offset,
       String stream,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer epoch) {
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer epoch,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<OlderColumns> columns) {
     /** Until a task says that it has committed all that the log held when it started. */
     static final long UNKNOWN = Long.MAX_VALUE;
 
     Shown owedBy(String heir) {
-      return new Shown(offset, heir, epoch);
+      return new Shown(offset, heir, epoch, columns);
     }
 
     Shown ifFound() {
-      return new Shown(offset, stream, null);
+      return new Shown(offset, stream, null, null);
+    }
+
+    Shown with(List<OlderColumns> older) {
+      return new Shown(offset, stream, epoch, older.isEmpty() ? null : older);
     }
   }
 

@@ -112,7 +112,14 @@ final class TableRules {
       TableSchema schema = Definitions.alter(old.schema(), wanted);
       if (mayChangeShownRows(old.schema(), schema)) {
         streams.replaceTasks(name);
-        requireNothingOwed(state.table(name));
+        // Rows that a running task can still commit must not become a debt, which marks answers.
+        boolean onlyAdds =
+            state.rules.since(Rules.V5)
+                && schema.keepsValuesOf(old.schema())
+                && old.buckets().stream().allMatch(bucket -> bucket.pending().isEmpty());
+        if (!onlyAdds || !new ShownRules(state).keepColumns(name, old.schema().columns().size())) {
+          requireNothingOwed(state.table(name));
+        }
       }
       if (!schema.equals(old.schema())) {
         state.put(state.table(name).withSchema(schema));

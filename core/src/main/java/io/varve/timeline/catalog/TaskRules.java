@@ -5,6 +5,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,6 +29,7 @@ final class TaskRules {
   private final State state;
   private final ShownRules shown;
   private final CutRules cuts;
+  private final TaskHandDown handDown;
 
   private record Placed(String table, Task task) {}
 
@@ -38,6 +40,7 @@ final class TaskRules {
     this.state = state;
     shown = new ShownRules(state);
     cuts = new CutRules(state);
+    handDown = new TaskHandDown(state);
   }
 
   static String shorten(Rules rules, String error) {
@@ -62,9 +65,12 @@ final class TaskRules {
     return Objects.requireNonNull(state.table(book.table()).task(book.id()));
   }
 
-  Outcome report(long id, @Nullable String error) {
-    TaskBook book = book(id);
-    put(book.table(), task(book).withError(error == null ? null : shorten(state.rules, error)));
+  Outcome report(Command.ReportTask report) {
+    TaskBook book = book(report.task());
+    String error = report.error() == null ? null : shorten(state.rules, report.error());
+    Task task = task(book).withError(error);
+    List<Long> fields = Objects.requireNonNullElse(report.otherFields(), List.of());
+    put(book.table(), state.rules.since(Rules.V5) ? task.knowing(fields) : task);
     return state.done();
   }
 
@@ -123,7 +129,8 @@ final class TaskRules {
     boolean inherits =
         state.rules.since(Rules.V4) ? shown.inherit(table, stream, partitions) : bequeathed;
     String error = whyStopped(table, stream, partitions);
-    return add(table, new Task(state.nextId++, stream, session, partitions, inherits, error));
+    Task task = new Task(state.nextId++, stream, session, partitions, inherits, error);
+    return add(table, handDown.created(table, task));
   }
 
   /** Gives each stream that owes rows which no task will read a task that stands in for them. */
@@ -135,7 +142,17 @@ final class TaskRules {
           .ifPresent(why ->
               add(
                   table,
-                  new Task(state.nextId++, stream.name(), 0, List.of(), true, why, null, true, 0)));
+                  new Task(
+                      state.nextId++,
+                      stream.name(),
+                      0,
+                      List.of(),
+                      true,
+                      why,
+                      null,
+                      true,
+                      0,
+                      null)));
     }
   }
 
@@ -184,6 +201,7 @@ final class TaskRules {
    */
   private boolean end(long task) {
     TaskBook book = book(task);
+    handDown.ended(book.table(), task(book));
     boolean bequeaths = task(book).inherits() || !book.allocations().isEmpty();
     if (!book.allocations().isEmpty() && state.rules.since(Rules.V4)) {
       shown.taskEnded(book.table(), task(book));

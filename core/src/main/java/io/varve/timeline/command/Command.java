@@ -208,14 +208,14 @@ public sealed interface Command {
   /** Says that a task reads by the definition of this commit from now on. {@link Outcome.Done}. */
   record ConfirmDefinition(long task, long commit) implements Command {}
 
-  /** Sets or clears {@link Task#error} and {@link Task#lagging}. {@link Outcome.Done}. */
+  /** Sets or clears the fields of the same names in a {@link Task}. {@link Outcome.Done}. */
   record ReportTask(
       long task,
       @Nullable String error,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> otherFields)
       implements Command {
     public ReportTask(long task, @Nullable String error) {
-      this(task, error, false);
+      this(task, error, null);
     }
 
     @Override

@@ -34,6 +34,7 @@ public sealed interface Outcome {
    *     those can have had
    * @param spans what earlier tasks have read
    * @param owedBelow for each partition, the offset from which on no row can have been shown
+   * @param olderColumns for the partitions whose rows were shown before a column was added
    */
   record TaskStarted(
       Map<Integer, LogPosition> positions,
@@ -42,7 +43,9 @@ public sealed interface Outcome {
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
           @Nullable Map<Integer, LogPosition> shown,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> owedBelow)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> owedBelow,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable Map<Integer, List<OlderColumns>> olderColumns)
       implements Outcome {
     public TaskStarted {
       stopped = Objects.requireNonNullElse(stopped, Map.of());

@@ -25,8 +25,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -85,7 +87,7 @@ public final class SchemaRegistry {
   private final Map<Integer, Guess> guesses = new ConcurrentHashMap<>();
 
   /** The context in which the topic's subject was found. */
-  private @Nullable String home;
+  private volatile @Nullable String home;
 
   private int highestId;
 
@@ -137,12 +139,11 @@ public final class SchemaRegistry {
     if (!guess.isDue(System.nanoTime())) {
       return;
     }
-    try {
-      schemas.put(id, load(id, true));
-    } catch (VarveException _) {
-      // A stream needs no registry for the schemas that it has.
-    }
     guesses.put(id, new Guess(guess.madeAtNanos(), System.nanoTime()));
+    // A stream needs no registry for the schemas that it has, so nothing waits for the outcome.
+    var _ =
+        CompletableFuture.runAsync(
+            () -> schemas.put(id, load(id, true)), Thread::startVirtualThread);
   }
 
   private UnaryOperator<SourceRecord> verdict(int id, Set<Integer> common, long deadline) {
@@ -215,7 +216,7 @@ public final class SchemaRegistry {
     String owner;
     try {
       found = get(path + "?subject=" + encoded(subject));
-      owner = found.hasNonNull("subject") || contexts().size() > 1 ? subjectOf(id, found) : subject;
+      owner = ownerOf(id, found);
     } catch (VarveException failure) {
       if (failure.code() != ErrorCode.NOT_FOUND) {
         throw failure;
@@ -236,32 +237,54 @@ public final class SchemaRegistry {
     return found;
   }
 
+  /**
+   * For a schema that was asked for under the topic's subject. It is empty if that is not known.
+   */
+  private String ownerOf(int id, JsonNode found) {
+    if (found.hasNonNull("subject")) {
+      return subjectOf(id, found);
+    }
+    return contexts().map(all -> all.size() > 1 ? subjectOf(id, found) : subject).orElse("");
+  }
+
   /** It is not if only other contexts have the topic's subject, unless the URL names a context. */
   private boolean mayBeHome(String context) {
     if (registry.url().contains("/contexts/")) {
       return true;
     }
-    return contexts().stream().filter(other -> !other.equals(context)).noneMatch(this::hasSubject)
+    return contexts().orElse(List.of()).stream()
+            .filter(other -> !other.equals(context))
+            .noneMatch(this::hasSubject)
         || hasSubject(context);
   }
 
   private boolean hasSubject(String context) {
-    return !listAt("/subjects/%s/versions?deleted=true".formatted(encoded(context + subject)))
+    return !listIn(send("/subjects/%s/versions?deleted=true".formatted(encoded(context + subject))))
         .isEmpty();
   }
 
-  private List<String> contexts() {
-    return listAt("/contexts").stream()
-        .map(name -> name.asString("."))
-        .map(name -> name.equals(".") ? "" : ":" + name + ":")
-        .toList();
+  /** A registry, or a proxy before it, may hang up on a path that it does not know. */
+  private Optional<List<String>> contexts() {
+    HttpResponse<byte[]> reply;
+    try {
+      reply = send("/contexts");
+    } catch (VarveException failure) {
+      if (home != null) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+    return Optional.of(
+        listIn(reply).stream()
+            .map(name -> name.asString("."))
+            .map(name -> name.equals(".") ? "" : ":" + name + ":")
+            .toList());
   }
 
   /** It is empty if the registry has no such list, or does not show it. */
-  private List<JsonNode> listAt(String path) {
-    HttpResponse<byte[]> reply = send(path);
+  private List<JsonNode> listIn(HttpResponse<byte[]> reply) {
     if (reply.statusCode() > HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
-      throw unusable(path, reply);
+      throw unusable(reply.uri().getPath(), reply);
     }
     JsonNode list = bodyOf(reply);
     return list.isArray() ? list.valueStream().toList() : List.of();

@@ -85,6 +85,34 @@ final class ChunkDecoder {
         slices.stream().mapToLong(Slice::filtered).sum());
   }
 
+  /** As {@link #decode}, but the later columns read nothing, and are null. */
+  @Nullable DecodedRecords decodeFirstColumns(
+      int count, List<SourceRecord> records, long nowMillis) {
+    var older =
+        new TableSchema(
+            schema.time(),
+            schema.columns().subList(0, count),
+            schema.segmentGranularity(),
+            List.of(),
+            List.of(),
+            schema.retention(),
+            schema.undoFor(),
+            List.of(),
+            schema.transform());
+    DecodedRecords narrow =
+        new ChunkDecoder(older, helpers, threads, suspects).decode(records, nowMillis);
+    if (narrow == null) {
+      return null;
+    }
+    RowBatch rows = RowBatch.concat(List.of(RowBatch.empty(schema.types()), narrow.rows().rows()));
+    return new DecodedRecords(
+        BucketedRows.of(rows, schema.segmentGranularity()), narrow.rejects(), narrow.filtered());
+  }
+
+  NearKeyTally nearKeys() {
+    return nearKeys;
+  }
+
   /** Why the records so far should not be stored under this definition, or null. */
   @Nullable String objection() {
     return Stream.concat(

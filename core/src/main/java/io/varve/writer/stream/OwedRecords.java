@@ -1,6 +1,7 @@
 package io.varve.writer.stream;
 
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.OlderColumns;
 import io.varve.writer.source.RecordSource.Records;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.util.ArrayList;
@@ -14,7 +15,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param below where they end. A partition that is not listed may owe any.
  */
-record OwedRecords(Map<Integer, Long> below) {
+record OwedRecords(Map<Integer, Long> below, Map<Integer, List<OlderColumns>> older) {
+  static final int ALL_COLUMNS = Integer.MAX_VALUE;
+
+  /** How many of the table's columns a record is read with. */
+  int columnsOf(SourceRecord record) {
+    for (OlderColumns kept : older.getOrDefault(record.partition(), List.of())) {
+      if (record.offset() < kept.below()) {
+        return kept.count();
+      }
+    }
+    return ALL_COLUMNS;
+  }
+
+  /** How many records, from the first on, are read with the same columns. */
+  int firstRunOf(List<SourceRecord> records) {
+    int columns = columnsOf(records.getFirst());
+    return older.isEmpty()
+        ? records.size()
+        : (int) records.stream().takeWhile(record -> columnsOf(record) == columns).count();
+  }
+
   /** Those of a fetch that follow what is published. */
   Records among(Records fetched, Map<Integer, LogPosition> published) {
     List<SourceRecord> owed = new ArrayList<>();

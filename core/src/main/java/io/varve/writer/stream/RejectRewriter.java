@@ -17,6 +17,7 @@ import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.Receipts;
@@ -146,6 +147,7 @@ final class RejectRewriter {
     ChunkDecoder decoder =
         new ChunkDecoder(
             schema, Runnable::run, 1, new SuspectRecords(env.suspects(), table.id(), stream));
+    decoder.nearKeys().recall(Task.otherFieldsOf(table.tasksOf(stream)));
     var schemas =
         new ReplaySchemas(
             schema,

@@ -93,7 +93,7 @@ public final class StreamTask {
   private final Deque<Records> unpublished = new ArrayDeque<>();
   private TableSchema schema;
   private ChunkDecoder decoder;
-  private OwedRecords owed = new OwedRecords(Map.of());
+  private OwedRecords owed = new OwedRecords(Map.of(), Map.of());
   private long confirmed;
   private Generation open = new Generation();
   private @Nullable Generation committing;
@@ -134,7 +134,8 @@ public final class StreamTask {
     helpers = env.background();
     suspects = new SuspectRecords(env.suspects(), table.id(), stream);
     decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects);
-    channel = new TaskChannel(task.id(), task.error(), loop, env.metadata());
+    recallOtherFields(table);
+    channel = new TaskChannel(task, loop, env.metadata());
     reader = new PartitionReader(channel, source, suspects, this::takePositions);
     committer = new Committer(channel, env);
     meters = new TaskMeters(env.metrics(), table.name(), task);
@@ -165,7 +166,10 @@ public final class StreamTask {
 
   private void takePositions(Outcome.TaskStarted started) {
     retentionClock.hear(started.retentionMillis());
-    owed = new OwedRecords(Objects.requireNonNullElse(started.owedBelow(), Map.of()));
+    owed =
+        new OwedRecords(
+            Objects.requireNonNullElse(started.owedBelow(), Map.of()),
+            Objects.requireNonNullElse(started.olderColumns(), Map.of()));
     offsets.start(started.positions(), reader::knownEnd);
     checkCaughtUp();
   }
@@ -175,7 +179,12 @@ public final class StreamTask {
     channel.execute(() -> {
       if (!schema.equals(table.schema())) {
         schema = table.schema();
+        List<Long> known = decoder.nearKeys().otherFields();
         decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects);
+        decoder.nearKeys().recall(known);
+      }
+      if (lookingAhead) {
+        recallOtherFields(table);
       }
       Task own = table.task(channel.task());
       confirm(own);
@@ -192,6 +201,10 @@ public final class StreamTask {
       }
       commitIfDue();
     });
+  }
+
+  private void recallOtherFields(TableView table) {
+    decoder.nearKeys().recall(Task.otherFieldsOf(table.tasksOf(stream)));
   }
 
   /** Whoever changed the definition waits for this, so no later record is read by the old one. */
@@ -281,16 +294,21 @@ public final class StreamTask {
       }
       return;
     }
+    int alike = owed.firstRunOf(records.records());
+    if (alike < records.records().size()) {
+      split(records, alike);
+      channel.execute(this::readOn);
+      return;
+    }
     long cells = (long) records.records().size() * schema.columns().size();
-    DecodedRecords chunk =
-        cells > MAX_CHUNK_CELLS ? null : decoder.decode(records.records(), readingMillis());
+    DecodedRecords chunk = cells > MAX_CHUNK_CELLS ? null : rowsOf(records.records());
     if (chunk != null && holdsBack(records)) {
       return;
     }
     if (chunk != null && chunk.rows().buckets().length <= bucketRoom()) {
       allocateAndPublish(chunk, records);
     } else {
-      splitInHalves(records);
+      split(records, records.records().size() / 2);
       readOn();
     }
   }
@@ -337,6 +355,13 @@ public final class StreamTask {
         : schema.segmentGranularity().floor(now - retention.toMillis()) + retention.toMillis();
   }
 
+  private @Nullable DecodedRecords rowsOf(List<SourceRecord> records) {
+    int columns = owed.columnsOf(records.getFirst());
+    return columns == OwedRecords.ALL_COLUMNS
+        ? decoder.decode(records, readingMillis())
+        : decoder.decodeFirstColumns(columns, records, readingMillis());
+  }
+
   /** Stalls the stream while the objection lasts, and then reads again all that it passed over. */
   private void lookAhead() {
     String objection = decoder.objection();
@@ -349,9 +374,9 @@ public final class StreamTask {
     channel.execute(this::readOn);
   }
 
-  private void splitInHalves(Records records) {
+  private void split(Records records, int at) {
     List<SourceRecord> all = records.records();
-    List<SourceRecord> first = all.subList(0, all.size() / 2);
+    List<SourceRecord> first = all.subList(0, at);
     Map<Integer, LogPosition> afterFirst = new TreeMap<>();
     first.forEach(record -> afterFirst.put(record.partition(), record.next()));
     unpublished.addFirst(
@@ -439,6 +464,7 @@ public final class StreamTask {
     }
     reportCut();
     catchUp.read(passed, offsets.lag(), lagBefore);
+    channel.reportOtherFields(decoder.nearKeys().otherFields());
     checkCaughtUp();
     commitIfDue();
     account();

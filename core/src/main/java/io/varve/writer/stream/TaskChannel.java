@@ -4,12 +4,13 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.CommandSink;
+import io.varve.timeline.Task;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,12 +39,16 @@ final class TaskChannel {
   private final CommandSink metadata;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Map<String, String> problems = new TreeMap<>();
-  private @Nullable String reported;
+  private @Nullable String error;
+  private @Nullable List<Long> otherFields;
+  private Command.ReportTask reported;
   private boolean reporting;
 
-  TaskChannel(long task, @Nullable String reported, Loop loop, CommandSink metadata) {
-    this.task = task;
-    this.reported = reported;
+  TaskChannel(Task task, Loop loop, CommandSink metadata) {
+    this.task = task.id();
+    error = task.error();
+    otherFields = task.otherFields();
+    reported = new Command.ReportTask(task.id(), error, otherFields);
     this.loop = loop;
     this.metadata = metadata;
   }
@@ -63,8 +68,8 @@ final class TaskChannel {
   /** Ends the task because it can't go on, although it may still own its partitions. */
   void fail(Throwable cause) {
     ended.completeExceptionally(cause);
-    String error = "A task broke down, and starts again: " + VarveException.of(cause).getMessage();
-    var _ = metadata.submit(new Command.ReportTask(task, error));
+    String why = "A task broke down, and starts again: " + VarveException.of(cause).getMessage();
+    var _ = metadata.submit(new Command.ReportTask(task, why));
   }
 
   void execute(Runnable step) {
@@ -135,6 +140,12 @@ final class TaskChannel {
   /** Shows a problem in the stream's state, or with null withdraws the one about this subject. */
   void report(String subject, @Nullable String problem) {
     note(subject, problem);
+    error = problems.isEmpty() ? null : String.join(" ", problems.values());
+    sendReport();
+  }
+
+  void reportOtherFields(List<Long> all) {
+    otherFields = all.isEmpty() ? null : all.stream().limit(Task.MAX_OTHER_FIELDS).toList();
     sendReport();
   }
 
@@ -157,16 +168,16 @@ final class TaskChannel {
   }
 
   private void sendReport() {
-    String error = problems.isEmpty() ? null : String.join(" ", problems.values());
-    if (reporting || Objects.equals(error, reported)) {
+    var report = new Command.ReportTask(task, error, otherFields);
+    if (reporting || report.equals(reported)) {
       return;
     }
     reporting = true;
     submit(
-        new Command.ReportTask(task, error),
+        report,
         _ -> {
           reporting = false;
-          reported = error;
+          reported = report;
           sendReport();
         });
   }

@@ -139,7 +139,6 @@ final class ShownRowsTest {
     for (TableSchema other :
         List.of(
             World.schema(null, ID.readFrom(new InputField("$.other", false))),
-            World.schema(null, ID, new Column("n", ColumnType.LONG)),
             World.schema(null, ID, strict))) {
       world.refuses(new Command.PutTable(world.request(), TABLE, other), Reason.NOT_READY);
     }

@@ -18,8 +18,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -206,6 +209,38 @@ class SchemaRegistryTest {
     assertThat(resolve(IntStream.of(1), answers::get).getFirst().schema())
         .as("the default context's schema")
         .isNull();
+  }
+
+  @Test
+  void aRegistryThatHangsUpOnOtherPathsStillServesItsSchemas() {
+    lag = Duration.ofMillis(300);
+
+    List<SourceRecord> records =
+        resolve(
+            IntStream.of(1),
+            path -> Optional.of(SCHEMA).filter(_ -> path.startsWith("/schemas/")).orElseThrow());
+
+    assertThat(records.getFirst().schema()).isNotNull();
+  }
+
+  @Test
+  void aRegistryThatFallsSilentHoldsUpNoSchemaThatIsKnown() {
+    lag = Duration.ZERO;
+    var awake = new AtomicReference<>(CompletableFuture.completedFuture(true));
+    var resolver = resolver(path -> awake.get().join() && path.endsWith("/1") ? SCHEMA : null);
+    List<SourceRecord> record = recordsOf(IntStream.of(1));
+    assertThat(resolver.apply(record).getFirst().schema()).isNotNull();
+
+    awake.set(new CompletableFuture<>());
+    try {
+      for (int before = asked.size(); asked.size() == before; ) {
+        assertThat(CompletableFuture.supplyAsync(() -> resolver.apply(record)))
+            .succeedsWithin(Duration.ofSeconds(4));
+        LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+      }
+    } finally {
+      awake.get().complete(true);
+    }
   }
 
   private static String of(String subject) {

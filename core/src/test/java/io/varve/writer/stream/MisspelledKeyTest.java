@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.InputField;
+import io.varve.schema.Transform;
+import io.varve.timeline.command.Command;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream whose records all have a key that is one letter from a column's. */
@@ -77,6 +81,25 @@ final class MisspelledKeyTest {
     assertThat(rig.visible()).isEmpty();
     send(BOTH, 1);
     assertAllAreCommittedOnce();
+  }
+
+  @Test
+  void theNextWriterKnowsThatARecordHadBothKeys() {
+    send(BOTH, 1);
+    rig.restartWriter();
+    send("prize", 20);
+
+    assertAllAreCommittedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id < 0, false", "price > 0, true"})
+  void droppedRecordsCountOnlyIfTheSlipMayBeWhy(String where, boolean stalls) {
+    var filtered = rig.table().schema().transformedBy(Transform.of(List.of(), List.of(), where));
+    rig.meta.done(new Command.PutTable(rig.request(), WriterRig.TABLE, filtered));
+    rig.loop.run(3_000);
+
+    assertThat(error() != null).isEqualTo(stalls);
   }
 
   @ParameterizedTest
