@@ -15,6 +15,9 @@ Three more cases would not have helped, since the plainest lookup is unsafe too.
 writes a null for each. A list of fraud that is meant to expire has the same plan as clicks that are missed. Only the user knows which it is, so now the statement says so, with a lower bound or `acceptLoss`.
 That halved the guard.
 
+A tester then found joins refused that did give a bound, in `WHERE` or an outer join's `ON`, because the planner applied it only after the scan. A write's join now passes a literal bound on to that scan.
+A computed bound may still need a subquery.
+
 **Test.** `RetainedSourceTest.aFirstTotalIsRefusedOrWholeHoweverItIsSpelled`, `aLookupFailsUnlessItAcceptsTheLoss` and `aDeleteByAListNeedsALowerBoundOnTheListsTimes`.
 
 **Cost.** Some jobs that were meant to read whatever is kept now need a lower bound or `acceptLoss`: a first rollup, and a lookup. Tables from which retention has dropped nothing are not affected.

@@ -95,6 +95,22 @@ final class RetainedSourceTest extends ApiSetting {
         .isEqualTo("succeeded");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aBoundInAJoinCountsWhicheverSideIsSmaller(int moreRows) throws Exception {
+    for (int i = 0; i < moreRows; i++) {
+      ok("POST /v1/tables/" + raw + "/append", "ts,n\n%d,7".formatted(now), CSV);
+    }
+    String join =
+        "SELECT o.__time, o.n + COALESCE(r.n, 0) - 1 AS n, o.s FROM OWN o LEFT JOIN RAW r ON o.n = r.n %s r.__time >= "
+            + (now - 20 * DAY) * 1000;
+
+    assertThat(run(replace(join.formatted("AND"))).path("error").asString("")).isEmpty();
+    await(this::sum, total -> total == 100);
+    assertThat(run(replace(join.formatted("WHERE"))).path("error").asString("")).isEmpty();
+    await(this::sum, total -> total == 1);
+  }
+
   @Test
   void aDeleteByAListNeedsALowerBoundOnTheListsTimes() throws Exception {
     String sql = "DELETE FROM %s WHERE n NOT IN (SELECT n FROM %s%%s)".formatted(name, raw);

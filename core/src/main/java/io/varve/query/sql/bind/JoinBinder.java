@@ -131,7 +131,26 @@ final class JoinBinder {
                 largeKey));
       }
     }
+    if (coercion.use() == Coercion.Use.WRITE) {
+      // A job is judged by the times that its scans can reach, so each gets its bounds.
+      for (Expr time : timesOf(smallColumns, SMALL)) {
+        smallFilters.addAll(KeyFilters.carried(where, time, time));
+      }
+      for (Expr time : timesOf(largeColumns, 0)) {
+        Expr scanned = Exprs.substitute(time, largeColumns::get);
+        largeFilters.addAll(KeyFilters.carried(where, time, scanned));
+        if (!keepsLarge) {
+          largeFilters.addAll(KeyFilters.carried(on, time, scanned));
+        }
+      }
+    }
     large = large.with(Exprs.andIfAny(largeFilters), large.scope());
+  }
+
+  private static List<Expr> timesOf(List<Expr> columns, int first) {
+    return numbered(columns, first).stream()
+        .filter(column -> column.type() == ColumnType.TIMESTAMP)
+        .toList();
   }
 
   private static List<Expr> termsOf(Relation side) {
