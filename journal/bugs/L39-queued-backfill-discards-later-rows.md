@@ -24,6 +24,7 @@ A job that a router of 0.4.0 queued had no such flush, so the changelog says to 
 | Fault | Repair |
 | --- | --- |
 | A replay of rejected records while the job waited was carried beside the files' rows, so they counted twice. That was new. | A waiting backfill holds replays back as a lock does. |
+| One without `overwrite` no longer failed when its empty interval filled meanwhile. | It does again. |
 | A compaction passed the waiting job, and so failed it. | The compaction fails instead. |
 | A unique table's replace dropped the later rows as repeats of its own output, so the backfill saw none and hid them all. | Such a commit fails the backfill. |
 | Rows that come while the request itself waits for the streams are replaced. | None. They commit among the rows that it waits for, and no commit parts the two. The request has not been answered by then, so it simply comes after them, as a lock from outside does. |

@@ -388,6 +388,20 @@ final class LakeJobsTest {
   }
 
   @Test
+  void oneForAnEmptyIntervalFailsIfThatFillsWhileItWaits() {
+    put("a.csv", "ts\n1");
+    long lock =
+        rig.done(
+            new Command.LockReplace(-1, Rig.TABLE, Rig.hours(1, 2), null, Duration.ofHours(1)));
+    long job = backfill(false, NO_LOSS);
+    rig.append(10, 0);
+    rig.done(new Command.AbortReplace(lock, "given up", false));
+
+    assertThat(rig.await(job).error()).contains("while the job waited");
+    assertThat(rig.visible().rows()).isEqualTo(10);
+  }
+
+  @Test
   void theGuardsJudgeTheRowsThatTheLockHides() {
     rig.append(100, 0);
     put("a.csv", "ts,key,text,real,flag,wide\n1,1,a,1,true,1");
