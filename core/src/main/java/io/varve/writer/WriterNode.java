@@ -63,6 +63,7 @@ public final class WriterNode implements RoleNode {
         .ifPresent(KafkaSource::allowOauthUrls);
     watch = new SuspectWatch(node);
     meta = MetaClient.connect(node);
+    node.routes().explainWith(meta::forUsers);
     watch.start(meta);
     WriterEnv env =
         new WriterEnv(
