@@ -128,10 +128,11 @@ final class JobAttempt {
       case UNDO, COMMIT -> CompletableFuture.completedFuture(null);
       case BACKFILL, LOAD ->
           work.files()
-              .thenComposeAsync(
-                  files ->
-                      new BackfillAttempt(context, job, work, staging, files).run(peers, helpers),
-                  context.loop());
+              .thenCombine(
+                  claimed,
+                  (files, timeline) ->
+                      new BackfillAttempt(context, jobIn(timeline), work, staging, files))
+              .thenComposeAsync(attempt -> attempt.run(peers, helpers), context.loop());
       case EXPORT -> export(helpers);
     };
   }
@@ -150,10 +151,13 @@ final class JobAttempt {
                 context.loop()));
   }
 
+  private Job jobIn(Timeline timeline) {
+    return Objects.requireNonNullElse(timeline.job(job.id()), job);
+  }
+
   private CompletableFuture<?> export(ExportQuery query, Timeline timeline, List<Node> helpers) {
     exportFolder = query.folder();
-    Job running = Objects.requireNonNullElse(timeline.job(job.id()), job);
-    return new ExportAttempt(context, running, work, staging, query)
+    return new ExportAttempt(context, jobIn(timeline), work, staging, query)
         .run(peers, helpers, largeQueries, other -> JobScheduler.hasEnded(timeline, other));
   }
 
