@@ -1,4 +1,8 @@
 package io.varve.worker.job;
+import io.varve.base.VarveException;
+import io.varve.base.ErrorCode;
+import java.util.Set;
+import java.util.HashSet;
 
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Carry;
@@ -136,7 +140,8 @@ final class CarryRounds {
     List<Entry> output = Bucket.committedOf(lockIn(at).staged());
     List<Entry> gained = between(buckets, after, carry.through());
     if (appends) {
-      return sifter.dropTaken(table, output, gained, entry -> hasUndoCut(table, entry));
+      return sifter.dropTaken(table, output, gained, entry -> hasUndoCut(table, entry))
+.exceptionallyAsync(failure -> { throw inLoad(VarveException.of(failure), gained); }, context.loop());
     }
     CompletableFuture<?> carried =
         sifter.dropTaken(table, gained, output, entry -> entry.lastCommit() > carry.cut());
@@ -159,6 +164,18 @@ final class CarryRounds {
    */
   private CompletableFuture<List<Entry>> givenUp(TableView table, List<Entry> entries) {
     return sifter.findLost(table, JobSpec.ACCEPT_LOSS.equals(spec.sql()) ? entries : List.of());
+  }
+
+  /** A load locks no hours, so a replace may hide the files that it compares with, and they go. */
+  private VarveException inLoad(VarveException failure, List<Entry> compared) {
+    TableView now = timeline.table(spec.table());
+    if (failure.code() != ErrorCode.NOT_FOUND || now == null) {
+      return failure;
+    }
+    Set<Entry> kept = new HashSet<>(Bucket.committedOf(now.buckets()));
+    return kept.containsAll(compared)
+        ? failure
+        : new VarveException(ErrorCode.UNAVAILABLE, "Its hours were replaced while it looked for repeats", failure);
   }
 
   private static boolean hasUndoCut(TableView table, Entry entry) {
