@@ -289,7 +289,7 @@ final class FileLoad {
     public boolean hasRowWith(Map<Integer, Object> values) {
       Filter filter = new Filter("TRUE", List.of());
       for (Map.Entry<Integer, Object> value : telling(values)) {
-        filter = filter.andEquals(job.batches().column(value.getKey()), value.getValue());
+        filter = filter.andResembles(job.batches().column(value.getKey()), value.getValue());
       }
       return hasRow(filter);
     }

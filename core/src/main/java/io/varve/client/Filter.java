@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.lang3.StringUtils;
 
 /** A WHERE clause and its parameters. */
 record Filter(String sql, List<Map<String, Object>> parameters) {
@@ -36,6 +37,13 @@ record Filter(String sql, List<Map<String, Object>> parameters) {
       case Boolean flag -> and(equals + " " + flag);
       default -> and(equals, value);
     };
+  }
+
+  /** The same, but for spaces around a text, which 0.4.0 kept in aligned CSV. */
+  Filter andResembles(Column column, Object value) {
+    return value instanceof String text && column.nested() == null
+        ? and("TRIM(" + TableQueries.quoted(column.name()) + ") =", StringUtils.strip(text, " "))
+        : andEquals(column, value);
   }
 
   Filter andNullOrEquals(Column column, Object value) {

@@ -34,6 +34,7 @@ record FirstLines(List<String> digests, List<String> heads, boolean mayBeCut) {
   private static final int HEAD_BYTES = 1 << 10;
 
   private static final byte[] GZIP = {0x1f, (byte) 0x8b};
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
   private static final byte[] PARQUET = "PAR1".getBytes(US_ASCII);
 
   static FirstLines of(Path file) {
@@ -50,6 +51,9 @@ record FirstLines(List<String> digests, List<String> heads, boolean mayBeCut) {
 
   /** Line ends do not count, since the last may come later. Those of UTF-16 have zero bytes. */
   private static FirstLines of(InputStream text) throws IOException {
+    if (begins(text, BYTE_ORDER_MARK)) {
+      text.skipNBytes(BYTE_ORDER_MARK.length);
+    }
     List<String> digests = new ArrayList<>();
     List<String> heads = new ArrayList<>();
     MessageDigest chain = Digests.sha256();

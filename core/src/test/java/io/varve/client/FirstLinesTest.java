@@ -59,6 +59,11 @@ class FirstLinesTest {
     }
   }
 
+  @Test
+  void aByteOrderMarkDoesNotCount() throws IOException {
+    assertThat(of("\uFEFFts\n1\n").digests()).isEqualTo(of("ts\n1\n").digests());
+  }
+
   private FirstLines of(String text) throws IOException {
     return FirstLines.of(Files.writeString(dir.resolve("log"), text));
   }

@@ -125,4 +125,13 @@ final class RotatedLogsTest extends Reruns {
         .as("a shorter copy on another machine")
         .isNotZero();
   }
+
+  @Test
+  void anAlignedLogIsKnownThoughRelease040KeptItsSpaces() throws Exception {
+    createTable("aligned", "millis");
+    client.append("aligned", "{\"ts\": " + HOUR + ", \"name\": \"DE \", \"id\": 1}");
+    Files.writeString(dir.resolve("aligned.log"), "ts | name | id\n" + HOUR + " | DE | 1\n");
+
+    assertThat(varve("load", "aligned", "aligned.log").failed()).contains("first row");
+  }
 }

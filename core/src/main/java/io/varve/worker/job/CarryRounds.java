@@ -1,9 +1,7 @@
 package io.varve.worker.job;
-import io.varve.base.VarveException;
-import io.varve.base.ErrorCode;
-import java.util.Set;
-import java.util.HashSet;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Carry;
 import io.varve.timeline.Entry;
@@ -19,8 +17,10 @@ import io.varve.worker.env.WorkerContext;
 import io.varve.worker.unique.Prober;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -140,8 +140,13 @@ final class CarryRounds {
     List<Entry> output = Bucket.committedOf(lockIn(at).staged());
     List<Entry> gained = between(buckets, after, carry.through());
     if (appends) {
-      return sifter.dropTaken(table, output, gained, entry -> hasUndoCut(table, entry))
-.exceptionallyAsync(failure -> { throw inLoad(VarveException.of(failure), gained); }, context.loop());
+      return sifter
+          .dropTaken(table, output, gained, entry -> hasUndoCut(table, entry))
+          .exceptionallyAsync(
+              failure -> {
+                throw inLoad(VarveException.of(failure), gained);
+              },
+              context.loop());
     }
     CompletableFuture<?> carried =
         sifter.dropTaken(table, gained, output, entry -> entry.lastCommit() > carry.cut());
@@ -175,7 +180,8 @@ final class CarryRounds {
     Set<Entry> kept = new HashSet<>(Bucket.committedOf(now.buckets()));
     return kept.containsAll(compared)
         ? failure
-        : new VarveException(ErrorCode.UNAVAILABLE, "Its hours were replaced while it looked for repeats", failure);
+        : new VarveException(
+            ErrorCode.UNAVAILABLE, "Its hours were replaced while it looked for repeats", failure);
   }
 
   private static boolean hasUndoCut(TableView table, Entry entry) {
