@@ -88,6 +88,9 @@ public final class DataFiles {
     }
   }
 
+  /** Each folder above a URI is listed. */
+  private static final int MAX_DEPTH = 100;
+
   private DataFiles() {}
 
   /**
@@ -216,6 +219,9 @@ public final class DataFiles {
         end > 0 && uri.charAt(end - 1) != '/';
         end = uri.lastIndexOf('/', end - 1)) {
       folders.add(uri.substring(0, end));
+      if (folders.size() > MAX_DEPTH) {
+        throw VarveException.badInput("A URI of the lake may be " + MAX_DEPTH + " folders deep");
+      }
     }
     return folders;
   }

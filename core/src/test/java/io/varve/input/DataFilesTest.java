@@ -286,6 +286,15 @@ final class DataFilesTest {
         .hasMessageContaining("a.csv is a file");
   }
 
+  @Test
+  void soIsOneBelowHundredsOfFolders(@TempDir Path root) {
+    Lake lake = new LakeLocations("file://" + root, "objects", List.of());
+
+    assertThatThrownBy(
+            () -> DataFiles.requireNoFileInTheWay(lake, "file://" + root + "/a".repeat(200)))
+        .hasMessageContaining("100 folders deep");
+  }
+
   @ParameterizedTest
   @CsvSource({"'', r1f", "x/, r1f", "'a\nb/c/', r1f", "beam-temp-1/, r1f"})
   void aReadersExportIsNeverReadAndCanBePassedOver(String place, String id) {

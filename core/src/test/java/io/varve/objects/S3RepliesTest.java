@@ -57,6 +57,8 @@ final class S3RepliesTest {
     trueLake =
         new S3LakeFolder(new S3Calls(direct, SeaweedFs.CREDENTIALS, S3Deadlines.USUAL), "", true);
     proxiedCalls = new S3Calls(proxied, SeaweedFs.CREDENTIALS, S3Deadlines.USUAL);
+    // A new server holds writes back for 15 s, and then stores each try, perhaps after a delete.
+    truth.put("first", CONTENTS);
   }
 
   @AfterAll

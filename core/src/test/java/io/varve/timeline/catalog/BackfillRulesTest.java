@@ -7,6 +7,7 @@ import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.known.KnownBug;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.command.Command;
 import java.util.List;
@@ -107,6 +108,19 @@ final class BackfillRulesTest {
 
     assertThat(world.follower.job(compaction).error()).contains("a backfill is waiting");
     assertThat(world.follower.job(waiting).finished()).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "N1524", failsWith = "rows were appended")
+  void aRowThatComesAfterTheOtherReplaceIsCarried() {
+    long other = world.lock(THE_HOUR);
+    world.stage(other, 0, H, ids(0, 2));
+    world.commit(other);
+    world.push(H, ids(3, 4));
+
+    finish(claim());
+
+    assertThat(world.rows()).containsExactly(3L, 10L, 11L);
   }
 
   private long claim() {
