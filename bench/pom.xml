@@ -57,8 +57,7 @@
           <execution>
             <id>default-testCompile</id>
             <configuration>
-              <compileSourceRoots>
-                <root>${project.basedir}/src/test/java</root>
+              <compileSourceRoots combine.children="append">
                 <!-- The mark for open bugs, which the tests of both modules use. -->
                 <root>${project.basedir}/../core/src/test/java/io/varve/known</root>
               </compileSourceRoots>

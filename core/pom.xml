@@ -251,8 +251,7 @@
           <execution>
             <id>default-testCompile</id>
             <configuration>
-              <compileSourceRoots>
-                <root>${project.basedir}/src/test/java</root>
+              <compileSourceRoots combine.children="append">
                 <!-- The tests of all modules share the machine's ports through this. -->
                 <root>${project.basedir}/../bench/src/main/java/io/varve/bench/ports</root>
               </compileSourceRoots>
