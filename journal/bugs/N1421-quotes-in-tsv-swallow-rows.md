@@ -4,6 +4,7 @@
 
 **Cause.** Many writers of tabs and bars never quote, and others quote as CSV does. The file does not say which.
 
-**Fix.** A quoted cell is refused if its lines would all be whole rows without the quotes, since only then do both readings pass. Commas and semicolons are exempt: their writers quote, and every export must load.
+**Fix.** A quoted cell is refused if its lines would all be whole rows without the quotes, since only then do both readings pass. Commas are exempt: RFC 4180 says what their quotes mean, and every export must load.
+Semicolons were at first exempt too, on the guess that their writers quote. A tester doubted that, and the test lost two of three rows with them.
 
 **Test.** `CsvTest.quotesThatMayBePlainTextSwallowNoRows`. **Cost.** One more pass over the quoted cells of such files.

@@ -10,6 +10,9 @@
 
 Writing the values under their names would always be right, but would change the files that other programs and twin tables read. Guessing from the first row's keys misses two paths that were swapped.
 
-**Left.** A tester found that only a file's first row is checked, so the second of two exports that were joined can still be misread. The exports of 0.4.0 do not say what their paths were, and nothing else records it.
+**Second fix.** A tester found that only a file's first row was checked, so the second of two joined exports was misread. `JoinedExports` now compares each row's digest with the first's.
+An export ends each line in its mark, so events cost a look at the line's last string. After a marked first row, a line that another program has respelled is parsed twice.
 
-**Test.** `ProvenanceTest.exportedJsonComesBackOrIsRefusedWhateverBecomesOfItsPaths` tries every pair of 26 definitions.
+**Left.** A respelled export that follows events in one file is read as events. The exports of 0.4.0 do not say what their paths were, and nothing else records it.
+
+**Test.** `ProvenanceTest.exportedJsonComesBackOrIsRefusedWhateverBecomesOfItsPaths` tries every pair of 26 definitions. `eachOfTwoExportsInOneFileIsChecked` joins them.

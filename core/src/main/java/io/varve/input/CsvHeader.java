@@ -112,10 +112,10 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells) 
 
   /**
    * Whether a quoted cell's lines would be whole rows if its quotes were plain text. Many writers
-   * of tabs and bars never quote.
+   * never quote, and only for commas does a standard say what a quote means.
    */
   boolean mayHoldRows(int cell, char[] text, int offset, int length) {
-    if (separator != '\t' && separator != '|') {
+    if (separator == ',') {
       return false;
     }
     int place = cell;

@@ -19,6 +19,10 @@ public final class ExportedPaths {
     return mark + endings(table).getLast();
   }
 
+  static String endingOf(String mark) {
+    return mark.substring(removeFrom(mark).length());
+  }
+
   static String removeFrom(String mark) {
     int space = mark.indexOf(' ');
     return space < 0 ? mark : mark.substring(0, space);
@@ -28,7 +32,7 @@ public final class ExportedPaths {
    * How many leading columns are at today's paths. The export has the others by name, if at all.
    */
   static int unchangedColumns(String mark, TableSchema table) {
-    int last = endings(table).lastIndexOf(mark.substring(removeFrom(mark).length()));
+    int last = endings(table).lastIndexOf(endingOf(mark));
     if (last < 0) {
       throw VarveException.badInput(
           "it was exported from columns that had other paths, and its values are at those. If this table's paths suit it, give --rows events. Otherwise read it with --rows stored into a table that has those paths, and export that as CSV or Parquet, which go by names");

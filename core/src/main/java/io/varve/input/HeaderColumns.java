@@ -272,6 +272,31 @@ final class HeaderColumns {
     return this;
   }
 
+  /** The columns that were not found, and that a field which is left over may be meant for. */
+  SortedMap<Integer, String> nearlyNamed() {
+    SortedMap<Integer, String> near = new TreeMap<>();
+    for (int index = 0; index < fields.size(); index++) {
+      if (usedFields.contains(index)) {
+        continue;
+      }
+      SourceField field = fields.get(index);
+      String words = ColumnNames.wordsOf(field.name());
+      IntStream byName =
+          IntStream.range(0, layout.names().size())
+              .filter(column ->
+                  ColumnNames.isSlip(words, ColumnNames.wordsOf(layout.names().get(column))));
+      IntStream byPath =
+          nearNames.missesOf(layout.paths(), field).stream()
+              .filter(miss -> miss.likeness() != Likeness.NO_COLUMN)
+              .mapToInt(miss -> miss.meant().place.column())
+              .filter(column -> column != FieldPaths.NO_COLUMN);
+      IntStream.concat(byName, byPath)
+          .filter(column -> !found.containsKey(column) && layout.needsField(column))
+          .forEach(column -> near.putIfAbsent(column, field.name()));
+    }
+    return near;
+  }
+
   private void requireClear(FieldPaths object, SourceField field, IntPredicate lacking) {
     FieldPaths place = object.member(field.name());
     if (place == null) {

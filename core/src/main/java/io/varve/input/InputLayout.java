@@ -76,7 +76,12 @@ record InputLayout(
   /** For NDJSON whose first row has these keys, and this export mark. */
   InputLayout forNdjson(List<String> keys, @Nullable String mark) {
     if (verdict != Verdict.STORED) {
-      return this;
+      boolean mayBeQueried =
+          verdict == Verdict.UNKNOWN
+              && keys.stream()
+                  .allMatch(key -> table.indexOf(key) >= 0 || key.equals(names.getFirst()));
+      return new InputLayout(
+          table, input, names, provenance, verdict, fileMark, paths, mayBeQueried);
     }
     if (mark != null && Provenance.namesATable(mark)) {
       int unchanged = ExportedPaths.unchangedColumns(mark, table);

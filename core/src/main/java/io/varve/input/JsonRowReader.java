@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.schema.ColumnType;
 import io.varve.schema.FieldPaths;
+import io.varve.schema.Nested;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
 import io.varve.values.Numbers;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -168,8 +170,7 @@ final class JsonRowReader {
       row.claim(column);
       if (row.nested(column) != null) {
         if (token == JsonToken.VALUE_STRING && row.layout().mayQuoteJson()) {
-          throw new BadValue(
-              "a query gives this column as text, which JSON cannot tell from a string: send queried rows as CSV");
+          requireNoQuerysText(column, parser.getString());
         }
         row.open(column).copy(parser);
         row.close(column);
@@ -183,6 +184,27 @@ final class JsonRowReader {
       }
     } catch (BadValue bad) {
       throw bad.inColumn(row.fieldNames().get(column));
+    }
+  }
+
+  private void requireNoQuerysText(int column, String text) {
+    String doubt =
+        "a query gives this column as text, which JSON cannot tell from a string: send queried rows as CSV";
+    if (row.layout().holdsStoredRows()) {
+      throw new BadValue(doubt);
+    }
+    if (spellsAValue(Objects.requireNonNull(row.nested(column)), text)) {
+      throw new BadValue(
+          doubt
+              + ". To keep the string, say events in the request's 'rows' or the command's --rows");
+    }
+  }
+
+  private static boolean spellsAValue(Nested type, String text) {
+    try {
+      return NestedWriter.parse(type, text) != null;
+    } catch (BadValue _) {
+      return false;
     }
   }
 

@@ -20,9 +20,14 @@ final class NdjsonReader {
   private long line;
   private final Runnable atEnd;
 
-  NdjsonReader(RowAssembler row, long firstLine) {
+  NdjsonReader(RowAssembler row, JoinedExports exports, long firstLine) {
     MisspelledKeys keys = MisspelledKeys.ofBatch(row.layout(), () -> line);
-    objects = new JsonRowReader(row, keys)::add;
+    var reader = new JsonRowReader(row, keys);
+    objects =
+        (bytes, offset, length) ->
+            exports.hasOtherPaths(bytes, offset, length)
+                ? JoinedExports.OTHER_PATHS
+                : reader.add(bytes, offset, length);
     atEnd = keys::requireNone;
     line = firstLine;
   }

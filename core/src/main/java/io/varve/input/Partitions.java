@@ -1,7 +1,9 @@
 package io.varve.input;
 
 import io.varve.base.Texts;
+import io.varve.base.VarveException;
 import io.varve.schema.Transform;
+import io.varve.values.BadValue;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,14 +54,35 @@ public record Partitions(Map<String, String> values) {
       return List.of();
     }
     List<String> texts = List.copyOf(values.values());
-    List<SourceField> fields =
-        values.keySet().stream().map(Partitions::unescaped).map(SourceField::value).toList();
-    int[] columns = new HeaderColumns(layout, fields, HeaderColumns.Preference.NAMES).byField();
+    int[] columns = asHeader(layout).byField();
     return IntStream.range(0, columns.length)
         .filter(i -> columns[i] != ColumnNames.UNKNOWN && !layout.isMark(columns[i]))
         .filter(i -> layout.isStored(columns[i]) || !layout.holdsStoredRows())
         .mapToObj(i -> new Value(columns[i], valueOf(texts.get(i))))
         .toList();
+  }
+
+  private HeaderColumns asHeader(InputLayout layout) {
+    List<SourceField> fields =
+        values.keySet().stream().map(Partitions::unescaped).map(SourceField::value).toList();
+    return new HeaderColumns(layout, fields, HeaderColumns.Preference.NAMES);
+  }
+
+  /** Refuses rows that lack a column for which a folder may be meant. */
+  void requireNoneMisspelled(InputLayout layout, Set<Integer> named) {
+    if (values.isEmpty() || !named.contains(0)) {
+      return;
+    }
+    asHeader(layout)
+        .nearlyNamed()
+        .forEach((column, written) -> {
+          if (!named.contains(column)) {
+            throw VarveException.badInput(
+                "its folder names %s, and its rows have no %s: rename the folder or, if it is another field, give the rows an empty %2$s"
+                    .formatted(
+                        BadValue.quote(written), BadValue.quote(layout.names().get(column))));
+          }
+        });
   }
 
   Set<Integer> columnsOf(InputLayout layout) {

@@ -215,8 +215,9 @@ public final class RowFile {
                 row.setPartitions(partitions);
                 decoder.decode(row);
                 var _ = row.finish();
-                pieces.accept(
-                    new Rows(latest.getFirst(), row.namedColumns(), row.takeFiltered() > 0));
+                Set<Integer> named = row.namedColumns();
+                part.partitions().requireNoneMisspelled(layout, named);
+                pieces.accept(new Rows(latest.getFirst(), named, row.takeFiltered() > 0));
               } catch (IOException | VarveException e) {
                 throw named(file, e);
               }

@@ -27,9 +27,11 @@ import tools.jackson.core.exc.JacksonIOException;
  *
  * @param csv null for NDJSON
  * @param columns the column of each cell of the header
+ * @param mark the export mark of NDJSON's first row
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
+record TextInput(
+    InputLayout layout, @Nullable CsvHeader csv, int[] columns, @Nullable String mark) {
   private static final String MARK = Transform.EXPORT_MARK.name();
 
   /** The longest row in any script. A mark that is missed beyond it gets its row refused. */
@@ -39,10 +41,18 @@ record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
   static TextInput ofNdjson(BufferedInputStream text, InputLayout.Request request)
       throws IOException {
     List<String> keys = new ArrayList<>();
+    String mark =
+        markOfJson(peek(text, BatchReader.MAX_ROW_BYTES), BatchReader.MAX_ROW_BYTES, keys);
+    rewind(text);
+    return new TextInput(request.layOut(mark).forNdjson(keys, mark), null, new int[0], mark);
+  }
+
+  /** The export mark of a row of at most so many bytes, whose keys are added to the list. */
+  static @Nullable String markOfJson(InputStream row, int bytes, List<String> keys)
+      throws IOException {
     String mark = null;
     try (JsonParser parser =
-        JsonRowReader.parsersFor(BatchReader.MAX_ROW_BYTES)
-            .createParser(ObjectReadContext.empty(), peek(text, BatchReader.MAX_ROW_BYTES))) {
+        JsonRowReader.parsersFor(bytes).createParser(ObjectReadContext.empty(), row)) {
       boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
       while (isObject && parser.nextName() != null) {
         String key = parser.currentName();
@@ -59,8 +69,7 @@ record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
     } catch (JacksonException _) {
       // Whoever reads the row says what is wrong with it.
     }
-    rewind(text);
-    return new TextInput(request.layOut(mark).forNdjson(keys, mark), null, new int[0]);
+    return mark;
   }
 
   /** Null for a text with no rows. It takes only a byte-order mark from the text. */
@@ -79,7 +88,8 @@ record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
           header,
           new HeaderColumns(layout, fields, Preference.NAMES)
               .requireClear(partitions.columnsOf(layout))
-              .byField());
+              .byField(),
+          null);
     } catch (BadValue bad) {
       throw BatchReader.badLine(header.line(), bad.getMessage());
     }
@@ -130,7 +140,7 @@ record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
   /** Reads some of the text, which starts with a row or is the start of it all. */
   void read(InputStream text, long firstLine, RowAssembler row) throws IOException {
     if (csv == null) {
-      new NdjsonReader(row, firstLine).read(text);
+      new NdjsonReader(row, new JoinedExports(layout, mark), firstLine).read(text);
     } else {
       CsvRowReader.read(text, csv, columns, firstLine, row);
     }

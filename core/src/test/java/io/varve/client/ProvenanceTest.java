@@ -387,20 +387,57 @@ final class ProvenanceTest {
   }
 
   @Test
-  @KnownBug(id = "W91", failsWith = "had other paths")
   void eachOfTwoExportsInOneFileIsChecked() throws IOException {
     TableSchema now = table("$.a.x", "$.a.y");
     String first = Files.readString(export(now, "json"));
     String second = Files.readString(export(table("$.a.x", "$.price"), "json"));
+    String event = "{\"ts\":4}\n";
 
-    assertThat(read(text(first + second), now, OWN)).contains("had other paths");
+    for (String joined :
+        List.of(first + second, event + second, first + second.replace("\":", "\": "))) {
+      assertThat(read(text(joined), now, OWN)).contains("had other paths");
+      assertThat(upload(joined.replace("\n", "\r\n"), now, STORED, REPLACING))
+          .contains("had other paths");
+    }
+    assertThat(read(text(first + first), now, OWN)).isEqualTo(ROWS + "; " + ROWS);
+    assertThat(read(text(event + first), now, OWN)).endsWith(ROWS);
   }
 
   @Test
-  @KnownBug(id = "W90", failsWith = "as CSV")
   void noJsonValueIsQuotedByAReplaceThatDoesNotSayWhatItsRowsAre() {
     assertThat(upload("{\"ts\":5,\"props\":\"[1]\"}", withJson(), OWN, REPLACING))
         .contains("as CSV");
+  }
+
+  @Test
+  void aStringThatNoQueryCanHaveGivenStaysOne() {
+    assertThat(upload("{\"ts\":5,\"props\":\"a\"}", withJson(), OWN, REPLACING))
+        .isEqualTo("5 \"a\" null");
+    assertThat(upload("{\"ts\":5,\"props\":\"[1]\",\"agent\":1}", withJson(), OWN, REPLACING))
+        .isEqualTo("5 \"[1]\" null");
+  }
+
+  /** An event with that string has the same bytes. */
+  @Test
+  @KnownBug(id = "W90", failsWith = "as CSV")
+  void noJsonValueIsQuotedByAnAppendOfAQuerysRows() {
+    assertThat(upload("{\"ts\":5,\"props\":\"[1]\"}", withJson(), OWN, TimeWindow.ANY))
+        .contains("as CSV");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv", "parquet"})
+  void aMisspelledFolderLeavesNoColumnNull(String format) throws SQLException {
+    Path lacking = write("SELECT 5 ts, 7 AS cost", "a." + format);
+    Path whole = write("SELECT 5 ts, 'ann' email, 7 AS cost", "b." + format);
+    for (TimeWindow window : WINDOWS) {
+      assertThat(read(lacking, "emal=bob", PLAIN, OWN, window)).contains("'emal'", "no 'email'");
+      assertThat(read(lacking, "user_mail=bob", table("$.user.mail", null), OWN, window))
+          .contains("no 'email'");
+      assertThat(read(lacking, "emails=2/email=bob", PLAIN, OWN, window)).isEqualTo("5 bob 7");
+      assertThat(read(lacking, "day=3", PLAIN, OWN, window)).isEqualTo("5 null 7");
+      assertThat(read(whole, "emails=2", PLAIN, OWN, window)).isEqualTo("5 ann 7");
+    }
   }
 
   private static TableSchema withJson() {

@@ -106,7 +106,7 @@ class CsvTest {
   }
 
   @ParameterizedTest
-  @ValueSource(chars = {'\t', '|'})
+  @ValueSource(chars = {'\t', '|', ';'})
   void quotesThatMayBePlainTextSwallowNoRows(char separator) {
     String rows = "ts,name,ok\n1,\"big,true\n2,b,true\n3,24\",true\n".replace(',', separator);
     assertThatThrownBy(() -> csv(rows)).hasMessageContainingAll("line 2", "whole rows");

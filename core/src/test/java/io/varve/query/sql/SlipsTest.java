@@ -138,6 +138,14 @@ class SlipsTest {
         "DELETE FROM t WHERE __time >= 1798999200 - INTERVAL '1' HOUR",
         "DELETE FROM t WHERE __time >= (SELECT 20270103)",
         "DELETE FROM t WHERE __time NOT IN (SELECT 20270103)",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) > 20300105",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) > '20300105'",
+        "DELETE FROM t WHERE 1793491200 < CAST(__time AS BIGINT)",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) NOT BETWEEN 20300105 AND 20300106",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) NOT IN (20300105, 20300106)",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) NOT IN (SELECT 20300105)",
+        "DELETE FROM t WHERE EXTRACT(EPOCH FROM __time) > 20300105",
+        "DELETE FROM t WHERE TIME_EXTRACT(__time, 'epoch') < 1793491200000",
         "UPDATE t SET till = 20261101",
         "REPLACE INTO t OVERWRITE ALL SELECT * FROM t WHERE __time < 20261101"
       })
@@ -155,6 +163,12 @@ class SlipsTest {
         "__time >= '2001-11-01'",
         "__time >= MILLIS_TO_TIMESTAMP(2014) + INTERVAL '1' HOUR",
         "n < 2026-110-1",
+        "n > 1000/10/2",
+        "n > 24-1-1",
+        "TIMESTAMP_TO_MILLIS(__time) > 1000000000000",
+        "TIMESTAMP_TO_MILLIS(__time) % 1000 < 1000",
+        "EXTRACT(EPOCH FROM __time) > 1000000000",
+        "EXTRACT(YEAR FROM __time) > 2001",
         "'a' || n = 'a' || 100",
         "(n > 0) = TRUE",
         "(n > 0) = 'true'",
@@ -181,6 +195,9 @@ class SlipsTest {
       strings = {
         "n < 2026-11-01",
         "n > 2026/11/30",
+        "n > 05/01/2030",
+        "n > 31-01-2030",
+        "n > 1/31/30",
         "EXTRACT(EPOCH FROM __time) >= 2026-11-01",
         "__time >= (SELECT 2027-01-03)",
         "__time >= (SELECT MAX(d) FROM (SELECT 2027-01-03 AS d))"

@@ -56,6 +56,8 @@ record SubqueryBinder(ExprBinder exprs) {
     Expr listed = values.scope().exprs().getFirst();
     if (operand.type() == ColumnType.TIMESTAMP && Exprs.isOwnConstant(listed)) {
       slips.checkAsTime(listed);
+    } else if (Exprs.isOwnConstant(listed)) {
+      slips.checkBesideNumber(operand, listed);
     }
     Expr typed =
         Exprs.isNull(operand)

@@ -182,8 +182,8 @@ public record Comparisons(Coercion coercion) {
     }
     if (firm.type() == TIMESTAMP || value.type() == TIMESTAMP) {
       new Slips(coercion).checkAsTime(firm.type() == TIMESTAMP ? value : firm);
-    } else if (Exprs.withoutRelabelling(firm).type() == TIMESTAMP) {
-      new Slips(coercion).checkForDate(value);
+    } else {
+      new Slips(coercion).checkBesideNumber(firm, value);
     }
     boolean constant = Exprs.isConstant(value);
     if (Labels.isText(firm) != Labels.isText(value) && !(constant && Labels.isText(value))) {

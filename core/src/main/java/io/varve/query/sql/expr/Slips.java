@@ -26,14 +26,46 @@ public record Slips(Coercion coercion) {
     if (value.type() == ColumnType.BOOLEAN && isChecked(value)) {
       throw SqlErrors.invalid("A BOOLEAN is no time, and cannot be compared with one");
     }
-    if (coercion.use() == Coercion.Use.WRITE
-        && isGivenNumber(value)
-        && !hasSize(value, 0, 0)
-        && !hasSize(value, LEAST_MILLIS, MOST_MILLIS)) {
+    if (isUnlikely(value, 1)) {
       throw SqlErrors.invalid(
           "The number %s is no likely time in epoch milliseconds: put a date in quotes, as in '2026-11-01', or write MILLIS_TO_TIMESTAMP(%1$s)"
-              .formatted(coercion.literals().pin(coercion.cast(value, ColumnType.STRING)).text()));
+              .formatted(shown(value)));
     }
+  }
+
+  /** For a value that is compared with a number, which may be a time counted from 1970. */
+  public void checkBesideNumber(Expr number, Expr value) {
+    boolean seconds = isEpochSeconds(number);
+    if (!seconds && Exprs.withoutRelabelling(number).type() != ColumnType.TIMESTAMP) {
+      return;
+    }
+    checkForDate(value);
+    Expr given =
+        Labels.isText(value) ? new Expr.Cast(Labels.bare(value), ColumnType.DOUBLE) : value;
+    if (isUnlikely(given, seconds ? 1_000 : 1)) {
+      throw SqlErrors.invalid(
+          "The number %s is no likely time in epoch %s: compare the time itself with a date in quotes, as in '2026-11-01'"
+              .formatted(shown(value), seconds ? "seconds" : "milliseconds"));
+    }
+  }
+
+  private static boolean isEpochSeconds(Expr number) {
+    return number instanceof Expr.Call(String name, List<Expr> arguments, _)
+        && name.equals("TIME_EXTRACT")
+        && arguments.get(1) instanceof Expr.Literal(Value unit)
+        && "EPOCH".equalsIgnoreCase(unit.text());
+  }
+
+  private boolean isUnlikely(Expr time, int unitMillis) {
+    return coercion.use() == Coercion.Use.WRITE
+        && isGivenNumber(time)
+        && !hasSize(time, 0, 0)
+        && !hasSize(time, LEAST_MILLIS / unitMillis, MOST_MILLIS / unitMillis);
+  }
+
+  private String shown(Expr constant) {
+    return String.valueOf(
+        coercion.literals().pin(coercion.cast(constant, ColumnType.STRING)).text());
   }
 
   /** The same for a write's parameter, which is a time by the time that SQL sees it. */
@@ -59,18 +91,24 @@ public record Slips(Coercion coercion) {
     }
   }
 
-  /**
-   * For arithmetic on three written numbers. A write takes none that reads as a year, month and
-   * day.
-   */
+  /** For arithmetic on three written numbers. A write takes none that reads as a date. */
   public void checkWritten(Expr arithmetic) {
     if (coercion.use() == Coercion.Use.WRITE
-        && arithmetic instanceof Expr.Arithmetic(_, Expr.Arithmetic start, Expr day, _)
-        && hasSize(start.left(), 1900, 2199)
-        && hasSize(start.right(), 1, 12)
-        && hasSize(day, 1, 31)) {
+        && arithmetic instanceof Expr.Arithmetic(_, Expr.Arithmetic start, Expr last, _)
+        && isDate(start.left(), start.right(), last)) {
       checkForDate(arithmetic);
     }
+  }
+
+  /** Its year comes first or last. */
+  private boolean isDate(Expr first, Expr second, Expr last) {
+    return (hasSize(first, 1900, 2199) && isMonthAndDay(second, last))
+        || ((hasSize(last, 1900, 2199) || hasSize(last, 10, 99))
+            && (isMonthAndDay(first, second) || isMonthAndDay(second, first)));
+  }
+
+  private boolean isMonthAndDay(Expr month, Expr day) {
+    return hasSize(month, 1, 12) && hasSize(day, 1, 31);
   }
 
   /**
