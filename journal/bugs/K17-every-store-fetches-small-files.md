@@ -17,3 +17,18 @@ The test keeps its tables on all six stores.
 **Test.** `CollapseTest.theyAlsoShowInTimeWhenMergesAloneAreTooMuchForStores`, which is expected to fail.
 
 **Since then** `fleet` has [carried the full load](../steady-widths.md#results) on 300 processes, after a bad first 35 s. One table on as many was not run, and the test still fails, with lags of 5 to 7 s.
+
+## The burst of thin merges
+
+A store fetches the outputs of all thin merges that are under way ahead of its next rows, so their number sets the lag. It is now 16, and was 32. These are the longest lags in `CollapseTest`, in seconds, with seeds 1 to 10.
+
+| Weight | Under way | Seven seeds with tiny outputs | Three with real ones |
+| --- | --- | --- | --- |
+| 200 | 32 | 2.0 to 2.6 | 5.0 to 6.1 |
+| 200 | 16 | 2.1 to 2.6 | 2.6 to 3.3 |
+| 400 | 32 | 3.5 to 4.8 | 7.7 to 10.1 |
+| 400 | 16 | 3.4 to 4.8 | 4.9 to 5.0 |
+
+The test passes unchanged, and has lost its mark. **This moves the limit and does not remove it:** at 16 times what a core can take, one seed of ten is just over 5 s. Every store still fetches each thin hour.
+
+**Cost.** A scattered table's thin merges write up to twice as many objects, with the same bytes.

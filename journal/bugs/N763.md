@@ -14,3 +14,20 @@
 **Cause,** not traced. Stores now keep up for longer and fall behind only in the last seconds, so the run may just end before the first refusal.
 
 **Test.** `CollapseTest.norUnderASteadyLoad`. Any change to the cluster's messages changes what its seed does.
+
+## Traced
+
+At 2b6947e8 and a weight of 400, the router's snapshot was never over 3.0 s old in the test's 10.4 s, and the slowest answer took 1.2 s. Later queries were still waiting when the test ended.
+Run for twice as long, with three seeds each and 80 queries a run:
+
+| Weight | Longest lag, s | Refused | Other failures, at the timeout of 12 s |
+| --- | --- | --- | --- |
+| 400 | 3.4 to 9.4 | 56, 71, 60 | 0, 0, 0 |
+| 800 | 7.0 to 15.7 | 69, 67, 32 | 0, 1, 5 |
+| 1,600 | 9.1 to 20.8 | 28, 40, 31 | 0, 3, 5 |
+| 3,200 | 20.8 | 29, 53, 32 | 7, 4, 6 |
+
+So the test does end before the first refusal, which took up to 6.4 s. The timeouts are the worse part. We infer that stores which take seconds over each message look paused, and a pause is waited out on purpose.
+`norDoTheyTimeOutAtStoresThatAreTooBusyToSaySo` shows them. A core is full at a weight of about 25.
+
+**Tried, and undone.** A router drops a status that comes after 1.5 s. We had it ask again with 16 s of patience, so that such stores would still be heard. The twelve runs then had 38 timeouts, against 31.

@@ -21,6 +21,9 @@ final class LoadShedder {
   private static final long FAR_BEHIND_NANOS = 3 * LONG_ROUND_NANOS;
   private static final int MOST_IN_A_ROUND = 768;
 
+  /** A round of fewer is long only since its thread waited for a core, and is no queue. */
+  private static final int LEAST_IN_A_ROUND = 32;
+
   /** A client that only now and then asks for a flooded key does not get this far. */
   private static final int FLOODING = 5;
 
@@ -44,7 +47,8 @@ final class LoadShedder {
   }
 
   private boolean mustGiveWay() {
-    return IoTurn.nanos() > (refusals >= FLOODING ? LONG_ROUND_NANOS : FAR_BEHIND_NANOS)
+    return IoTurn.requests() >= LEAST_IN_A_ROUND
+        && IoTurn.nanos() > (refusals >= FLOODING ? LONG_ROUND_NANOS : FAR_BEHIND_NANOS)
         && System.nanoTime() - refusedAtNanos < REMEMBERED_NANOS;
   }
 

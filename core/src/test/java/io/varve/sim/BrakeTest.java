@@ -72,11 +72,22 @@ final class BrakeTest {
 
   /** As on stores that are starved of processor time: scans, polls and statuses share one queue. */
   @Test
-  @KnownBug(id = "N543", failsWith = "light queries that")
+  @KnownBug(id = "N543", failsWith = "light queries that waited")
   void soDoesOneThatHoldsUpAllOfAStoresWork() {
     shareOneQueue();
 
     expectAFloodToBeRefusedAlone(KEYS, 2_000, 400);
+  }
+
+  @Test
+  void andNoLightQueryIsRefusedWithIt() {
+    shareOneQueue();
+
+    send(2_000, 7_000, () -> heavy(world.between(1, KEYS)));
+    List<Query> others = send(200, 7_000, this::light);
+    world.run(12_000);
+
+    assertThat(count(others, it -> !it.answered())).isZero();
   }
 
   @Test
@@ -166,22 +177,10 @@ final class BrakeTest {
 
   @Test
   void slotsThatAreFarBehindRefuseOnlyTheQueriesThatNeedThem() {
-    List<String> late = script.ask(1, light(1)).nodes();
-    script.host(late.getFirst()).pause();
-    late = List.of(late.getFirst(), script.ask(1, light(1)).nodes().getFirst());
-    script.host(late.getFirst()).resume();
+    List<String> late = storesOfTheFirstKey();
     int otherKey = keyAtNoneOf(late);
     late.forEach(name -> ((StoreMember) script.cluster.member(name)).queueLoadsUpTo(20_000));
-    Producer producer = new Producer(script.cluster, 0);
-    for (int millis = 0; millis < 20_000; millis += 100) {
-      world.afterMillis(
-          millis,
-          () -> {
-            if (!producer.busy()) {
-              producer.push(List.of(0, Script.HOUR), _ -> {});
-            }
-          });
-    }
+    keepPushing();
 
     List<Query> needing = send(20, 20_000, () -> light(1));
     List<Query> others = send(20, 20_000, () -> light(otherKey));
@@ -196,6 +195,46 @@ final class BrakeTest {
     late.forEach(name -> script.cluster.start(name));
     world.run(5_000);
     assertThat(script.ask(1, light(1)).stale()).isFalse();
+  }
+
+  /** N1582. The queries that waited for them come all at once, and are already old. */
+  @Test
+  void slotsThatCatchUpRefuseNothing() {
+    List<String> late = storesOfTheFirstKey();
+    keepPushing();
+    List<Query> queries = send(400, 12_000, () -> light(1));
+    for (String name : late) {
+      meter(script.host(name), _ -> 4 * LIGHT_NANOS);
+      StoreMember store = (StoreMember) script.cluster.member(name);
+      for (int millis = 0; millis <= 9_000; millis += 100) {
+        int left = 9_000 - millis;
+        world.afterMillis(millis, () -> store.queueLoads(left));
+      }
+    }
+    world.run(16_000);
+
+    assertThat(count(queries, it -> !it.answered())).isZero();
+  }
+
+  private List<String> storesOfTheFirstKey() {
+    List<String> late = script.ask(1, light(1)).nodes();
+    script.host(late.getFirst()).pause();
+    late = List.of(late.getFirst(), script.ask(1, light(1)).nodes().getFirst());
+    script.host(late.getFirst()).resume();
+    return late;
+  }
+
+  private void keepPushing() {
+    Producer producer = new Producer(script.cluster, 0);
+    for (int millis = 0; millis < 20_000; millis += 100) {
+      world.afterMillis(
+          millis,
+          () -> {
+            if (!producer.busy()) {
+              producer.push(List.of(0, Script.HOUR), _ -> {});
+            }
+          });
+    }
   }
 
   private int keyAtNoneOf(List<String> stores) {

@@ -94,7 +94,6 @@ final class CollapseTest {
    */
   @ParameterizedTest
   @CsvSource({"1, 300", "3, 200", "10, 200"})
-  @KnownBug(id = "K17", failsWith = "longest lag", needs = LUCK)
   void theyAlsoShowInTimeWhenMergesAloneAreTooMuchForStores(long seed, int weight) {
     overload(seed, weight);
   }
@@ -151,6 +150,22 @@ final class CollapseTest {
     assertThat(refusals)
         .as("the refusals")
         .anyMatch(message -> message.contains("behind with new rows"));
+  }
+
+  /** These take seconds over each message, and so cannot be told from stores that are paused. */
+  @Test
+  @KnownBug(id = "N763", failsWith = "the failures", needs = LUCK)
+  void norDoTheyTimeOutAtStoresThatAreTooBusyToSaySo() {
+    start(1);
+    stores.forEach(store -> store.host.core.weight = 3_200);
+    List<String> failures = new ArrayList<>();
+
+    for (int round = 0; round < 80; round++) {
+      askForOneHour(failures);
+      run(260);
+    }
+
+    assertThat(failures).as("the failures").allMatch(message -> message.contains("Try again"));
   }
 
   private void askForOneHour(List<String> refusals) {

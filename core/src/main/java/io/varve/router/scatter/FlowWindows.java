@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * <ul>
  *   <li><b>Free.</b> It limits nothing, so that a burst, a pause or a cold start is waited out.
  *   <li><b>Overdue.</b> It still limits nothing, but the store has refused its legs, or they have
- *       kept waiting for too long, or they are going to while others are prompt. All are overdue
- *       while the store is crowded.
+ *       kept waiting for too long and still would, or they are going to while others are prompt.
+ *       All are overdue while the store is crowded.
  *   <li><b>Braked.</b> It was overdue, and {@link #blame} found it a cause. It admits only what
  *       fits. While all do fit, each answer earns it a place. It is free again once it has much to
  *       spare, so a flood that only pauses finds it still braked.
@@ -129,10 +129,17 @@ final class FlowWindows {
     long overdueSinceNanos;
     long overdueAtNanos;
 
+    /** When the first and the last of a run of long waits ended, and the legs that have since. */
+    long longWaitsSinceNanos;
+
+    long longWaitAtNanos;
+    long endedSinceLongWaits;
+
     Window(Level level, int table, long nowNanos) {
       this.level = level;
       this.table = table;
       overdueAtNanos = nowNanos - HOLD_NANOS;
+      longWaitAtNanos = overdueAtNanos;
       idleAtNanos = nowNanos;
     }
 
@@ -140,6 +147,7 @@ final class FlowWindows {
       idleNanos += inFlight == 0 ? nowNanos - idleAtNanos : 0;
       idleAtNanos = nowNanos;
       inFlight += legs;
+      endedSinceLongWaits += legs < 0 ? 1 : 0;
     }
 
     /** A braked flow that comes in bursts would else get less of each than of the one before. */
@@ -201,6 +209,23 @@ final class FlowWindows {
       allowance = overdue(nowNanos) ? 0 : braked ? allowance : excess();
       braked = true;
       fullAtNanos = nowNanos;
+    }
+
+    /**
+     * A long wait tells of the queue that the leg joined, and after a stall that one is nearly
+     * gone. It counts only if the present queue would take as long, at the pace at which legs now
+     * end.
+     */
+    void noteLongWait(long patienceNanos, long nowNanos) {
+      if (nowNanos - longWaitAtNanos >= HOLD_NANOS) {
+        longWaitsSinceNanos = nowNanos;
+        endedSinceLongWaits = 1;
+      }
+      longWaitAtNanos = nowNanos;
+      long nanosALeg = (nowNanos - longWaitsSinceNanos) / endedSinceLongWaits;
+      if (inFlight * nanosALeg > Math.max(LATE_NANOS, patienceNanos)) {
+        noteOverdue(longWaitsSinceNanos, nowNanos);
+      }
     }
 
     void noteOverdue(long sinceNanos, long nowNanos) {
@@ -380,9 +405,12 @@ final class FlowWindows {
     leg.shape.add(-1, nowNanos);
     lateInARow = waitedNanos > LATE_NANOS && inFlight() > SPARE_PLACES ? lateInARow + 1 : 0;
     // A fair store puts a braked shape's whole queue on its busiest keys.
-    if ((leg.shape.braked && waitedNanos > LATE_NANOS) || waitedNanos > leg.patienceNanos) {
+    if (leg.shape.braked && waitedNanos > LATE_NANOS) {
       leg.key.noteOverdue(nowNanos, nowNanos);
       leg.shape.noteOverdue(nowNanos, nowNanos);
+    } else if (waitedNanos > leg.patienceNanos) {
+      leg.key.noteLongWait(leg.patienceNanos, nowNanos);
+      leg.shape.noteLongWait(leg.patienceNanos, nowNanos);
     }
   }
 

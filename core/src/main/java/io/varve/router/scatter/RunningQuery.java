@@ -136,12 +136,17 @@ final class RunningQuery {
               .awaitSlots(plan.table().id(), plan.anchors(), left)
               .whenComplete((_, failure) -> {
                 if (failure == null) {
-                  attempt(reason);
+                  attemptAfresh(reason);
                 } else {
                   fail(failure);
                 }
               });
     }
+  }
+
+  private synchronized void attemptAfresh(Reason reason) {
+    queuedAtNanos = context.loop().nanos();
+    attempt(reason);
   }
 
   private void attemptAfter(Duration pause, Reason reason) {

@@ -39,15 +39,6 @@ final class StoreLink {
   /** One call seems stuck, as on a slow disk, after this and a third of its time. */
   private static final Duration STUCK_CALL = Timeouts.STORE_WORKING;
 
-  /**
-   * A store that answers scans for this long, but no status, has its queue where its gate cannot
-   * see it. Its epochs wait there too, so that queue cannot be waited out.
-   */
-  private static final Duration CLOGGED = StoreApi.STATUS_WAIT.multipliedBy(2);
-
-  /** With fewer waiting, the store is only slow for a moment, and refusing would not help it. */
-  private static final int CLOGGING_LEGS = 128;
-
   private static final int WATCHES_A_SWEEP = 16;
   private static final int MAX_HANDICAP = 3;
   private static final int FAR_RANK = 1 << 30;
@@ -101,6 +92,7 @@ final class StoreLink {
   private final Rpc rpc;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   private final FlowWindows windows;
+  private final Clog clog;
   private final SlowStart slowStart = new SlowStart();
   private final Semaphore views = new Semaphore(MAX_VIEWS);
   private final Silences silences = new Silences();
@@ -120,9 +112,6 @@ final class StoreLink {
 
   private volatile boolean statusOverdue;
 
-  /** When it last gave its status, or began to answer again after a pause. */
-  private volatile long clearAtNanos;
-
   /** Told after each status request, with the least time to wait before the next. */
   interface Watcher {
     void statusEnded(StoreLink link, Duration atLeast);
@@ -135,6 +124,7 @@ final class StoreLink {
     this.rpc = rpc;
     this.newcomer = newcomer;
     windows = new FlowWindows(CROWD, loop.nanos());
+    clog = new Clog(loop.nanos());
     heardAtNanos = loop.nanos() - Timeouts.STORE_GONE.toNanos();
     refusedAtNanos = heardAtNanos;
     noticeAtNanos = heardAtNanos;
@@ -246,7 +236,6 @@ final class StoreLink {
           }
           status = latest;
           statusOverdue = false;
-          clearAtNanos = loop.nanos();
           heard();
           watcher.statusEnded(this, Duration.ZERO);
         },
@@ -306,6 +295,11 @@ final class StoreLink {
     FlowWindows.Ticket ticket = windows.enter(flow, overdueAt - sentAt, sentAt);
     CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
     calls.add(new Call(sentAt, timeout, reply, onSilence));
+    if (outstanding() > Clog.LEAST_LEGS && clog.wantsPing(sentAt)) {
+      var _ =
+          rpc.call(address, StoreApi.STATUS, Watch.AT_ONCE, Timeouts.LONGEST_QUEUE)
+              .whenComplete((_, _) -> clog.pingEnded());
+    }
     return reply.whenComplete((answer, failure) -> {
       noteEnd(ticket, sentAt, answer, failure);
       if (hasView) {
@@ -321,12 +315,7 @@ final class StoreLink {
       @Nullable Throwable failure) {
     long now = loop.nanos();
     ErrorCode code = failure == null ? null : VarveException.of(failure).code();
-    if (now - heardAtNanos > Timeouts.PAUSE.toNanos()) {
-      clearAtNanos = now;
-    }
-    if (reply != null
-        && outstanding() > CLOGGING_LEGS
-        && now - Math.max(sentAt, clearAtNanos) > CLOGGED.toNanos()) {
+    if (reply != null && clog.foundBy(outstanding(), now)) {
       windows.failed(ticket, now);
     } else if (reply instanceof ScanReply.Scanned scan) {
       windows.scanned(ticket, scan.ranNanos(), now);

@@ -50,8 +50,11 @@ public final class MergeScheduler {
    */
   private static final Duration GAP_PER_THIN_MERGE = Duration.ofMillis(20);
 
-  /** So many may share a task with a busy hour's merge, without holding it up. */
-  private static final int FEW_THIN_MERGES = 32;
+  /**
+   * So many may be under way, or share a task with a busy hour's merge. Every store of the table
+   * fetches all of their outputs ahead of its next rows.
+   */
+  private static final int FEW_THIN_MERGES = 16;
 
   private static final Duration BACKGROUND_SWEEP_GAP = Duration.ofSeconds(1);
   private static final Duration PROMPT_WARM_WAIT = Duration.ofSeconds(2);

@@ -151,6 +151,18 @@ class FlowWindowsTest {
     assertThat(refused + dropped).isZero();
   }
 
+  /** N1580. The late answers come only once the stall is over. */
+  @Test
+  void norIsOneWhoseQueueDrainsAfterAStall() {
+    timeout = Duration.ofSeconds(10);
+    eachStep = this::answerNeighbour;
+    run(10, 56, 1_000, () -> new Flow(1, 11, 100));
+    run(3.5, 56, 0, () -> new Flow(1, 11, 100));
+    run(4, 56, 150, () -> new Flow(1, 11, 100));
+
+    assertThat(refused + dropped).isZero();
+  }
+
   @Test
   void aDashboardOfSlowPanelsIsNotRefusedBesideLightQueries() {
     eachStep = this::answerNeighbour;
