@@ -27,3 +27,5 @@ When object storage is out, the leader runs but logs nothing. So it now holds it
 **Test.** `FollowersTest.withoutQuorumTheBacklogStaysInTheSource` and `CutKeeperTest.reportsGetNoAnswerWhileTheLogIsStuck`.
 
 **Cost.** The rows of an outage now show over the following seconds, and not most of them at once.
+
+**At the full load.** Release 0.4.0 still had 4,345 refusals in this episode. At 2b6947e8, `audit/run --seed 1` passed every check on 32 cores. The episode's only failures were on the router that it restarts.

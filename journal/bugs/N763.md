@@ -17,7 +17,7 @@
 
 ## Traced
 
-At 2b6947e8 and a weight of 400, the router's snapshot was never over 3.0 s old in the test's 10.4 s, and the slowest answer took 1.2 s. Later queries were still waiting when the test ended.
+At 2b6947e8 and a weight of 400, the router leaves the late shards behind after 5 s. Queries then wait another 5 s for those by design, and were still waiting when the test ended.
 Run for twice as long, with three seeds each and 80 queries a run:
 
 | Weight | Longest lag, s | Refused | Other failures, at the timeout of 12 s |

@@ -40,7 +40,6 @@ class FullLoadTest {
   }
 
   @Test
-  @KnownBug(id = "K14", failsWith = "SERVED_WITHOUT_QUORUM[^\n]*BROKEN", needs = FULL_LOAD)
   void queriesAreServedWithoutQuorum() throws Exception {
     assertHeld(audit("--seed 1"), "SERVED_WITHOUT_QUORUM");
   }
@@ -56,7 +55,6 @@ class FullLoadTest {
   }
 
   @Test
-  @KnownBug(id = "K17", failsWith = "queries that (timed out|failed)|over 5 s", needs = FULL_LOAD)
   void threeHundredProcessesCarryTheLoad() throws Exception {
     assertCarried(
         bench(
