@@ -12,6 +12,6 @@ At first the mark followed the commit. A tester showed that the very run which n
 
 **Left.** Marks last 7 days. If the commit never follows its mark, a later run needs `--again`.
 
-**Still open (N1425).** A local backfill and a lake backfill of the same folder share no record. One knows its files by their rows, and the other by their sizes.
+A local and a lake backfill of one folder still shared no record: see [N1425](N1425-backfill-repeated-by-the-other-route.md).
 
 **Test.** `BackfillRerunsTest.aLakeBackfillIsKnownWhileItRunsAndOnceItsFolderHasMoved` and `aRepeatedBackfillIsKnownWithItsFilesInAnotherOrderOrPlace`. **Cost.** A commit and a remembered producer for each local backfill of an interval, which therefore waits for a writer. Corrected lake files of exactly the old size need `--again` if the interval's rows have changed in number.

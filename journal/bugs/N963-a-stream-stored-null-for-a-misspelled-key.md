@@ -23,4 +23,6 @@ We considered stalling only at ten such records in a row, until a right one come
 
 **Cost.** A right definition stalls too, for as long as no record has both keys. An unstored column for the near key ends that.
 
-**Left.** Each task may store up to nine such rows before it stalls, and `RecordKeysTest` marks that. A limit of one would close it, but one stray record would then stop a stream until its table is changed.
+**Left.** Each task may store up to nine such rows before it stalls, and `RecordKeysTest` marks that. We tried a limit of one, with which that test passes.
+But a single record with `user_ip` and no `user_id` then stops its stream until the table is changed, and that is a valid record whose rows are promised within a second.
+It differs in nothing from a slip, so no rule stores the one and holds the other. Holding it for a while only delays the same choice. `required` is how a table says which is meant.

@@ -7,6 +7,7 @@ import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.client.FileBatches.Batch;
 import io.varve.input.BackfillGuards;
+import io.varve.input.BackfillSize;
 import io.varve.input.DataFiles;
 import io.varve.input.Provenance;
 import io.varve.input.RowKind;
@@ -149,6 +150,7 @@ public record Backfill(
     // For a machine that lacks the records. It precedes the commit, whose answer may be missed.
     var marks = new Marks(api, table, batches);
     String mark = "backfill-" + Disk.digestOf(interval, rows, values.value());
+    var size = new BackfillSize(files.size(), FileBatches.size(files));
     Path lockFile = stateOf.apply(paths.stream().sorted().toList());
     try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
       Lock lock = Lock.resume(api, lockFile, table, interval);
@@ -183,12 +185,15 @@ public record Backfill(
                     storedRows(
                         job -> interval.toString().equals(job.get("interval").textOrNull()), rows));
           }
+          if (left.isEmpty()) {
+            left = rowsLeftByJob(size, interval, now.id());
+          }
           left.ifPresent(guards(lock)::requireUnchanged);
         }
         Runnable beforeCommit =
             () -> {
               checked.requireUnchanged();
-              marks.set(mark);
+              List.of(mark, size.mark(interval, rows), size.mark(interval)).forEach(marks::set);
             };
         earlier.note(replace(lock, batches, log, beforeCommit));
       } catch (VarveException failure) {
@@ -214,16 +219,34 @@ public record Backfill(
     if (!api.schema(table).hasIdentity()) {
       return sent;
     }
+    return rowsAfterLatest(job -> statementOf(job).startsWith("COMMIT ") && meant.test(job))
+        .orElse(sent);
+  }
+
+  /** What the latest lake backfill of as many files and bytes left, if it is still on record. */
+  private OptionalLong rowsLeftByJob(BackfillSize size, Interval interval, long tableId) {
+    return rowsAfterLatest(job ->
+        job.get("id").number() > tableId
+            && job.get("dryRun").text().equals("false")
+            && interval.toString().equals(job.get("interval").textOrNull())
+            && statementOf(job).endsWith(size.ending()));
+  }
+
+  private OptionalLong rowsAfterLatest(Predicate<Json> meant) {
     return api
         .get("/v1/jobs?state=succeeded&table=" + URLEncoder.encode(table, UTF_8))
         .get("jobs")
         .list()
         .stream()
-        .filter(job -> String.valueOf(job.get("statement").textOrNull()).startsWith("COMMIT "))
         .filter(meant)
         .max(Comparator.comparingLong(job -> job.get("id").number()))
-        .map(job -> job.get("after").get("rows").number())
-        .orElse(sent);
+        .stream()
+        .mapToLong(job -> job.get("after").get("rows").number())
+        .findFirst();
+  }
+
+  private static String statementOf(Json job) {
+    return String.valueOf(job.get("statement").textOrNull());
   }
 
   /** The title ends with the table's width, on which the parts depend, except up to 0.2.0. */

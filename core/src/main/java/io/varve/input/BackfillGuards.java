@@ -98,11 +98,15 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
   public void requireUnchanged(long rowsThen) {
     OptionalLong rows = hiddenRows();
     if (rows.isPresent() && rows.getAsLong() != rowsThen) {
-      throw new VarveException(
-          ErrorCode.CONFLICT,
-          "Nothing was replaced: an earlier backfill of these files left %s in %s, and %s has %s there now. To discard the changes since, give %s"
-              .formatted(Texts.rows(rowsThen), interval, table, described(rows), advice.again));
+      throw changedSince(Texts.rows(rowsThen), rows.getAsLong());
     }
+  }
+
+  public VarveException changedSince(String left, long rowsNow) {
+    return new VarveException(
+        ErrorCode.CONFLICT,
+        "Nothing was replaced: an earlier backfill of these files left %s in %s, and %s has %s there now. To discard the changes since, give %s"
+            .formatted(left, interval, table, Texts.rows(rowsNow), advice.again));
   }
 
   /** If the interval has no {@link FileSurvey#doubtedRows}, the dropped ones were events. */

@@ -22,8 +22,12 @@ public final class BatchReader {
   /** The longest line or stream record. */
   public static final int MAX_ROW_BYTES = 4 << 20;
 
-  public static final String ROW_TOO_LONG =
-      "it is longer than the limit of " + (MAX_ROW_BYTES >> 20) + " MiB for one row";
+  /**
+   * An export adds names, nulls, escapes and derived values, so a file of stored rows gets more.
+   */
+  static final int MAX_EXPORTED_ROW_BYTES = 4 * MAX_ROW_BYTES;
+
+  public static final String ROW_TOO_LONG = tooLong(MAX_ROW_BYTES);
 
   /** The most text in one row, with what is derived or spelled out for it. */
   public static final int MAX_ROW_CHARS = 8 << 20;
@@ -123,7 +127,7 @@ public final class BatchReader {
       var request = new InputLayout.Request(schema, provenance, null, window.replaces());
       TextInput input =
           format == InputFormat.NDJSON
-              ? TextInput.ofNdjson(buffered, request)
+              ? TextInput.ofNdjson(buffered, request, MAX_ROW_BYTES)
               : TextInput.ofCsv(buffered, request, Partitions.NONE);
       if (input == null) {
         return new Batch(RowBatch.empty(schema.types()), digest(text, provenance.said()), 0);
@@ -138,7 +142,7 @@ public final class BatchReader {
                 kept.add(piece.rows());
                 return keep.test(piece);
               });
-      input.read(buffered, 1, row);
+      input.read(buffered, 1, MAX_ROW_BYTES, row);
       var batch = new Batch(row.finish(), digest(text, provenance.said()), row.takeFiltered());
       // A batch of sparse JSON may rightly be dropped whole, and its answer says so.
       if (batch.filtered() > 0 && (window.replaces() || (input.csv() != null && kept.sum() == 0))) {
@@ -167,6 +171,10 @@ public final class BatchReader {
 
   private static VarveException damaged(IOException failure) {
     return VarveException.badInput("The gzip data is damaged or cut short: " + failure);
+  }
+
+  static String tooLong(int mostBytes) {
+    return "it is longer than the limit of " + (mostBytes >> 20) + " MiB for one row";
   }
 
   static VarveException badRow(long number, String problem) {

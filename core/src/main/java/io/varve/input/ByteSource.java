@@ -21,6 +21,11 @@ public interface ByteSource {
     return () -> read(offset, length);
   }
 
+  /** Up to so many of the first bytes of the export's manifest beside it, or none. */
+  default byte[] startOfManifest(int most) throws IOException {
+    return new byte[0];
+  }
+
   /** How much is worth asking for at a time. */
   int blockBytes();
 }

@@ -212,7 +212,7 @@ public final class ColumnBatch {
     Set<String> seen = HashSet.newHashSet(strings.size());
     for (int code = 0; code < strings.size(); code++) {
       String text = strings.get(code);
-      if (text.length() >= BatchReader.MAX_ROW_BYTES || !seen.add(text)) {
+      if (text.length() > BatchReader.MAX_ROW_CHARS || !seen.add(text)) {
         throw VarveException.badInput(
             "The string " + BadValue.quote(text) + " is too long, or in its dictionary twice");
       }

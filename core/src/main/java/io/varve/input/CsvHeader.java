@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param padded whether a space follows every separator, as people type it
  */
-record CsvHeader(char separator, boolean padded, long line, List<String> cells) {
+record CsvHeader(char separator, boolean padded, long line, List<String> cells, int timeCell) {
 
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
   private static final int SEARCH_BYTES = 64 << 10;
@@ -83,7 +83,11 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells) 
         if (Arrays.stream(columns).anyMatch(column -> column == 0)) {
           above.forEach(title -> requireTitle(title, separator, columns));
           return new CsvHeader(
-              separator, isPadded(row.getFields()), row.getStartingLineNumber(), row.getFields());
+              separator,
+              isPadded(row.getFields()),
+              row.getStartingLineNumber(),
+              row.getFields(),
+              IntList.of(columns).indexOf(0));
         }
         above.add(row);
         if (above.size() > MAX_TITLE_ROWS) {
@@ -120,6 +124,7 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells) 
     }
     int place = cell;
     boolean broken = false;
+    boolean timed = false;
     for (int at = offset; at < offset + length; at++) {
       if (text[at] == separator) {
         place++;
@@ -129,9 +134,11 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells) 
         }
         place = 0;
         broken = true;
+      } else {
+        timed |= place == timeCell && Character.isDigit(text[at]);
       }
     }
-    return broken && place == cell;
+    return broken && timed && place == cell;
   }
 
   /** Rows of any width pass, so that we can say which line is wrong and why. */

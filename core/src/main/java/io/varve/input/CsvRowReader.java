@@ -43,9 +43,14 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
 
   /** Reads part of a file, which starts with a row. */
   static void read(
-      InputStream text, CsvHeader header, int[] columns, long firstLine, RowAssembler row)
+      InputStream text,
+      CsvHeader header,
+      int[] columns,
+      long firstLine,
+      int rowBytes,
+      RowAssembler row)
       throws IOException {
-    new CsvRowReader(row, header, columns, firstLine, row::end).readRows(text);
+    new CsvRowReader(row, header, columns, firstLine, row::end).readRows(text, rowBytes);
   }
 
   /** Nothing is added to {@code row}, which only names the time field. */
@@ -55,15 +60,17 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     LongAdder rows = new LongAdder();
     if (header != null) {
       int[] none = header.cells().stream().mapToInt(_ -> ColumnNames.UNKNOWN).toArray();
-      new CsvRowReader(row, header, none, 1, rows::increment).readRows(text);
+      new CsvRowReader(row, header, none, 1, rows::increment)
+          .readRows(text, BatchReader.MAX_ROW_BYTES);
     }
     return rows.sum();
   }
 
-  private void readRows(InputStream bytes) throws IOException {
+  private void readRows(InputStream bytes, int rowBytes) throws IOException {
     Reader text = new InputStreamReader(bytes, StandardCharsets.UTF_8.newDecoder());
     try (CsvReader<Boolean> rows =
         CsvHeader.dialect(header.separator())
+            .maxBufferSize(rowBytes)
             .trimWhitespacesAroundQuotes(header.padded())
             .build(this, text)) {
       rows.forEach(_ -> endRow());
@@ -81,7 +88,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
       throw BatchReader.badLine(
           line(),
           String.valueOf(cause.getMessage()).startsWith("The maximum buffer size")
-              ? BatchReader.ROW_TOO_LONG + ", or a quote is never closed"
+              ? BatchReader.tooLong(rowBytes) + ", or a quote is never closed"
               : "malformed CSV: " + cause.getMessage());
     }
   }

@@ -162,6 +162,11 @@ record InputLayout(
     return verdict == Verdict.STORED;
   }
 
+  /** For a file. */
+  int mostRowBytes() {
+    return holdsStoredRows() ? BatchReader.MAX_EXPORTED_ROW_BYTES : BatchReader.MAX_ROW_BYTES;
+  }
+
   boolean isStored(int column) {
     return column < table.columns().size();
   }

@@ -3,8 +3,11 @@ package io.varve.input;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** A file of this machine, as long as it was when it was opened. */
@@ -28,6 +31,16 @@ record LocalFile(String name, FileChannel channel, long size) implements ByteSou
       at += count;
     }
     return bytes;
+  }
+
+  @Override
+  public byte[] startOfManifest(int most) throws IOException {
+    try (InputStream manifest =
+        Files.newInputStream(Path.of(name).resolveSibling(DataFiles.MANIFEST))) {
+      return manifest.readNBytes(most);
+    } catch (NoSuchFileException _) {
+      return new byte[0];
+    }
   }
 
   @Override

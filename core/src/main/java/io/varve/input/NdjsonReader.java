@@ -45,17 +45,17 @@ final class NdjsonReader {
           rows.increment();
           return null;
         };
-    new NdjsonReader(counter, 1).read(text);
+    new NdjsonReader(counter, 1).read(text, BatchReader.MAX_ROW_BYTES);
     return rows.sum();
   }
 
-  void read(InputStream text) throws IOException {
+  void read(InputStream text, int rowBytes) throws IOException {
     int filled = text.readNBytes(buffer, 0, buffer.length);
     while (filled == buffer.length) {
       int rest = filled - readWholeLines(filled);
       System.arraycopy(buffer, filled - rest, buffer, 0, rest);
       if (rest == buffer.length) {
-        grow();
+        grow(rowBytes);
       }
       filled = rest + text.readNBytes(buffer, rest, buffer.length - rest);
     }
@@ -63,9 +63,9 @@ final class NdjsonReader {
     atEnd.run();
   }
 
-  private void grow() {
-    if (buffer.length >= BatchReader.MAX_ROW_BYTES) {
-      throw BatchReader.badLine(line, BatchReader.ROW_TOO_LONG);
+  private void grow(int rowBytes) {
+    if (buffer.length >= rowBytes) {
+      throw BatchReader.badLine(line, BatchReader.tooLong(rowBytes));
     }
     buffer = Arrays.copyOf(buffer, buffer.length * 2);
   }

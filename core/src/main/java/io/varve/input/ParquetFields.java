@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a Parquet file says about its fields, and about where its rows come from. */
@@ -43,7 +44,7 @@ final class ParquetFields {
 
   /**
    * A file may show that it comes from some table, and not name it: 0.4.0 wrote no name, and other
-   * programs drop the footer's. Its columns then name the table if they can.
+   * programs drop the footer's. Its manifest or its columns then name the table if they can.
    */
   InputLayout layOut(InputLayout.Request request) throws IOException {
     TableSchema table = request.table();
@@ -52,6 +53,9 @@ final class ParquetFields {
             || (names.contains(Column.TIME.name())
                 && !table.time().field().equals(Column.TIME.name()));
     String mark = request.mark() != null ? request.mark() : footer.keyValueMetadata().get(MARK);
+    if (mark == null && isByVarve() && table.transform() != null) {
+      mark = UnmarkedExports.markOf(file, request).orElse(null);
+    }
     if (mark == null && ofATable && hasTheColumnsOf(table)) {
       mark = Boolean.toString(true);
     }
@@ -64,18 +68,17 @@ final class ParquetFields {
   }
 
   /**
-   * Release 0.4.0's exports must load whole, so it is enough that the table stores all their
-   * columns. Another program's file must have exactly the stored columns, and lack a field that
-   * events need.
+   * The file must lack a field that events need, if they need any. An export of release 0.4.0 may
+   * also lack stored columns. Another program's file must have exactly those.
    */
   private boolean hasTheColumnsOf(TableSchema table) {
     List<String> stored = table.columns().stream().map(Column::name).toList();
-    if (isByVarve()) {
-      return stored.containsAll(names) || table.fieldNames().containsAll(names);
-    }
-    if (!Set.copyOf(names).equals(Set.copyOf(stored))
-        && !Set.copyOf(names).equals(Set.copyOf(table.fieldNames()))) {
+    if (Stream.of(stored, table.fieldNames())
+        .noneMatch(all -> all.containsAll(names) && (isByVarve() || names.containsAll(all)))) {
       return false;
+    }
+    if (isByVarve() && table.transform() == null) {
+      return true;
     }
     Set<Integer> asEvents =
         new HeaderColumns(InputLayout.ofEvents(table), fields(), Preference.NAMES).found().keySet();

@@ -54,7 +54,12 @@ public record Provenance(String table, @Nullable RowKind said, @Nullable Runnabl
     return tables.size() == 1 ? OF_TABLE + tables.getFirst() : "";
   }
 
-  /** Makes such a mark tell whether its table has a transform. */
+  /** For a table of which only the name is known, and which may have had a transform. */
+  static String cautiousMarkOf(String table) {
+    return OF_TRANSFORMED + table;
+  }
+
+  /** Makes a query's mark tell whether its table has a transform. */
   public static String completed(String mark, Function<String, TableSchema> schemas) {
     String table = mark.substring(mark.indexOf(':') + 1);
     return mark.isEmpty() ? mark : markOf(table, schemas.apply(table));

@@ -390,11 +390,11 @@ final class RowAssembler {
   }
 
   void setUtf8(int column, byte[] bytes, int offset, int length) {
-    if (length >= BatchReader.MAX_ROW_BYTES) {
-      throw new BadValue(BatchReader.ROW_TOO_LONG);
+    if (length >= layout.mostRowBytes()) {
+      throw new BadValue(BatchReader.tooLong(layout.mostRowBytes()));
     }
     if (length > ascii.length) {
-      ascii = new char[2 * length];
+      ascii = new char[Math.max(length, 2 * ascii.length)];
     }
     int seen = 0;
     for (int i = 0; i < length; i++) {

@@ -253,7 +253,8 @@ public final class RowFile {
       readUnzipped(bytes);
 
     } else if (JSON.matcher(start).lookingAt()) {
-      readText(bytes, TextInput.ofNdjson(bytes, request), whole);
+      readText(
+          bytes, TextInput.ofNdjson(bytes, request, BatchReader.MAX_EXPORTED_ROW_BYTES), whole);
     } else {
       TextInput csv = TextInput.ofCsv(bytes, request, part.partitions());
       if (csv != null) {
@@ -269,7 +270,7 @@ public final class RowFile {
       InputStream text = new ByteArrayInputStream(slice.text());
       long line = slice.firstLine();
       decoders.accept(
-          row -> input.read(text, line, row),
+          row -> input.read(text, line, input.layout().mostRowBytes(), row),
           slice.lines(),
           (double) whole.position() / part.file().size());
     }

@@ -35,14 +35,13 @@ record TextInput(
   private static final String MARK = Transform.EXPORT_MARK.name();
 
   /** The longest row in any script. A mark that is missed beyond it gets its row refused. */
-  private static final int CSV_PEEK_BYTES = 4 * BatchReader.MAX_ROW_BYTES;
+  private static final int CSV_PEEK_BYTES = BatchReader.MAX_EXPORTED_ROW_BYTES;
 
   /** It leaves the text where it was. */
-  static TextInput ofNdjson(BufferedInputStream text, InputLayout.Request request)
+  static TextInput ofNdjson(BufferedInputStream text, InputLayout.Request request, int rowBytes)
       throws IOException {
     List<String> keys = new ArrayList<>();
-    String mark =
-        markOfJson(peek(text, BatchReader.MAX_ROW_BYTES), BatchReader.MAX_ROW_BYTES, keys);
+    String mark = markOfJson(peek(text, rowBytes), rowBytes, keys);
     rewind(text);
     return new TextInput(request.layOut(mark).forNdjson(keys, mark), null, new int[0], mark);
   }
@@ -104,6 +103,7 @@ record TextInput(
     try {
       for (CsvRecord row :
           CsvHeader.dialect(header.separator())
+              .maxBufferSize(CSV_PEEK_BYTES)
               .trimWhitespacesAroundQuotes(header.padded())
               .ofCsvRecord(new InputStreamReader(peek(text, CSV_PEEK_BYTES), UTF_8))) {
         if (row.getStartingLineNumber() > header.line()
@@ -138,11 +138,11 @@ record TextInput(
   }
 
   /** Reads some of the text, which starts with a row or is the start of it all. */
-  void read(InputStream text, long firstLine, RowAssembler row) throws IOException {
+  void read(InputStream text, long firstLine, int rowBytes, RowAssembler row) throws IOException {
     if (csv == null) {
-      new NdjsonReader(row, new JoinedExports(layout, mark), firstLine).read(text);
+      new NdjsonReader(row, new JoinedExports(layout, mark), firstLine).read(text, rowBytes);
     } else {
-      CsvRowReader.read(text, csv, columns, firstLine, row);
+      CsvRowReader.read(text, csv, columns, firstLine, rowBytes, row);
     }
   }
 }

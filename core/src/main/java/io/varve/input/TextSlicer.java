@@ -19,7 +19,7 @@ final class TextSlicer {
   private static final long EACH_BYTE = 0x0101010101010101L;
 
   /** A row that runs on for this long is too long in any script, which the parser will say. */
-  private static final int MAX_BYTES = RowFile.SLICE_BYTES + 4 * BatchReader.MAX_ROW_BYTES;
+  private static final int MAX_BYTES = RowFile.SLICE_BYTES + BatchReader.MAX_EXPORTED_ROW_BYTES;
 
   /** Whole rows. */
   record Slice(byte[] text, long firstLine, int lines) {}

@@ -9,6 +9,7 @@ import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.input.BackfillGuards;
 import io.varve.input.BatchReader;
+import io.varve.input.DataFiles;
 import io.varve.input.FileSurvey;
 import io.varve.input.InputFormat;
 import io.varve.input.Partitions;
@@ -40,6 +41,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -108,9 +110,13 @@ final class ProvenanceTest {
   }
 
   private Path export(TableSchema table, String format) {
+    return export(table, format, rows());
+  }
+
+  private Path export(TableSchema table, String format, RowBatch rows) {
     Path path = dir.resolve("export." + format);
     try (ExportFile file = new ExportFile(path, "t", table)) {
-      file.add(file.encode(rows()));
+      file.add(file.encode(rows));
       file.publish();
     }
     return path;
@@ -240,15 +246,53 @@ final class ProvenanceTest {
 
   @Test
   void andWhatItsJobsExported() throws IOException {
-    assertComesBackWhole(exportOfAQuery(null));
+    assertComesBackWhole(exportOfRelease040("SELECT * FROM t"));
+    assertComesBackWhole(
+        exportOfRelease040("WITH u AS (SELECT * FROM druid.t WHERE __time >= ?) SELECT * FROM u"));
+  }
+
+  private Path exportOfRelease040(String query) throws IOException {
+    String part = new DataFiles.Exported("", "a1", 5).name(6, 0);
+    Files.writeString(
+        dir.resolve(DataFiles.MANIFEST),
+        """
+        {"job":4,"commit":5,"query":"%s","rows":3,"columns":[],"files":[{"path":"%s"}]}\
+        """
+            .formatted(query, part));
+    return Files.write(dir.resolve(part), Files.readAllBytes(exportOfAQuery(null)));
   }
 
   @Test
+  void anotherTablesExportByRelease040SkipsNoTransform() throws IOException {
+    Path file = exportOfRelease040("SELECT * FROM t");
+    for (TableSchema table : List.of(FILTERING, MASKING, COSTING)) {
+      assertThat(read(file, table, OTHER)).contains(ASKS);
+      assertThat(read(file, table, STORED)).isEqualTo(ROWS);
+    }
+    assertThat(read(file, MASKING, EVENTS)).isEqualTo("5 *ann 7");
+    assertThat(read(file, PLAIN, OTHER)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void withoutItsManifestItIsTakenOnlyWhereItHasOneReading() throws IOException {
+    Path stray = dir.resolve(new DataFiles.Exported("", "b2", 5).name(6, 0));
+    Files.move(exportOfRelease040("SELECT * FROM t"), stray);
+    for (Path file : List.of(stray, exportOfAQuery(null))) {
+      assertThat(read(file, FILTERING, OWN)).contains(ASKS);
+      assertThat(read(file, MASKING, OWN)).contains(ASKS);
+      assertThat(read(file, MASKING, STORED)).isEqualTo(ROWS);
+      assertThat(read(file, COSTING, OWN)).isEqualTo(ROWS);
+      assertThat(read(file, PLAIN, OWN)).isEqualTo(ROWS);
+    }
+  }
+
+  /** Its own table's export has the same bytes. */
+  @Test
   @KnownBug(id = "N1362", failsWith = "the other table's rows")
-  void anotherTablesExportByRelease040IsEvents() throws IOException {
-    assertThat(read(exportOfAQuery(null), MASKING, OTHER))
+  void norDoesOneThatRelease040MarkedAsStored() throws IOException {
+    assertThat(read(text("ts,email,cost,__varve_export\n5,ann,7,true\n"), MASKING, OTHER))
         .as("the other table's rows")
-        .isEqualTo("5 *ann 7");
+        .contains(ASKS);
   }
 
   @ParameterizedTest
@@ -492,6 +536,21 @@ final class ProvenanceTest {
             "SELECT 5 ts, repeat('é', 1500000) email, -1 AS cost, 'table:t' __varve_export",
             "a." + format);
     assertThat(read(file, FILTERING, OWN)).hasSize(1_500_005);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv", "parquet"})
+  void theLongestRowsComeBackFromTheirExport(String format) {
+    int most = BatchReader.MAX_ROW_BYTES - 24;
+    Map.of(
+            "{\"ts\":5,\"email\":\"" + "a".repeat(most) + "\"}", InputFormat.NDJSON,
+            "ts,email\n5," + "語\"".repeat(2_000_000), InputFormat.CSV)
+        .forEach((text, sentAs) -> {
+          RowBatch row =
+              BatchReader.read(text.getBytes(UTF_8), sentAs, PLAIN, TimeWindow.ANY, _ -> {}).rows();
+          String found = read(export(PLAIN, format, row), PLAIN, OWN);
+          assertThat(spelled(row).equals(List.of(found))).as("%.200s", found).isTrue();
+        });
   }
 
   @Test

@@ -112,6 +112,9 @@ class CsvTest {
     assertThatThrownBy(() -> csv(rows)).hasMessageContainingAll("line 2", "whole rows");
 
     assertThat(csv("ts,name,ok\n1,\"a\nb,c\",true\n".replace(',', separator))).hasSize(1);
+    assertThat(csv("ts,name\n1,\"Error\n,at a:1\n,at b:2\"\n".replace(',', separator))).hasSize(1);
+    assertThatThrownBy(() -> csv("name,ts\n\"a,1\nb\",2\n".replace(',', separator)))
+        .hasMessageContaining("whole rows");
   }
 
   @Test

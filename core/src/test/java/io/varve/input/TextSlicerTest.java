@@ -43,7 +43,11 @@ class TextSlicerTest {
     RowAssembler row = new RowAssembler(Inputs.SCHEMA, TimeWindow.ANY);
     for (TextSlicer.Slice slice = slicer.next(); slice != null; slice = slicer.next()) {
       assertThat(slice.text()).hasSizeLessThan(200);
-      input.read(new ByteArrayInputStream(slice.text()), slice.firstLine(), row);
+      input.read(
+          new ByteArrayInputStream(slice.text()),
+          slice.firstLine(),
+          BatchReader.MAX_ROW_BYTES,
+          row);
       row.discard();
     }
     return Inputs.cells(row.finish());

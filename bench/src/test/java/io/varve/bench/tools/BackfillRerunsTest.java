@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
 import io.varve.bench.rig.Processes;
-import io.varve.known.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backfill over earlier rows discards only what it was asked to. */
 final class BackfillRerunsTest extends Reruns {
@@ -166,18 +167,23 @@ final class BackfillRerunsTest extends Reruns {
     assertThat(row("SELECT COUNT(*) FROM lossy")).isEqualTo("12");
   }
 
-  @Test
-  @KnownBug(id = "N1425", failsWith = "the same folder by its URI")
-  void aLocalBackfillIsKnownWhenTheLakeRepeatsIt() throws Exception {
-    createTable("crossed", "millis");
-    Path folder = Files.createDirectories(dir.resolve("lake/crossed"));
-    ids("lake/crossed/a.csv", 3);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackfillIsKnownWhetherTheCommandOrTheLakeReadsItsFolder(boolean lakeFirst)
+      throws Exception {
+    String table = "crossed_" + lakeFirst;
+    createTable(table, "millis");
+    Path folder = Files.createDirectories(dir.resolve("lake/" + table));
+    ids("lake/" + table + "/a.csv", 3);
     String hour = "--interval=" + INTERVAL;
-    varve("backfill", "crossed", folder.toString(), hour).succeeded();
-    client.append("crossed", "{\"ts\": " + HOUR + "}");
+    String first = lakeFirst ? folder.toUri().toString() : folder.toString();
+    String second = lakeFirst ? folder.toString() : folder.toUri().toString();
+    varve("backfill", table, first, hour).succeeded();
+    client.append(table, "{\"ts\": " + HOUR + "}");
 
-    assertThat(varve("backfill", "crossed", folder.toUri().toString(), hour, "--overwrite").exit())
-        .as("the same folder by its URI")
-        .isNotZero();
+    assertThat(varve("backfill", table, second, hour, "--overwrite").failed()).contains("--again");
+    assertThat(row("SELECT COUNT(*) FROM " + table)).isEqualTo("4");
+    varve("backfill", table, first, hour, "--overwrite", "--again").succeeded();
+    varve("backfill", table, second, hour, "--overwrite").succeeded();
   }
 }

@@ -28,11 +28,14 @@ import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.relation.Template;
 import io.varve.query.sql.relation.TimelineTables;
+import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -203,6 +206,38 @@ public final class SqlPlanner {
     Binding binding = Binding.of(lexed, runner);
     Template template = bind(new Parsed(statement, 0), lexed, tables, binding);
     return new ExportPlan(binding.filled(template), binding.evaluation().used());
+  }
+
+  /**
+   * The table that a past export read, for a caller that knows one table and no parameter. It is
+   * that one only if the query reads no other, and is empty if that cannot be told.
+   */
+  public static Optional<String> tableExportedBy(String sql, String known, TableSchema schema) {
+    List<Source> read = new ArrayList<>();
+    Source own = new Source.Table(known);
+    Schemas tables =
+        source -> {
+          read.add(source);
+          return source.equals(own) ? schema.columns() : null;
+        };
+    try {
+      List<Value> nulls =
+          Collections.nCopies(Lexed.countParameters(sql), Value.nullOf(ColumnType.STRING));
+      var _ =
+          planExport(
+              new SqlQuery(sql, nulls, SqlQuery.DEFAULT_ZONE, 0),
+              null,
+              tables,
+              null,
+              QueryMemory.UNCOUNTED);
+    } catch (VarveException _) {
+      if (read.contains(own)) {
+        return Optional.empty();
+      }
+    }
+    return !read.isEmpty() && read.getFirst() instanceof Source.Table(String name)
+        ? Optional.of(name)
+        : Optional.empty();
   }
 
   /** Counts the rows that a REPLACE would hide, and that have a value in a column it leaves out. */

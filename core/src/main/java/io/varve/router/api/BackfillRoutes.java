@@ -16,6 +16,7 @@ import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.input.BackfillGuards;
+import io.varve.input.BackfillSize;
 import io.varve.input.DataFiles;
 import io.varve.input.RowKind;
 import io.varve.objects.Lake;
@@ -29,10 +30,10 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.WaitingBackfill;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import io.varve.transport.Protocols;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -166,12 +167,8 @@ record BackfillRoutes(
     if (!Boolean.TRUE.equals(asked.skipReaders())) {
       found.requireNonePassedOver(BackfillGuards.Advice.REQUEST);
     }
-    String sizes =
-        String.format(
-            Locale.ROOT,
-            " (files: %d, bytes: %d)",
-            files.size(),
-            files.stream().mapToLong(LakeFolder.Version::size).sum());
+    var size =
+        new BackfillSize(files.size(), files.stream().mapToLong(LakeFolder.Version::size).sum());
     var request =
         new BackfillRequest(
             asked.checkedUri(),
@@ -181,7 +178,7 @@ record BackfillRoutes(
                 || asked.keep() != null
                 || Boolean.TRUE.equals(asked.overwrite()),
             Boolean.FALSE.equals(asked.again())
-                ? rowsLeftBy(sizes, interval, timeline, table)
+                ? rowsLeftBy(size, interval, timeline, table)
                 : null,
             asked.allowed(),
             asked.keepsUnmatched(table.schema()),
@@ -196,7 +193,7 @@ record BackfillRoutes(
             Boolean.TRUE.equals(asked.dryRun()) ? JobSpec.Mode.DRY_RUN : JobSpec.Mode.COMMIT,
             FileCheck.upload(
                 objects, session.nextObjectKey(), Mappers.JSON.writeValueAsBytes(request)),
-            Texts.abbreviate(folder.uri(), JobSpec.MAX_STATEMENT_CHARS / 2) + sizes,
+            Texts.abbreviate(folder.uri(), JobSpec.MAX_STATEMENT_CHARS / 2) + size.ending(),
             askedBy,
             List.of(),
             null,
@@ -222,8 +219,8 @@ record BackfillRoutes(
    * The rows that the latest backfill of as many files and bytes left, from any folder, if it is
    * still on record. One that is unfinished has yet to say, and gets this one refused.
    */
-  private static @Nullable Long rowsLeftBy(
-      String sizes, Interval interval, Timeline timeline, TableView table) {
+  private @Nullable Long rowsLeftBy(
+      BackfillSize size, Interval interval, Timeline timeline, TableView table) {
     for (Job job : timeline.jobs().reversed()) {
       JobSpec spec = job.spec();
       if (job.id() > table.id()
@@ -231,7 +228,7 @@ record BackfillRoutes(
           && spec.mode() == JobSpec.Mode.COMMIT
           && spec.table().equals(table.name())
           && spec.interval().equals(interval)
-          && String.valueOf(spec.statement()).endsWith(sizes)) {
+          && String.valueOf(spec.statement()).endsWith(size.ending())) {
         if (!job.finished()) {
           throw new VarveException(
               ErrorCode.CONFLICT,
@@ -243,7 +240,33 @@ record BackfillRoutes(
         }
       }
     }
-    return null;
+    return rowsLeftByCommand(size, interval, table);
+  }
+
+  /** The command's marks tell only whether it sent as many rows as there are now. It blocks. */
+  private @Nullable Long rowsLeftByCommand(BackfillSize size, Interval interval, TableView table) {
+    if (!hasMark(table, size.mark(interval))) {
+      return null;
+    }
+    BackfillGuards guards = BackfillRequest.guards(table, interval);
+    long rows = guards.hidden().getAsLong();
+    if (!hasMark(table, size.mark(interval, rows))) {
+      throw guards.changedSince("another number of rows", rows);
+    }
+    return rows;
+  }
+
+  private boolean hasMark(TableView table, String producer) {
+    var question = new Command.RecallBatch(table.name(), producer, 0, 0);
+    if (!(catalog.metadata().submit(question).join() instanceof Outcome.Refused no)) {
+      return true;
+    }
+    return switch (no.reason()) {
+      case NOT_FOUND -> false;
+      // Its batch has another hash than the one that was made up here.
+      case CONFLICT -> true;
+      default -> throw no.toException();
+    };
   }
 
   /** For clients that append files themselves. */

@@ -5,6 +5,7 @@ import io.varve.base.Futures;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.WorkerApi;
+import io.varve.input.DataFiles;
 import io.varve.input.FileSurvey;
 import io.varve.input.Partitions;
 import io.varve.input.Provenance;
@@ -24,10 +25,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Makes segments of a backfill's files. */
 public final class FileReader {
@@ -53,6 +58,7 @@ public final class FileReader {
   private final Provenance provenance;
   private final TimeWindow window;
   private final Runnable checkLock;
+  private @Nullable Map<String, LakeFolder.Version> manifests;
 
   public FileReader(
       WorkerContext context,
@@ -123,6 +129,17 @@ public final class FileReader {
     }
   }
 
+  /** Only the exports of release 0.4.0 need theirs, so the folder is listed when one asks. */
+  private synchronized Optional<LakeFolder.Version> manifest(String name) {
+    if (manifests == null) {
+      manifests =
+          folder.list(Integer.MAX_VALUE).stream()
+              .filter(file -> file.name().endsWith(DataFiles.MANIFEST))
+              .collect(Collectors.toMap(LakeFolder.Version::name, file -> file));
+    }
+    return Optional.ofNullable(manifests.get(name));
+  }
+
   private final class Reading implements RowFile.Memory {
     private final Rewriter.Sink sink;
     private final FileSurvey survey = new FileSurvey(schema);
@@ -137,7 +154,7 @@ public final class FileReader {
     CompletableFuture<List<FileSurvey.Findings>> read(List<WorkerApi.FileRange> piece) {
       for (WorkerApi.FileRange range : piece) {
         LakeFolder.Version version = request.files().get(range.file());
-        LakeFile file = new LakeFile(folder, version);
+        LakeFile file = new LakeFile(folder, version, FileReader.this::manifest);
         Partitions partitions = Partitions.in(folder.pathOf(version.name()));
         survey.add(FileSurvey.Findings.none(file.name()));
         var part = new RowFile.Part(file, range.from(), range.to(), partitions);

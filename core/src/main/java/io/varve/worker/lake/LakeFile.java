@@ -2,11 +2,14 @@ package io.varve.worker.lake;
 
 import io.varve.base.VarveException;
 import io.varve.input.ByteSource;
+import io.varve.input.DataFiles;
 import io.varve.objects.LakeFolder;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +23,18 @@ final class LakeFile implements ByteSource {
 
   private final LakeFolder folder;
   private final LakeFolder.Version version;
+  private final Function<String, Optional<LakeFolder.Version>> manifests;
 
   /** Its end, where Parquet's footer is read in several steps, and its start. */
   private byte @Nullable [] tail;
 
   private byte @Nullable [] magic;
 
-  LakeFile(LakeFolder folder, LakeFolder.Version version) {
+  LakeFile(
+      LakeFolder folder,
+      LakeFolder.Version version,
+      Function<String, Optional<LakeFolder.Version>> manifests) {
+    this.manifests = manifests;
     this.folder = folder;
     this.version = version;
   }
@@ -39,6 +47,15 @@ final class LakeFile implements ByteSource {
   @Override
   public long size() {
     return version.size();
+  }
+
+  @Override
+  public byte[] startOfManifest(int most) {
+    String place = version.name().substring(0, version.name().lastIndexOf('/') + 1);
+    return manifests
+        .apply(place + DataFiles.MANIFEST)
+        .map(manifest -> folder.read(manifest, 0, (int) Math.min(manifest.size(), most)))
+        .orElseGet(() -> new byte[0]);
   }
 
   @Override

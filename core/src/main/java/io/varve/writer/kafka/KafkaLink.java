@@ -3,9 +3,11 @@ package io.varve.writer.kafka;
 import io.varve.input.KafkaSettings;
 import io.varve.timeline.StreamSpec;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.ClientResponse;
@@ -16,6 +18,7 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -43,6 +46,9 @@ final class KafkaLink implements AutoCloseable {
   private static final Duration WAIT_FOR_REPLICAS = Duration.ofSeconds(2);
 
   private static final Duration DOUBT_EVERY = Duration.ofSeconds(2);
+
+  /** A leader that is this late with an answer is no better to ask than any other broker. */
+  private static final Duration OVERDUE = Duration.ofSeconds(1);
 
   private final String topic;
   private final ConsumerConfig config;
@@ -94,8 +100,22 @@ final class KafkaLink implements AutoCloseable {
     ClientUtils.maybeBootstrapMetadataSynchronously(
         config, config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG), metadata);
     connections = NetworkClients.connections(config, metrics, limit, log);
-    client = NetworkClients.open(config, metadata, connections, log);
+    client = NetworkClients.open(config, metadata, connections, this::responsiveLeader, log);
     opinions = new SecondOpinions(this, metadata);
+  }
+
+  /**
+   * Kafka's client would ask its least busy connection, and wait for that one alone. While leaders
+   * hold fetches, that is a follower's, which may have frozen unnoticed.
+   */
+  private Optional<Node> responsiveLeader() {
+    List<String> overdue = connections.silentFor(OVERDUE.toMillis());
+    return metadata.fetch().availablePartitionsForTopic(topic).stream()
+        .map(PartitionInfo::leader)
+        .distinct()
+        .filter(leader -> connections.isChannelReady(leader.idString()))
+        .filter(leader -> !overdue.contains(leader.idString()))
+        .min(Comparator.comparingInt(leader -> client.inFlightRequestCount(leader.idString())));
   }
 
   private static ConsumerConfig configOf(StreamSpec spec) {

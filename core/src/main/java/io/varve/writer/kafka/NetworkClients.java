@@ -2,15 +2,19 @@ package io.varve.writer.kafka;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import javax.security.auth.Subject;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.LeastLoadedNode;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ChannelBuilder;
@@ -40,8 +44,15 @@ final class NetworkClients {
     return new Connections(maxIdle, metrics, channels(config, limit, log), limit, log);
   }
 
+  /**
+   * {@code informant} may name another broker than the one that the client would ask for metadata.
+   */
   static NetworkClient open(
-      ConsumerConfig config, Metadata metadata, Selector selector, LogContext log) {
+      ConsumerConfig config,
+      Metadata metadata,
+      Selector selector,
+      Supplier<Optional<Node>> informant,
+      LogContext log) {
     List<String> servers = config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
     return new NetworkClient(
         /* metadataUpdater= */ null,
@@ -67,7 +78,15 @@ final class NetworkClients {
         MetadataRecoveryStrategy.forName(
             config.getString(CommonClientConfigs.METADATA_RECOVERY_STRATEGY_CONFIG)),
         ClientUtils.bootstrapConfiguration(config, servers),
-        config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG));
+        config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG)) {
+      @Override
+      public LeastLoadedNode leastLoadedNode(long now) {
+        return informant
+            .get()
+            .map(broker -> new LeastLoadedNode(broker, true))
+            .orElseGet(() -> super.leastLoadedNode(now));
+      }
+    };
   }
 
   static SecurityProtocol protocolOf(ConsumerConfig config) {

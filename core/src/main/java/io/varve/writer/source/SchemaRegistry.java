@@ -21,7 +21,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,6 @@ public final class SchemaRegistry {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_REPLY_BYTES = 8 << 20;
   private static final int MAX_CACHED_SCHEMAS = 256;
-  private static final int MAX_REFERENCES = 256;
   private static final Duration ASK_AGAIN = Duration.ofMillis(200);
   private static final int FEW_MISSES = 3;
 
@@ -57,6 +55,9 @@ public final class SchemaRegistry {
 
   /** The registry's own codes for a subject, a version and a schema that it does not have. */
   private static final Set<Integer> NOT_FOUND = Set.of(40401, 40402, 40403);
+
+  /** The statuses of an answer, and of a path that the registry does not have. */
+  private static final Set<Integer> NOTHING_HIDDEN = Set.of(200, 404, 405, 501);
 
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
@@ -244,7 +245,26 @@ public final class SchemaRegistry {
     if (found.hasNonNull("subject")) {
       return subjectOf(id, found);
     }
-    return contexts().map(all -> all.size() > 1 ? subjectOf(id, found) : subject).orElse("");
+    Optional<List<String>> contexts = contexts();
+    int listed = contexts.map(List::size).orElse(0);
+    String known = home;
+    if (listed > 1 || (known != null && !known.isEmpty())) {
+      return subjectOf(id, found);
+    }
+    if (listed == 1) {
+      return subject;
+    }
+    String owner = subjectIfShown(id, found);
+    return contexts.isPresent() && contextOf(owner).isEmpty() ? subject : owner;
+  }
+
+  /** Whatever hides a registry's contexts may hide its subjects too. */
+  private String subjectIfShown(int id, JsonNode found) {
+    try {
+      return subjectOf(id, found);
+    } catch (VarveException _) {
+      return "";
+    }
   }
 
   /** It is not if only other contexts have the topic's subject, unless the URL names a context. */
@@ -263,7 +283,10 @@ public final class SchemaRegistry {
         .isEmpty();
   }
 
-  /** A registry, or a proxy before it, may hang up on a path that it does not know. */
+  /**
+   * The list is empty if the registry does not know the path, and absent if it will not tell. It,
+   * or a proxy before it, may also hang up on a path that it does not know.
+   */
   private Optional<List<String>> contexts() {
     HttpResponse<byte[]> reply;
     try {
@@ -274,8 +297,12 @@ public final class SchemaRegistry {
       }
       return Optional.empty();
     }
+    List<JsonNode> names = listIn(reply);
+    if (!NOTHING_HIDDEN.contains(reply.statusCode())) {
+      return Optional.empty();
+    }
     return Optional.of(
-        listIn(reply).stream()
+        names.stream()
             .map(name -> name.asString("."))
             .map(name -> name.equals(".") ? "" : ":" + name + ":")
             .toList());
@@ -295,7 +322,7 @@ public final class SchemaRegistry {
   }
 
   /** The start of a subject's name that says its context, such as {@code :.eu:}, or nothing. */
-  private static String contextOf(String subject) {
+  static String contextOf(String subject) {
     return subject.startsWith(":.") ? subject.substring(0, subject.indexOf(':', 1) + 1) : "";
   }
 
@@ -333,10 +360,11 @@ public final class SchemaRegistry {
     if (!type.equals(protobuf ? "PROTOBUF" : "AVRO")) {
       throw VarveException.badInput("its type is " + type + ", which is not the stream's format");
     }
-    SequencedMap<String, String> referred = new LinkedHashMap<>();
-    if (!found.path("references").isEmpty()) {
-      addReferences(found, contextOf(subjectOf(id, found)), referred, new HashSet<>());
-    }
+    Map<String, String> referred =
+        found.path("references").isEmpty()
+            ? Map.of()
+            : new SchemaReferences(this::version, protobuf)
+                .of(found, contextOf(subjectOf(id, found)));
     String text = found.path("schema").asString();
     if (!protobuf) {
       return new AvroSchema(text, referred.values().stream().distinct().toList());
@@ -346,26 +374,11 @@ public final class SchemaRegistry {
     return new ProtobufSchema(descriptor(text), imports);
   }
 
-  /** Each goes in after those that it refers to, which are in its context unless they name one. */
-  private void addReferences(
-      JsonNode schema, String context, Map<String, String> referred, Set<String> seen) {
-    for (JsonNode reference : schema.path("references")) {
-      String name = reference.path("name").asString("");
-      if (seen.size() == MAX_REFERENCES) {
-        throw VarveException.badInput("it refers to more than " + MAX_REFERENCES + " others");
-      }
-      if (seen.add(name)) {
-        String named = reference.path("subject").asString("");
-        String qualified = contextOf(named).isEmpty() ? context + named : named;
-        // Records outlive the soft deletion of their schemas, and of what those refer to.
-        JsonNode found =
-            get(
-                "/subjects/%s/versions/%d?deleted=true"
-                    .formatted(encoded(qualified), reference.path("version").asInt(-1)));
-        addReferences(found, contextOf(qualified), referred, seen);
-        referred.put(name, found.path("schema").asString());
-      }
-    }
+  /** Records outlive the soft deletion of their schemas, and of what those refer to. */
+  private JsonNode version(SchemaReferences.Reference wanted) {
+    return get(
+        "/subjects/%s/versions/%d?deleted=true"
+            .formatted(encoded(wanted.subject()), wanted.version()));
   }
 
   private byte[] descriptor(String serialized) {

@@ -20,12 +20,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Leaders that answer, but have been deposed, or will not tell where their log ends. */
 class DoubtfulLeadersTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
+  private static final int BOOTSTRAP_SERVER = -1;
 
   private final List<ScriptedBroker> cluster = new CopyOnWriteArrayList<>();
   @AutoClose private final ScriptedBroker first = new ScriptedBroker(cluster);
@@ -123,6 +125,37 @@ class DoubtfulLeadersTest {
     second.hangsUp = true;
 
     assertThat(KafkaSource.probe(spec, true).join().ranges()).allMatch(OffsetRange::known);
+  }
+
+  @Test
+  void aFrozenFollowerHoldsUpNoRefresh() {
+    try (KafkaLink link = new KafkaLink(spec)) {
+      link.awaitRefresh();
+      assertThat(link.confirmLeaders(false)).isEmpty();
+      link.hangUp(BOOTSTRAP_SERVER);
+      second.frozen = true;
+
+      // Kafka's client picks one of two idle connections at random.
+      for (int round = 0; round < 10; round++) {
+        link.awaitRefresh();
+      }
+    }
+  }
+
+  @Test
+  void norDoesAFrozenLeader() {
+    try (KafkaLink link = new KafkaLink(spec)) {
+      link.awaitRefresh();
+      assertThat(link.confirmLeaders(false)).isEmpty();
+      link.hangUp(BOOTSTRAP_SERVER);
+      first.frozen = true;
+
+      var _ = link.sendAside(link.broker(0), new ApiVersionsRequest.Builder());
+      for (int poll = 0; poll < 15; poll++) {
+        link.poll(KafkaLink.RETRY);
+      }
+      link.awaitRefresh();
+    }
   }
 
   private void electUncleanly() {

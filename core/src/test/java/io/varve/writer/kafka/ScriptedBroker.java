@@ -42,6 +42,9 @@ final class ScriptedBroker implements AutoCloseable {
   volatile long end = 1;
   volatile boolean hangsUp;
 
+  /** It keeps its connections, and answers nothing. */
+  volatile boolean frozen;
+
   /** The brokers that it knows to be out of sync, and those whose addresses it has forgotten. */
   volatile Set<Integer> lagging = Set.of();
 
@@ -70,6 +73,9 @@ final class ScriptedBroker implements AutoCloseable {
       var in = new DataInputStream(client.getInputStream());
       while (!hangsUp) {
         ByteBuffer bytes = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+        if (frozen) {
+          continue;
+        }
         RequestHeader asked = RequestHeader.parse(bytes);
         var request =
             AbstractRequest.parseRequest(

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,7 @@ class SchemaRegistryTest {
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
   private Duration lag = Duration.ofMinutes(1);
+  private String format = "avro";
 
   SchemaRegistryTest() throws IOException {}
 
@@ -68,7 +70,7 @@ class SchemaRegistryTest {
           asked.add(URLDecoder.decode(exchange.getRequestURI().toString(), UTF_8));
           String found = answers.apply(asked.getLast());
           byte[] body = (found == null ? "{\"error_code\": 40403}" : found).getBytes(UTF_8);
-          exchange.sendResponseHeaders(found == null ? 404 : 200, body.length);
+          exchange.sendResponseHeaders(statusOf(found), body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
         });
@@ -79,13 +81,80 @@ class SchemaRegistryTest {
         new StreamSpec(
             "clicks",
             Map.of("bootstrap.servers", "unused:1"),
-            "avro",
+            format,
             1,
             StreamSpec.StartAt.EARLIEST,
             null,
             registry,
             Map.of());
     return SchemaRegistry.resolverFor(spec, lag);
+  }
+
+  /** An answer that is a number stands for that status. */
+  private static int statusOf(@Nullable String answer) {
+    if (answer == null) {
+      return 404;
+    }
+    return answer.matches("\\d+") ? Integer.parseInt(answer) : 200;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"403", "404", "429", "500"})
+  void aRegistryThatHidesItsContextsMayHaveSeveral(String status) {
+    String lagging = "/schemas/ids/2?subject=clicks-value";
+
+    List<SourceRecord> records =
+        resolve(
+            IntStream.of(1, 2),
+            path -> {
+              boolean lags = Collections.frequency(asked, lagging) == 1;
+              if (path.equals("/contexts")) {
+                return status;
+              }
+              if (path.contains("/versions")) {
+                return "[" + of(lags ? "refunds-value" : ":.eu:clicks-value") + "]";
+              }
+              return lags ? "{\"schemaType\": \"JSON\", " + SCHEMA.substring(1) : SCHEMA;
+            });
+
+    assertThat(records).map(SourceRecord::problem).containsOnlyNulls();
+  }
+
+  /** Only the version that must count can be parsed. */
+  @ParameterizedTest
+  @CsvSource({"protobuf, 1, 2, 2", "protobuf, 2, 1, 2", "avro, 1, 2, 1", "avro, 2, 1, 2"})
+  void anImportThatIsReachedInTwoVersionsIsTheProducers(
+      String kind, int inner, int outer, int meant) {
+    format = kind;
+    String type = kind.toUpperCase(Locale.ROOT);
+    String valid = kind.equals("avro") ? "\\\"long\\\"" : "";
+    String schema =
+        """
+        {"subject": "clicks-value", "schemaType": "%s", "schema": "%s", "references": [%s]}\
+        """;
+    String reference =
+        """
+        {"name": "%s", "subject": "%1$s", "version": %d}\
+        """;
+    String money = "/subjects/money/versions/%d?deleted=true";
+    Map<String, String> answers =
+        Map.of(
+            "/schemas/ids/1?subject=clicks-value",
+            schema.formatted(
+                type,
+                valid,
+                reference.formatted("bid", 1) + "," + reference.formatted("money", outer)),
+            "/subjects/bid/versions/1?deleted=true",
+            schema.formatted(type, valid, reference.formatted("money", inner)),
+            money.formatted(meant),
+            schema.formatted(type, valid, ""),
+            money.formatted(inner + outer - meant),
+            schema.formatted(type, "AAAA", ""));
+
+    assertThat(
+            resolve(IntStream.of(1), path -> answers.get(path.replace("&format=serialized", ""))))
+        .map(SourceRecord::problem)
+        .containsOnlyNulls();
   }
 
   @Test
