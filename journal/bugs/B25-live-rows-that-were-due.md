@@ -1,6 +1,6 @@
-# B25, N1280: unmarked answers lacked live rows that were due
+# B25: unmarked answers lacked live rows that were due
 
-**Found by** the wide audit, in one run. Only its report was kept, so the causes below are inferred from its times and counts. Each was then shown in a small test. The full load was not run again for this file.
+**Found by** the wide audit, in one run. Only its report was kept, so the causes below are inferred from its times and counts. Each was then shown in a small test.
 
 **How it showed.** The 144 answers were of two kinds. The report prints an episode when it ends, so neither came just after a loss of storage, as we first thought.
 
@@ -21,14 +21,7 @@ An event thus waited for four allocations and its cut. In `SlowAllocationsTest` 
 
 **Fix.** No generation is cut while a chunk waits for origins. The same test then stays under 3.5 s. Asking for more spares was there already, but stops at its bound.
 
-**Not fixed: N1280.** In an overloaded cold start, 27 answers lacked events that had been in Kafka for over 5 s. Only that sentence of the run is left.
-A burst that takes a task over 5 s shows the same in the simulation, and is marked in `SlowStorageTest`. Slow stores and slow storage did not show it there.
-Such events are not acknowledged by Varve yet, and back-pressure leaves them in Kafka on purpose, for up to 15 s a read. No finite cluster can show every burst within 5 s.
-So promise 4 does not cover them, but a dashboard cannot tell a backlog from a quiet minute. `partial` cannot say so, since the API keeps it for faults.
-
-**Tried: a mark of its own.** A task noted its partitions' ends at each fetch, and told the catalog if it had not published that far 2 s later. Successors inherited that, and routers gave a header.
-It matched the missing rows at every step of a test with random faults, and worked on a real broker. But four seeds of `SimulationTest` failed in a build that also had an early form of [W47's second fix](W47-added-column-drops-shown-rows.md).
-Three had partial answers without quorum, which that fix gave by itself too. In seed 609 a live row came late, and we did not find out whether the mark's extra commits caused that. So it was taken out.
+**Since then** the wide audit has held both checks at the full load, at `2b6947e8`, in 445,978 and 137,306 answers. Events that wait in Kafka [now mark answers](N1280-events-wait-in-kafka-unmarked.md).
 
 **Tests.** `ServedOffsetsTest` and `SlowAllocationsTest`.
 

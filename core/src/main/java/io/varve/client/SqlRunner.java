@@ -129,7 +129,10 @@ public final class SqlRunner {
     if (reply.partial()) {
       output.note("PARTIAL: some rows that are not yet acknowledged may be missing.");
     }
-    marked |= reply.stale() || reply.partial();
+    if (reply.lagging()) {
+      output.note("LAGGING: a stream is behind, so events of over 5 s ago may be missing.");
+    }
+    marked |= reply.stale() || reply.partial() || reply.lagging();
   }
 
   private void runJob(Map<String, ?> request) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaveBy 0, or when on the lease clock it is replaced at the latest. Until then its owner
  *     reads no more, and commits what it has shown.
  * @param otherFields digests of the near keys that some record has had beside a column's own
+ * @param lagging whether records may have waited for seconds to be read, by it or a predecessor
  */
 public record Task(
     long id,
@@ -33,7 +34,8 @@ public record Task(
     @Nullable Notice notice,
     boolean standsIn,
     long leaveBy,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> otherFields) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> otherFields,
+@Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging) {
   static final Order<Long, Task> ORDER = Order.byLong(Task::id);
   public static final int MAX_OTHER_FIELDS = 64;
 
@@ -51,23 +53,23 @@ public record Task(
       List<Integer> partitions,
       boolean inherits,
       @Nullable String error) {
-    this(id, stream, session, partitions, inherits, error, null, false, 0, null);
+    this(id, stream, session, partitions, inherits, error, null, false, 0, null, false);
   }
 
   public Task withNotice(@Nullable Notice other) {
     return new Task(
-        id, stream, session, partitions, inherits, error, other, standsIn, leaveBy, otherFields);
+        id, stream, session, partitions, inherits, error, other, standsIn, leaveBy, otherFields, lagging);
   }
 
   public Task withError(@Nullable String other) {
     return new Task(
-        id, stream, session, partitions, inherits, other, notice, standsIn, leaveBy, otherFields);
+        id, stream, session, partitions, inherits, other, notice, standsIn, leaveBy, otherFields, lagging);
   }
 
   public Task knowing(Collection<Long> fields) {
     List<Long> kept = fields.isEmpty() ? null : fields.stream().limit(MAX_OTHER_FIELDS).toList();
     return new Task(
-        id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, kept);
+        id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, kept, lagging);
   }
 
   /** The {@link #otherFields} of any of some tasks. */
@@ -81,17 +83,27 @@ public record Task(
 
   public Task settled() {
     return new Task(
-        id, stream, session, partitions, false, error, notice, standsIn, leaveBy, otherFields);
+        id, stream, session, partitions, false, error, notice, standsIn, leaveBy, otherFields, lagging);
   }
 
   public Task leavingBy(long deadline) {
     return new Task(
-        id, stream, session, partitions, inherits, error, notice, standsIn, deadline, otherFields);
+        id, stream, session, partitions, inherits, error, notice, standsIn, deadline, otherFields, lagging);
   }
 
   /** One that is leaving only waits a moment for other tasks to hand over. */
   public boolean lacksWriter() {
     return session == 0 && !leaving();
+  }
+
+  public Task withLagging(boolean now) {
+    return new Task(
+        id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, otherFields, now);
+  }
+
+  /** Whether its owner vouches that no record waits for long. */
+  public boolean keepsUp() {
+    return !lagging && error == null && !lacksWriter();
   }
 
   public boolean leaving() {

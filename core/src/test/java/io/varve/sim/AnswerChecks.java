@@ -67,7 +67,7 @@ final class AnswerChecks {
     } else if (asked.options.replace() == null) {
       checkCommit();
     }
-    if ((healthy && answer.stale()) || (answer.partial() && (healthy || ledger.repeats != null))) {
+    if ((healthy && (answer.stale() || answer.lagging())) || (answer.partial() && (healthy || ledger.repeats != null))) {
       audit.fail(Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "is marked");
     }
     if (question.kind() == Question.Kind.TOP_KEYS) {
@@ -103,6 +103,20 @@ final class AnswerChecks {
         shownAt.putIfAbsent(row, world.now());
       } else if (!answer.partial() && shownAt.getOrDefault(row, Long.MAX_VALUE) < asked.nanos) {
         audit.fail(Promise.A_ROUTERS_LIVE_ROWS_ONLY_GROW, "lacks " + row);
+      }
+    }
+  }
+
+  /** After {@link #check}. Overlapping faults can break this, which is the known bug N1560. */
+  void checkLag() {
+    boolean marked = answer.stale() || answer.partial() || answer.lagging();
+    if (marked || !question.live() || question.kind() == Question.Kind.TOP_KEYS) {
+      return;
+    }
+    for (Row row : ledger.rows()) {
+      boolean due = !row.pushed() && asked.nanos - row.producedAt > 5 * SECOND;
+      if (due && row.committedAt > commit && question.selects(row) && !audit.has(row)) {
+        audit.fail(Promise.EVENTS_SHOW_WITHIN_FIVE_SECONDS_UNLESS_MARKED, "lacks " + row);
       }
     }
   }

@@ -2,7 +2,6 @@ package io.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.known.KnownBug;
 import io.varve.router.scatter.Answer;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +44,6 @@ final class SlowStorageTest {
   }
 
   @Test
-  @KnownBug(id = "N1280", failsWith = "events of over 5 s ago")
   void anAnswerHasTheEventsOfFiveSecondsAgoOrIsMarked() {
     Script script = new Script(1, 2);
     script.commits.open();
@@ -54,7 +52,7 @@ final class SlowStorageTest {
     script.world.run(5_100);
 
     Answer answer = script.ask(1, Question.EVERYTHING);
-    assertThat(answer.partial() || answer.stale() || answer.rows().rows() == 110 + burst)
+    assertThat(answer.partial() || answer.stale() || answer.lagging() || answer.rows().rows() == 110 + burst)
         .as("it has the events of over 5 s ago")
         .isTrue();
   }

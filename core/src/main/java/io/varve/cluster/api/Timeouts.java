@@ -25,6 +25,12 @@ public final class Timeouts {
   /** A gap this long between a process's ticks means that it was paused. */
   public static final Duration PAUSE = STALE_AFTER.dividedBy(4);
 
+  /**
+   * A task says that it lags once records may have waited for it this long. That leaves time to log
+   * it, and {@link #STALE_AFTER} for routers to hear, before those records are 5 s old.
+   */
+  public static final Duration STREAM_LAGS_AFTER = STALE_AFTER.plus(PAUSE);
+
   /** A queue of scans is waited out for at least this long. See {@link #waitedOutNanos}. */
   public static final Duration LONG_QUEUE = STALE_AFTER.plus(PAUSE);
 

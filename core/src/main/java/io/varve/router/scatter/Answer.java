@@ -10,6 +10,7 @@ import java.util.List;
  * @param commit the snapshot that it was planned on
  * @param stale whether the router could not confirm that this snapshot is current
  * @param partial whether some live rows may be missing
+ * @param lagging whether records that reached Kafka 5 s ago may be missing
  * @param nodes the stores whose replies it is made of
  * @param newest no row that it could have read in the bucket where its window ends is later than
  *     this
@@ -19,6 +20,7 @@ public record Answer(
     long commit,
     boolean stale,
     boolean partial,
+    boolean lagging,
     List<String> nodes,
     ScanStats stats,
     long newest) {
@@ -29,6 +31,6 @@ public record Answer(
       boolean partial,
       List<String> nodes,
       ScanStats stats) {
-    this(rows, commit, stale, partial, nodes, stats, Long.MAX_VALUE);
+    this(rows, commit, stale, partial, false, nodes, stats, Long.MAX_VALUE);
   }
 }

@@ -48,6 +48,7 @@ final class Freshness {
   private volatile long confirmedAt;
   private volatile long tickedAt;
   private volatile long awakeSince;
+  private volatile long missedLeaderAt;
   private volatile boolean wasFresh;
   private volatile boolean cutOff;
 
@@ -70,6 +71,7 @@ final class Freshness {
     awakeSince = loop.nanos();
     tickedAt = awakeSince;
     confirmedAt = awakeSince - 2 * STALE_AFTER.toNanos();
+    missedLeaderAt = confirmedAt;
   }
 
   State stateFor(long askedAtNanos) {
@@ -90,6 +92,11 @@ final class Freshness {
    */
   boolean staleFor(long askedAtNanos) {
     return askedAtNanos - confirmedAt > STALE_AFTER.toNanos();
+  }
+
+  /** Tasks stand still without a leader, and cannot say that they lag until it is back. */
+  boolean missedLeaderShortlyBefore(long askedAtNanos) {
+    return askedAtNanos - missedLeaderAt < STALE_AFTER.toNanos();
   }
 
   /** If not, the router is still starting. */
@@ -113,6 +120,9 @@ final class Freshness {
     cutOff = !paused && !justWoke(now) && !hearsLeader(now) && stores.noneWorks();
     if (paused || (wasCutOff && !cutOff)) {
       awakeSince = now;
+    }
+    if (!hearsLeader(now) && (wasFresh || feed.leaderless())) {
+      missedLeaderAt = now;
     }
     tickedAt = now;
     outage.look();

@@ -288,12 +288,13 @@ public final class Scatter implements QueryRunner {
   }
 
   private ChosenSnapshot choose(Snapshot first, QueryOptions options, long deadline) {
+    long askedAt = deadline - options.timeout().toNanos();
     // Asked before the snapshot is taken, which can then only be newer.
-    boolean stale = snapshots.freshness().staleFor(deadline - options.timeout().toNanos());
+    boolean stale = snapshots.freshness().staleFor(askedAt);
     Snapshot latest = snapshots.serving();
     return latest == null || options.readsThePast()
-        ? new ChosenSnapshot(first, false)
-        : new ChosenSnapshot(latest, stale);
+        ? new ChosenSnapshot(first, false, false)
+        : new ChosenSnapshot(latest, stale, snapshots.freshness().missedLeaderShortlyBefore(askedAt));
   }
 
   private ScanPlan plan(

@@ -158,6 +158,7 @@ final class SharedAnswers {
         answer.commit(),
         plan.chosen().stale(),
         false,
+        plan.lagging(),
         answer.nodes(),
         answer.stats(),
         answer.newest());

@@ -19,9 +19,9 @@ record Snapshot(
   static final Snapshot EMPTY = new Snapshot(Timeline.EMPTY, Map.of(), Map.of());
 
   /** What every query needs to know of a table's cuts. See {@link TableView#lacksLiveRows}. */
-  record LiveRows(long coverage, boolean lacking) {
+  record LiveRows(long coverage, boolean lacking, boolean lagging) {
     static LiveRows of(TableView table) {
-      return new LiveRows(ScanReply.coverageOf(table.cuts()), table.lacksLiveRows());
+      return new LiveRows(ScanReply.coverageOf(table.cuts()), table.lacksLiveRows(), table.lags());
     }
   }
 

@@ -63,6 +63,7 @@ final class CompoundQuery implements PlanRunner {
             snapshot.timeline().commit(),
             snapshot.stale(),
             partial,
+            parts.stream().anyMatch(part -> part.answer().lagging()),
             parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum(),
             parts.stream().mapToLong(part -> part.answer().stats().fetched()).sum());
     return last.explain() ? Explanation.of(last, result, parts, query, startNanos) : result;

@@ -132,6 +132,9 @@ final class QueryEndpoint {
     if (result.partial()) {
       headers.put("X-Varve-Live", "partial");
     }
+    if (result.lagging()) {
+      headers.put("X-Varve-Lagging", "true");
+    }
     // What stores lack depends on other tenants' queries.
     if (result.fetched() > 0 && call.tenant() == null) {
       headers.put("X-Varve-Fetched", Long.toString(result.fetched()));

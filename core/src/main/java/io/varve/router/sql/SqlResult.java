@@ -20,12 +20,13 @@ record SqlResult(
     long commit,
     boolean stale,
     boolean partial,
+    boolean lagging,
     long rowsRead,
     long fetched) {
 
   /** One that no store was asked for. */
   SqlResult(List<Column> columns, List<Select> stages, RowBatch rows, long commit, boolean stale) {
-    this(columns, stages, rows, commit, stale, false, 0, 0);
+    this(columns, stages, rows, commit, stale, false, false, 0, 0);
   }
 
   static long rowsRead(Answer answer) {

@@ -2,17 +2,20 @@ package io.varve.timeline.catalog;
 
 import io.varve.timeline.Task;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Passes {@link Task#otherFields} from the tasks that a command ends to those that it then creates.
+ * Passes {@link Task#otherFields} and {@link Task#lagging} from the tasks that a command ends to those that it then creates.
  */
 final class TaskHandDown {
   private final State state;
   private final Map<List<String>, Set<Long>> otherFields = new HashMap<>();
+  private final Set<List<String>> lagging = new HashSet<>();
+  private final Set<Long> justCreated = new HashSet<>();
   private long commit;
 
   TaskHandDown(State state) {
@@ -22,11 +25,21 @@ final class TaskHandDown {
   void ended(String table, Task task) {
     forgetEarlierCommands();
     otherFieldsOf(table, task).addAll(Task.otherFieldsOf(List.of(task)));
+    // A task may be made without a writer, only to be replaced by one that has.
+    if (justCreated.contains(task.id()) ? task.lagging() : !endsLevel(task)) {
+      lagging.add(List.of(table, task.stream()));
+    }
   }
 
   Task created(String table, Task task) {
     forgetEarlierCommands();
-    return state.rules.since(Rules.V5) ? task.knowing(otherFieldsOf(table, task)) : task;
+    justCreated.add(task.id());
+    return state.rules.since(Rules.V5) ? task.knowing(otherFieldsOf(table, task)).withLagging(lagging.contains(List.of(table, task.stream()))) : task;
+  }
+
+  /** One that has lost its writer could not say that it lags. */
+  private boolean endsLevel(Task task) {
+    return task.keepsUp() && (task.session() == 0 || state.nodes.has(task.session()));
   }
 
   private Set<Long> otherFieldsOf(String table, Task task) {
@@ -37,6 +50,8 @@ final class TaskHandDown {
     if (commit != state.commit) {
       commit = state.commit;
       otherFields.clear();
+      lagging.clear();
+      justCreated.clear();
     }
   }
 }

@@ -70,7 +70,7 @@ final class TaskRules {
     String error = report.error() == null ? null : shorten(state.rules, report.error());
     Task task = task(book).withError(error);
     List<Long> fields = Objects.requireNonNullElse(report.otherFields(), List.of());
-    put(book.table(), state.rules.since(Rules.V5) ? task.knowing(fields) : task);
+    put(book.table(), state.rules.since(Rules.V5) ? task.knowing(fields).withLagging(report.lagging()) : task);
     return state.done();
   }
 
@@ -152,7 +152,7 @@ final class TaskRules {
                       null,
                       true,
                       0,
-                      null)));
+                      null, false)));
     }
   }
 

@@ -212,10 +212,11 @@ public sealed interface Command {
   record ReportTask(
       long task,
       @Nullable String error,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> otherFields)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> otherFields,
+@Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging)
       implements Command {
     public ReportTask(long task, @Nullable String error) {
-      this(task, error, null);
+      this(task, error, null, false);
     }
 
     @Override

@@ -41,7 +41,7 @@ public final class KafkaSource implements RecordSource {
   /**
    * After a read that found nothing, the broker answers with the first record, and seldom before.
    */
-  private static final Duration QUIET_HOLD = Duration.ofSeconds(4);
+  private static final Duration QUIET_HOLD = LONGEST_FETCH.minusMillis(500);
 
   /** Kafka 3.6 and 3.7 give up a read from tiered storage that outlasts the fetch's hold. */
   private static final Duration REMOTE_HOLD = Duration.ofSeconds(2);

@@ -5,6 +5,7 @@ import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.LogPosition.Trace;
 import io.varve.timeline.command.ReadSpan;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -20,6 +21,9 @@ public interface RecordSource extends AutoCloseable {
   int MAX_RECORDS = 16_000;
 
   int MAX_BREADTH = 4;
+
+  /** A source in good health ends a fetch within this, even if it has no records. */
+  Duration LONGEST_FETCH = Duration.ofMillis(4_500);
 
   /** A task of several partitions has this many times the limits and threads of a task of one. */
   static int breadth(int partitions) {

@@ -140,6 +140,10 @@ final class PartitionReader {
     return source.heardEnds();
   }
 
+  boolean isFailing() {
+    return channel.hasProblem(SOURCE);
+  }
+
   boolean canRead(int partition) {
     return next.containsKey(partition) || stopping.contains(partition);
   }

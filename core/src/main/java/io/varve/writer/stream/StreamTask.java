@@ -87,6 +87,7 @@ public final class StreamTask {
   private final CutReporter reporter;
   private final Followers followers;
   private final CatchUp catchUp;
+  private final Backlog backlog;
   private final RetentionClock retentionClock;
   private final OriginPool origins = new OriginPool();
   private final Offsets offsets = new Offsets();
@@ -143,6 +144,7 @@ public final class StreamTask {
     reporter = new CutReporter(loop, channel, env.metadata());
     followers = new Followers(loop);
     catchUp = new CatchUp(loop);
+    backlog = new Backlog(loop, task.lagging());
     retentionClock = new RetentionClock(loop);
     caughtUp = !inherits;
     loop.await(channel.ended(), _ -> release(), _ -> release());
@@ -160,6 +162,7 @@ public final class StreamTask {
   public void start() {
     channel.execute(() -> {
       scheduleTick();
+      watchBacklog();
       reader.announceTopic(this::readOn);
     });
   }
@@ -188,6 +191,9 @@ public final class StreamTask {
       }
       Task own = table.task(channel.task());
       confirm(own);
+      if (own != null) {
+        channel.hearLogged(own);
+      }
       leaving |= own != null && own.leaving();
       caughtUp |= own != null && !own.inherits();
       StreamView view = table.stream(stream);
@@ -277,7 +283,11 @@ public final class StreamTask {
       meters.heldForStores(WAIT_FOR_STORES);
       channel.schedule(WAIT_FOR_STORES, this::readOn);
     } else if (unpublished.isEmpty()) {
-      reader.read(this::decode);
+      backlog.fetching();
+      reader.read(records -> {
+        backlog.fetched(records);
+        decode(records);
+      });
     } else {
       decode(unpublished.removeFirst());
     }
@@ -456,6 +466,7 @@ public final class StreamTask {
   private void advance(Records records) {
     long lagBefore = offsets.lag();
     long passed = offsets.advance(records);
+    backlog.published(records);
     if (open.rejected() > 0
         && !open.holdsCut()
         && records.records().stream()
@@ -489,6 +500,14 @@ public final class StreamTask {
     if (!open.holdsCut() && (committing == null || !committing.holdsCut())) {
       reporter.reached(live.seq(), offsets.published(partitions));
     }
+  }
+
+  private void watchBacklog() {
+    if (reader.isFailing()) {
+      backlog.fetchFailed();
+    }
+    channel.reportLagging(backlog.lags());
+    channel.schedule(Backlog.CHECK_EVERY, this::watchBacklog);
   }
 
   private void checkCaughtUp() {

@@ -41,6 +41,7 @@ final class TaskChannel {
   private final Map<String, String> problems = new TreeMap<>();
   private @Nullable String error;
   private @Nullable List<Long> otherFields;
+  private boolean lagging;
   private Command.ReportTask reported;
   private boolean reporting;
 
@@ -48,7 +49,8 @@ final class TaskChannel {
     this.task = task.id();
     error = task.error();
     otherFields = task.otherFields();
-    reported = new Command.ReportTask(task.id(), error, otherFields);
+    lagging = task.lagging();
+    reported = new Command.ReportTask(task.id(), error, otherFields, lagging);
     this.loop = loop;
     this.metadata = metadata;
   }
@@ -149,6 +151,17 @@ final class TaskChannel {
     sendReport();
   }
 
+  void reportLagging(boolean now) {
+    lagging = now;
+    sendReport();
+  }
+
+  /** A report that was given up for lost may yet be logged, after a later one. */
+  void hearLogged(Task own) {
+    reported =
+        new Command.ReportTask(task, reported.error(), reported.otherFields(), own.lagging());
+  }
+
   /** As {@link #report}, but it is sent with the next report. */
   void note(String subject, @Nullable String problem) {
     String before = problem == null ? problems.remove(subject) : problems.put(subject, problem);
@@ -168,7 +181,7 @@ final class TaskChannel {
   }
 
   private void sendReport() {
-    var report = new Command.ReportTask(task, error, otherFields);
+    var report = new Command.ReportTask(task, error, otherFields, lagging);
     if (reporting || report.equals(reported)) {
       return;
     }

@@ -65,5 +65,6 @@ export async function query(text, context, signal) {
     commit: response.headers.get("X-Varve-Commit"),
     stale: response.headers.has("X-Varve-Stale"),
     partial: response.headers.has("X-Varve-Live"),
+    lagging: response.headers.has("X-Varve-Lagging"),
   };
 }

@@ -19,6 +19,7 @@ function marks(result, millis) {
   return [
     result.stale && pill("stale: the router could not confirm that this commit is the latest", "bad"),
     result.partial && pill("partial: some unacknowledged rows may be missing", "warn"),
+    result.lagging && pill("lagging: events of over 5 s ago may be missing", "warn"),
     html("span", { class: "dim" }, `${count(result.rows.length, "row")} · ${millis} ms · commit ${result.commit}`),
   ];
 }
