@@ -65,4 +65,4 @@ In the simulation every such query ends within 20 ms.
 ## Left open
 
 - Rows that Kafka lost in the same second as their writer vanished with no mark. [That now stops their partition](bugs/W65-heir-gives-up-shown-rows.md).
-- An answer is marked while both copies of its shard are down (N80). A third store could now fetch exactly the missing chunks.
+- A query [waits while both copies of its shard are down](bugs/N80-both-copies-down.md). A third store could now fetch exactly the missing chunks.

@@ -22,7 +22,9 @@
 | A task that lives within one command passes nothing on. Routers mark for 2 s after an outage. A late copy of a report is corrected. | 2,000 | 5 | 0 |
 | Also, the successor of any task that did not hand over lags. Not kept. | 2,000 | 2 | 7 |
 
-**Still open: N1560.** Those five seeds have overlapping faults. In one, a router starts just as quorum returns, so it cannot know of the outage. In the others tasks are replaced, and each starts its 2.5 s anew.
+In seed 1883 a task was replaced just as quorum returned, so routers now mark for 4.5 s after an outage.
+
+**Still open: N1560.** The other four seeds have overlapping faults. In one, a router starts just as quorum returns, so it cannot know of the outage. In the others tasks are replaced, and each starts its 2.5 s anew.
 So the simulation makes this check in every weather but storms. By the code, a broker that hangs also looks like a quiet topic until the task reports an error, and a unique table's wait for seals is not counted.
 
 **Tests.** `LaggingTest`, `BacklogTest`, and `SlowStorageTest.anAnswerHasTheEventsOfFiveSecondsAgoOrIsMarked`, which failed before and now accepts the new mark.

@@ -1,4 +1,4 @@
-# N80: answers are partial while both copies of a shard are down (open)
+# N80: answers were partial while both copies of a shard were down
 
 **Found by** a review of the checks that had been loosened. Four scripts of the simulation once required a whole answer here.
 
@@ -8,6 +8,13 @@ and a store has caught up. The mark is true, but no writer is at fault.
 **Cause.** A store that scans shards which it does not follow reads only files. It once asked every writer for each such scan, and
 [that kept overloaded clusters down](../hundreds-of-processes.md).
 
-**Not tried.** Asking writers again would bring that collapse back. Holding the queries until the shards have moved takes a store's lease of 4 s, and for ever without quorum.
+**Fix.** Asking writers again would bring that collapse back. So the router keeps the marked answer, waits until a store follows the query's shards, and runs the query once more.
+If the wait ends first, or the second run fails, it gives the marked answer. So no query fails that did not before.
 
-**Test.** `ScatterTest.losingBothCopiesOfManySlotsMarksNoAnswer` is the old check, and is marked. The others require the mark to be true, and to end.
+At first a query waited for half of its timeout, which in the simulation is 6 s. That fell just short of a store's lease of 4 s and the leader's grace of 2 s. It is now three quarters.
+
+**What is still marked.** Without a leader nothing is placed, and a query of several parts is pinned to a commit that the new store will never hold. [The manual](../../docs/failures.md#what-an-answer-holds) has the bounds.
+
+**Test.** `ScatterTest.losingBothCopiesOfManySlotsMarksNoAnswer` is the old check, unchanged. It had 103 of 110 rows.
+
+**Cost.** Such queries take about 6 s, and are scanned twice.

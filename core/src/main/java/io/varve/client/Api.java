@@ -251,7 +251,7 @@ public final class Api {
           http.getHeaderFieldLong("X-Varve-Commit", 0),
           http.getHeaderField("X-Varve-Stale") != null,
           http.getHeaderField("X-Varve-Live") != null,
-http.getHeaderField("X-Varve-Lagging") != null);
+          http.getHeaderField("X-Varve-Lagging") != null);
     }
   }
 

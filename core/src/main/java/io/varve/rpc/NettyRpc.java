@@ -52,7 +52,7 @@ public final class NettyRpc implements Rpc {
   @Override
   public <Q, R> CompletableFuture<R> call(
       String address, Method<Q, R> method, Q request, Duration timeout, Consumer<R> onPart) {
-    EventLoop loop = method.bulk() ? transport.bulkLoop(address) : transport.quickLoop(address);
+    EventLoop loop = loopFor(address, method);
     var which = new ConnectionKey(loop, address);
     ClientConnection open = connections.get(which);
     int protocol = open == null ? transport.protocols().finalized() : open.protocol();
@@ -77,6 +77,20 @@ public final class NettyRpc implements Rpc {
           new VarveException(ErrorCode.UNAVAILABLE, "This node is stopping", e));
     }
     return result;
+  }
+
+  @Override
+  public void connect(String address, Method<?, ?> method) {
+    EventLoop loop = loopFor(address, method);
+    try {
+      loop.execute(() -> connection(new ConnectionKey(loop, address), method.bulk()));
+    } catch (RejectedExecutionException stopping) {
+      // No call will follow.
+    }
+  }
+
+  private EventLoop loopFor(String address, Method<?, ?> method) {
+    return method.bulk() ? transport.bulkLoop(address) : transport.quickLoop(address);
   }
 
   private ClientConnection connection(ConnectionKey which, boolean bulk) {

@@ -24,4 +24,7 @@ public interface Rpc {
       String address, Method<Q, R> method, Q request, Duration timeout, Consumer<R> onPart) {
     return call(address, method, request, timeout);
   }
+
+  /** Begins to open the link that a later call would use, so that the call need not wait for it. */
+  default void connect(String address, Method<?, ?> method) {}
 }

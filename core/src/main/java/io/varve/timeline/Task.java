@@ -35,7 +35,7 @@ public record Task(
     boolean standsIn,
     long leaveBy,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> otherFields,
-@Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging) {
   static final Order<Long, Task> ORDER = Order.byLong(Task::id);
   public static final int MAX_OTHER_FIELDS = 64;
 
@@ -58,12 +58,32 @@ public record Task(
 
   public Task withNotice(@Nullable Notice other) {
     return new Task(
-        id, stream, session, partitions, inherits, error, other, standsIn, leaveBy, otherFields, lagging);
+        id,
+        stream,
+        session,
+        partitions,
+        inherits,
+        error,
+        other,
+        standsIn,
+        leaveBy,
+        otherFields,
+        lagging);
   }
 
   public Task withError(@Nullable String other) {
     return new Task(
-        id, stream, session, partitions, inherits, other, notice, standsIn, leaveBy, otherFields, lagging);
+        id,
+        stream,
+        session,
+        partitions,
+        inherits,
+        other,
+        notice,
+        standsIn,
+        leaveBy,
+        otherFields,
+        lagging);
   }
 
   public Task knowing(Collection<Long> fields) {
@@ -83,12 +103,32 @@ public record Task(
 
   public Task settled() {
     return new Task(
-        id, stream, session, partitions, false, error, notice, standsIn, leaveBy, otherFields, lagging);
+        id,
+        stream,
+        session,
+        partitions,
+        false,
+        error,
+        notice,
+        standsIn,
+        leaveBy,
+        otherFields,
+        lagging);
   }
 
   public Task leavingBy(long deadline) {
     return new Task(
-        id, stream, session, partitions, inherits, error, notice, standsIn, deadline, otherFields, lagging);
+        id,
+        stream,
+        session,
+        partitions,
+        inherits,
+        error,
+        notice,
+        standsIn,
+        deadline,
+        otherFields,
+        lagging);
   }
 
   /** One that is leaving only waits a moment for other tasks to hand over. */
@@ -98,7 +138,17 @@ public record Task(
 
   public Task withLagging(boolean now) {
     return new Task(
-        id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, otherFields, now);
+        id,
+        stream,
+        session,
+        partitions,
+        inherits,
+        error,
+        notice,
+        standsIn,
+        leaveBy,
+        otherFields,
+        now);
   }
 
   /** Whether its owner vouches that no record waits for long. */

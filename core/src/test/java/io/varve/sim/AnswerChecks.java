@@ -67,7 +67,8 @@ final class AnswerChecks {
     } else if (asked.options.replace() == null) {
       checkCommit();
     }
-    if ((healthy && (answer.stale() || answer.lagging())) || (answer.partial() && (healthy || ledger.repeats != null))) {
+    if ((healthy && (answer.stale() || answer.lagging()))
+        || (answer.partial() && (healthy || ledger.repeats != null))) {
       audit.fail(Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "is marked");
     }
     if (question.kind() == Question.Kind.TOP_KEYS) {

@@ -10,7 +10,6 @@ import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.metadata.MetaApi;
-import io.varve.known.KnownBug;
 import io.varve.query.exec.ScanStats;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
@@ -246,7 +245,6 @@ final class ScatterTest {
   }
 
   @Test
-  @KnownBug(id = "N80", failsWith = "expected: 110")
   void losingBothCopiesOfManySlotsMarksNoAnswer() {
     List.of("store-1", "store-2", "store-3").forEach(store -> script.host(store).kill());
 

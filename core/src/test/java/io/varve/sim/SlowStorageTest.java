@@ -52,7 +52,11 @@ final class SlowStorageTest {
     script.world.run(5_100);
 
     Answer answer = script.ask(1, Question.EVERYTHING);
-    assertThat(answer.partial() || answer.stale() || answer.lagging() || answer.rows().rows() == 110 + burst)
+    assertThat(
+            answer.partial()
+                || answer.stale()
+                || answer.lagging()
+                || answer.rows().rows() == 110 + burst)
         .as("it has the events of over 5 s ago")
         .isTrue();
   }

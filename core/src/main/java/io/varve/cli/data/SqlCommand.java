@@ -38,7 +38,9 @@ public final class SqlCommand implements Callable<Integer> {
       description = "A context key, such as live=false.")
   Map<String, String> context = new HashMap<>();
 
-  @Option(names = "--strict", description = "Exit with 3 if an answer is stale, partial or lagging.")
+  @Option(
+      names = "--strict",
+      description = "Exit with 3 if an answer is stale, partial or lagging.")
   boolean strict;
 
   @Override

@@ -37,6 +37,11 @@ final class MeteredRpc implements Rpc {
     return rpc.call(address, method, request, timeout, onPart.andThen(_ -> parts.increment()));
   }
 
+  @Override
+  public void connect(String address, Method<?, ?> method) {
+    rpc.connect(address, method);
+  }
+
   private Counter counter(String method) {
     return Counter.builder("varve.rpc.calls")
         .description("Calls to other nodes")

@@ -221,7 +221,15 @@ final class Attempt implements Round.Requests {
     long newest = replies.stream().mapToLong(Scanned::newest).max().orElseThrow();
     result.complete(
         new Answered(
-            new Answer(rows, plan.commit(), plan.chosen().stale(), partial, plan.lagging(), nodes, stats, newest)));
+            new Answer(
+                rows,
+                plan.commit(),
+                plan.chosen().stale(),
+                partial,
+                plan.lagging(),
+                nodes,
+                stats,
+                newest)));
   }
 
   private VarveException wrongCoverage(StoreLink store) {

@@ -40,6 +40,10 @@ final class Freshness {
   /** Everything acknowledged before a time is at or below a commit. */
   private record Confirmation(long commit, long atNanos) {}
 
+  /** It allows for a task that begins only as the leader returns. */
+  private static final long UNTIL_TASKS_HAVE_REPORTED =
+      Timeouts.STREAM_LAGS_AFTER.plus(STALE_AFTER).toNanos();
+
   private final Loop loop;
   private final TimelineFeed feed;
   private final Stores stores;
@@ -71,7 +75,7 @@ final class Freshness {
     awakeSince = loop.nanos();
     tickedAt = awakeSince;
     confirmedAt = awakeSince - 2 * STALE_AFTER.toNanos();
-    missedLeaderAt = confirmedAt;
+    missedLeaderAt = awakeSince - UNTIL_TASKS_HAVE_REPORTED;
   }
 
   State stateFor(long askedAtNanos) {
@@ -96,7 +100,7 @@ final class Freshness {
 
   /** Tasks stand still without a leader, and cannot say that they lag until it is back. */
   boolean missedLeaderShortlyBefore(long askedAtNanos) {
-    return askedAtNanos - missedLeaderAt < STALE_AFTER.toNanos();
+    return askedAtNanos - missedLeaderAt < UNTIL_TASKS_HAVE_REPORTED;
   }
 
   /** If not, the router is still starting. */

@@ -46,7 +46,9 @@ record ScanPlan(
 
   /** Whether its answer may lack records that have been in Kafka for 5 s. */
   boolean lagging() {
-    return query.live() && (snapshot().liveRowsOf(table).lagging() || (chosen.afterOutage() && !table.tasks().isEmpty()));
+    return query.live()
+        && (snapshot().liveRowsOf(table).lagging()
+            || (chosen.afterOutage() && !table.tasks().isEmpty()));
   }
 
   /** The slots of the placement where its own lie. Legs are made of these. */

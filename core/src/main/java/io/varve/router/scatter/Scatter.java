@@ -58,6 +58,7 @@ public final class Scatter implements QueryRunner {
   private final NamedSnapshots named;
   private final ScatterContext context;
   private final SharedAnswers shared;
+  private final LostShards lostShards;
   private final AtomicLong nextId;
   private final AskedSlots askedSlots = new AskedSlots();
   private final Cache<Select, Prepared> prepared =
@@ -84,6 +85,7 @@ public final class Scatter implements QueryRunner {
     named = new NamedSnapshots(metadata, mergers);
     snapshots = new Snapshots(loop, rpc, zone, feed, metadata::latestCommit);
     shared = new SharedAnswers(metrics);
+    lostShards = new LostShards(loop, snapshots);
     nextId = new AtomicLong(random.nextLong());
     context =
         new ScatterContext(
@@ -121,10 +123,32 @@ public final class Scatter implements QueryRunner {
     long deadline = loop.nanos() + options.timeout().toNanos();
     return first(options)
         .thenCompose(first ->
-            start(
+            runUntilWhole(
                 options,
                 () -> choose(first, options, deadline),
                 chosen -> plan(chosen, options, options.live(), planner, deadline)));
+  }
+
+  /**
+   * Runs a query once more if that may spare it a mark. If that fails, the marked answer stands.
+   */
+  private CompletableFuture<Answer> runUntilWhole(
+      QueryOptions options,
+      Supplier<ChosenSnapshot> latest,
+      Function<ChosenSnapshot, ScanPlan> planner) {
+    return start(options, latest, planner)
+        .thenCompose(answer -> {
+          CompletableFuture<Answer> first = CompletableFuture.completedFuture(answer);
+          if (!answer.partial()) {
+            return first;
+          }
+          return unlessCancelled(
+              first
+                  .thenCompose(_ -> lostShards.awaitReturn(planner.apply(latest.get())))
+                  .thenCompose(closed -> closed ? start(options, latest, planner) : first)
+                  .exceptionally(_ -> answer),
+              options);
+        });
   }
 
   @Override
@@ -231,8 +255,8 @@ public final class Scatter implements QueryRunner {
         });
   }
 
-  private static CompletableFuture<Snapshot> unlessCancelled(
-      CompletableFuture<Snapshot> awaited, QueryOptions options) {
+  private static <T> CompletableFuture<T> unlessCancelled(
+      CompletableFuture<T> awaited, QueryOptions options) {
     if (!awaited.isDone()) {
       var _ =
           options
@@ -294,7 +318,8 @@ public final class Scatter implements QueryRunner {
     Snapshot latest = snapshots.serving();
     return latest == null || options.readsThePast()
         ? new ChosenSnapshot(first, false, false)
-        : new ChosenSnapshot(latest, stale, snapshots.freshness().missedLeaderShortlyBefore(askedAt));
+        : new ChosenSnapshot(
+            latest, stale, snapshots.freshness().missedLeaderShortlyBefore(askedAt));
   }
 
   private ScanPlan plan(

@@ -146,6 +146,14 @@ final class Stores {
         commit, link -> link.holds(commit) && !link.status().epochs().shortImages().anyAt(commit));
   }
 
+  /** The same for one table. */
+  long wholeSlotsAt(long table, long commit) {
+    return slotsOf(
+        commit,
+        link ->
+            link.holds(table, commit) && !link.status().epochs().shortImages().has(table, commit));
+  }
+
   /** Whether some slot of some table can be read at a commit. */
   boolean anyAt(long commit) {
     return slotsOf(

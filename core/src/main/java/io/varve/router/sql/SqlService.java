@@ -329,7 +329,7 @@ final class SqlService {
               answer.commit(),
               answer.stale(),
               answer.partial(),
-answer.lagging(),
+              answer.lagging(),
               SqlResult.rowsRead(answer),
               answer.stats().fetched());
       if (!plan.explain()) {

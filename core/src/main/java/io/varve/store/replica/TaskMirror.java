@@ -124,6 +124,8 @@ final class TaskMirror {
       if (wanted > 0) {
         poll();
       } else {
+        // Or a stream's first rows would wait for the handshakes of every store with every writer.
+        target.context.env().rpc().connect(address, LiveApi.POLL);
         started.complete(null);
       }
     }

@@ -9,7 +9,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Passes {@link Task#otherFields} and {@link Task#lagging} from the tasks that a command ends to those that it then creates.
+ * Passes {@link Task#otherFields} and {@link Task#lagging} from the tasks that a command ends to
+ * those that it then creates.
  */
 final class TaskHandDown {
   private final State state;
@@ -34,7 +35,10 @@ final class TaskHandDown {
   Task created(String table, Task task) {
     forgetEarlierCommands();
     justCreated.add(task.id());
-    return state.rules.since(Rules.V5) ? task.knowing(otherFieldsOf(table, task)).withLagging(lagging.contains(List.of(table, task.stream()))) : task;
+    return state.rules.since(Rules.V5)
+        ? task.knowing(otherFieldsOf(table, task))
+            .withLagging(lagging.contains(List.of(table, task.stream())))
+        : task;
   }
 
   /** One that has lost its writer could not say that it lags. */

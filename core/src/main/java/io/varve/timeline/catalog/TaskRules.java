@@ -70,7 +70,9 @@ final class TaskRules {
     String error = report.error() == null ? null : shorten(state.rules, report.error());
     Task task = task(book).withError(error);
     List<Long> fields = Objects.requireNonNullElse(report.otherFields(), List.of());
-    put(book.table(), state.rules.since(Rules.V5) ? task.knowing(fields).withLagging(report.lagging()) : task);
+    put(
+        book.table(),
+        state.rules.since(Rules.V5) ? task.knowing(fields).withLagging(report.lagging()) : task);
     return state.done();
   }
 
@@ -152,7 +154,8 @@ final class TaskRules {
                       null,
                       true,
                       0,
-                      null, false)));
+                      null,
+                      false)));
     }
   }
 

@@ -213,7 +213,7 @@ public sealed interface Command {
       long task,
       @Nullable String error,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> otherFields,
-@Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging)
       implements Command {
     public ReportTask(long task, @Nullable String error) {
       this(task, error, null, false);

@@ -38,6 +38,7 @@ import io.varve.timeline.TaskCut;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
@@ -76,6 +77,7 @@ abstract class ReplicaRig implements Rpc {
       view(List.of(), List.of(new Entry(ORIGIN, 1, Entry.Source.STREAM, TASK.id(), null, 0, 0)));
   final CompletableFuture<LiveChunk> packRead = new CompletableFuture<>();
   Consumer<LiveReply> parts = _ -> {};
+  final List<String> connected = new ArrayList<>();
   boolean storageDown;
   String failingKey = "";
   int reads;
@@ -162,6 +164,11 @@ abstract class ReplicaRig implements Rpc {
             env, cache, tailMemory, storage, () -> false, new Intake(new SlotMeter()), () -> {});
     return new TableReplica(
         context, new FollowedShards(schema.keyColumn(), ShardRange.whole(slots)));
+  }
+
+  @Override
+  public void connect(String to, Method<?, ?> method) {
+    connected.add(to);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.LivePace;
+import io.varve.schema.Slots;
 import io.varve.store.image.TableImage;
 import io.varve.store.tail.TailSlice;
 import io.varve.timeline.Entry;
@@ -26,6 +27,16 @@ class TaskMirrorTest extends ReplicaRig {
 
     assertImage(at(0, 2), 3, false);
     assertImage(at(0, 3), 7, false);
+  }
+
+  /** N1561. */
+  @Test
+  void theLinkToAWriterIsOpenedBeforeItsTaskHasRows() {
+    polls.clear();
+    var _ = replica(Slots.ALL).prepare(live.withCuts(cuts(0, 0)), EPOCH);
+
+    assertThat(connected).containsExactly("w:2");
+    assertThat(polls).isEmpty();
   }
 
   @Test
