@@ -67,6 +67,13 @@ record OwedRecords(Map<Integer, Long> below, Map<Integer, List<OlderColumns>> ol
     return published == null || published.offset() < endOf(partition);
   }
 
+  /** Whether some remain, leaving out the partitions that may owe any. */
+  boolean areKnownToRemain(Map<Integer, LogPosition> published) {
+    return published.entrySet().stream()
+        .anyMatch(each ->
+            endOf(each.getKey()) != Long.MAX_VALUE && remainAt(each.getKey(), each.getValue()));
+  }
+
   private long endOf(int partition) {
     return below.getOrDefault(partition, Long.MAX_VALUE);
   }

@@ -278,7 +278,7 @@ public final class StreamTask {
     }
     if (reporter.isStuck()) {
       channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
-    } else if (followers.behind(catchUp.rushing())) {
+    } else if (followers.behind(catchUp.rushing()) && !restoresShownRows()) {
       live.endPushes();
       meters.heldForStores(WAIT_FOR_STORES);
       channel.schedule(WAIT_FOR_STORES, this::readOn);
@@ -291,6 +291,16 @@ public final class StreamTask {
     } else {
       decode(unpublished.removeFirst());
     }
+  }
+
+  /**
+   * Stores have just dropped as many rows as an heir owes, and answers are partial until those are
+   * back. So it does not wait for stores, within the room that its predecessor had.
+   */
+  private boolean restoresShownRows() {
+    return !caughtUp
+        && publishedBytes < memoryBytes()
+        && owed.areKnownToRemain(offsets.positions());
   }
 
   private void decode(Records records) {

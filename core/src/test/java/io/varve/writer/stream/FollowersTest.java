@@ -143,6 +143,22 @@ class FollowersTest {
     assertThat(chunks() - before).isGreaterThan(100);
   }
 
+  /** N870. */
+  @Test
+  void aStrainedStoreDoesNotKeepAnHeirFromTheRowsThatItOwes() {
+    rig.objects.setFailing(true);
+    rig.produce(0, 0, 8 * FakeTopic.MAX_RECORDS);
+    feed(12, () -> poll(Slots.ALL, Need.MORE));
+    rig.restartWriter();
+    rig.produce(0, 0, 100 * FakeTopic.MAX_RECORDS);
+    rig.loop.run(100);
+
+    feed(30, () -> poll(Slots.ALL, Need.PAUSE));
+
+    assertThat(rig.table().lacksLiveRows()).as("partial").isFalse();
+    assertThat(chunks()).isLessThanOrEqualTo(9);
+  }
+
   /** K14 */
   @Test
   void withoutQuorumTheBacklogStaysInTheSource() {
