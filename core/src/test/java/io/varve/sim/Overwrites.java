@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.varve.base.Interval;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * before the request must go, however long the job waits.
  */
 final class Overwrites {
+  private final List<Interval> asked = new ArrayList<>();
   private @Nullable Cluster cluster;
 
   void submitTo(Cluster target) {
     cluster = target;
     int from = target.world.between(0, Table.HOURS - 1);
     Interval hours = Table.hours(from, target.world.between(from + 1, Table.HOURS));
+    asked.add(hours);
     long request =
         target.ledger.intend(
             new Correction(hours, 0, 1, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT));
@@ -33,10 +36,14 @@ final class Overwrites {
 
   /** Such a job may fail before its first lock, and so may a compaction that gives way to one. */
   boolean excuses(Job failed) {
-    return cluster != null
-        && ((isOne(failed) && failed.attempts() == 0) || failed.spec().compaction())
-        && String.valueOf(failed.error())
-            .matches("(rows were appended|a backfill is waiting) .*|" + Job.ERASED_ERROR);
+    String error = String.valueOf(failed.error());
+    if (failed.spec().compaction()) {
+      return asked.stream().anyMatch(failed.spec().interval()::overlaps)
+          && error.matches("a backfill is waiting .*|" + Job.ERASED_ERROR);
+    }
+    return isOne(failed)
+        && failed.attempts() == 0
+        && error.matches("rows were appended .*|" + Job.ERASED_ERROR);
   }
 
   static void count(World world, Job job) {

@@ -190,6 +190,10 @@ final class Repeats {
 
   /** An append's file is lost. A producer has only one batch on its way. */
   void lose(Inbox.Append append) {
+    if (append.aside() != null) {
+      world.count("lost files of rows set aside");
+      return;
+    }
     if (append.sent() == null) {
       world.count("lost files of streams");
       readAgain(append.commit());

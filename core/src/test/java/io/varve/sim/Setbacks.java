@@ -15,6 +15,7 @@ import io.varve.segment.SegmentWriter;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.Inbox;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.command.Command;
@@ -28,15 +29,25 @@ import java.util.Set;
  * lost files, resets of the stream, bad records and their replays.
  */
 final class Setbacks {
+  /** Seeds with this bit also lose files of rows that are set aside, until the users stop. */
+  static final long LOSING_ASIDES = 1L << 45;
+
   private final Cluster cluster;
   private final World world;
   private final Set<String> lost = new HashSet<>();
+  private final Set<String> lostAsides = new HashSet<>();
+  private int openResets;
+  private boolean hasLostAnAside;
 
   Setbacks(Cluster cluster) {
     this.cluster = cluster;
     world = cluster.world;
     // A sealer may have read a file before it went. The loss of sealed rows is another matter.
-    cluster.lost = key -> lost.contains(key) && unsealedObjects().contains(key);
+    cluster.lost =
+        key ->
+            lostAsides.contains(key)
+                ? objectsOf(cluster.table().inbox().asides()).contains(key)
+                : lost.contains(key) && unsealedObjects().contains(key);
   }
 
   static boolean areIn(World world) {
@@ -50,11 +61,33 @@ final class Setbacks {
       case 1, 2 -> cluster.broker.produceBadRecord(partition);
       case 3, 4 -> replay();
       default -> {
+        if ((Math.abs(world.seed) & LOSING_ASIDES) != 0) {
+          loseAnAside();
+        }
         if (!unsealedObjects().isEmpty()) {
           lost.add(world.oneOf(unsealedObjects()));
         }
       }
     }
+  }
+
+  void putAsidesBack() {
+    lostAsides.clear();
+  }
+
+  private void loseAnAside() {
+    List<String> objects = objectsOf(cluster.table().inbox().asides());
+    if (openResets == 0 && !objects.isEmpty()) {
+      lostAsides.add(world.oneOf(objects));
+      hasLostAnAside = true;
+    }
+  }
+
+  private static List<String> objectsOf(List<Inbox.Append> appends) {
+    return appends.stream()
+        .flatMap(append -> append.entries().stream())
+        .map(entry -> entry.stored().file().key())
+        .toList();
   }
 
   private List<String> unsealedObjects() {
@@ -64,12 +97,17 @@ final class Setbacks {
   }
 
   private void reset(int partition) {
+    if (hasLostAnAside) {
+      // Resets would give that file up, and the ledger cannot tell which rows it holds.
+      return;
+    }
+    openResets++;
     int end = cluster.broker.end(partition);
     long offset = Math.max(0, end - world.between(0, world.oneOf(List.of(2, 30))));
     cluster.clientMetadata.settle(
         new Command.ResetStream(
             world.random.nextLong(), Table.NAME, Table.STREAM, Map.of(partition, offset)),
-        _ -> {});
+        _ -> openResets--);
   }
 
   /** As a writer would, if one record of a file could now be read. */

@@ -150,6 +150,18 @@ final class SimulationTest {
             "buckets that opened again");
   }
 
+  @Test
+  void everyPromiseHoldsWhileFilesOfRowsSetAsideAreMissingToo() {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    long first = Simulation.FIRST_MISLAYING_SEED + Setbacks.LOSING_ASIDES;
+    Seeds.Report report = Seeds.run(first, 120);
+    Seeds.Report remote = Seeds.run(-first - 30, 30);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(remote.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally()).containsKey("lost files of rows set aside");
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {40205754, -68094454, -44099075, 1099521631732L, 2111062325330777L})
   void everyPromiseHoldsUnderSeedsThatOnceFailed(long seed) {

@@ -190,6 +190,35 @@ final class SlowStoresTest {
     assertThat(marked).isTrue();
   }
 
+  @Test
+  void aKilledWritersRowsAreAllBackAfterTwoSeconds() {
+    script.owner().kill();
+    script.cluster.broker.produce(0, Script.HOUR, 5);
+    world.run(2_000);
+
+    CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING);
+    world.run(20);
+
+    assertThat(answer).isCompleted();
+    Script.assertWhole(answer.join(), 115);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1200, 20", "false, 1200, 1100", "false, 3400, 20", "false, 2000, 20"})
+  void anAnswerIsMarkedSoLongAfterItsWriterWent(boolean killed, int after, int within) {
+    script.hold(LiveApi.POLL.name(), _ -> !killed);
+    if (killed) {
+      script.owner().kill();
+    }
+    script.cluster.broker.produce(0, Script.HOUR, 5);
+    world.run(after);
+
+    CompletableFuture<Answer> answer = script.router(1).ask(ONE_KEY);
+    world.run(within);
+
+    assertThat(answer).isCompletedWithValueMatching(Answer::partial);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1_200, 3_400})
   void answersStayMarkedWhileAWritersRowsReachNoStore(int millis) {

@@ -64,6 +64,7 @@ final class Users {
   void stop() {
     stopped = true;
     cluster.mislaid.putAllBack();
+    setbacks.putAsidesBack();
   }
 
   boolean idle() {

@@ -38,6 +38,15 @@ final class TokenReloaderTest {
         "{'named': [{ENTRY}], 'revoked': ['billing']}",
         "{'named': [{ENTRY, 'disabled': true}]}",
         "{'named': [{ENTRY}]} {'named': []}",
+        "{'named': [/* {ENTRY} */]}",
+        "{'named': [\n// {ENTRY}\n]}",
+        "{'named': [\n# {ENTRY}\n]}",
+        "{'named': [{ENTRY} (revoked)]}",
+        "{'named': [], 'old': {'named': [{ENTRY}]}}",
+        "{'named': [] {ENTRY}}",
+        "{'named': [{ENTRY, 'access': 'read'}]}",
+        "{'named': [{'access': 'read', ENTRY}]}",
+        "{'named': [{ENTRY, 'tables': {'t': 'k = 1' AND j = 2}}]}",
         "{'named': [{ENTRY}"
       })
   void aBrokenFileGrantsNothingUntilItIsMended(String text) throws IOException {
@@ -69,6 +78,24 @@ final class TokenReloaderTest {
   void anUnclosedStringFullOfQuotesDoesNotStallTheReadings() throws IOException {
     write("{'" + "\\'".repeat(500_000));
     assertSuspendedUntilMended();
+  }
+
+  @Test
+  void noSlipOfOneKeyKeepsARemovedToken() throws IOException {
+    String edited =
+        "{'named': [{'name': 'other', 'tokens': ['another-token-of-some-length'], 'access': 'read'}]}";
+    for (int at = 0; at < edited.length(); at++) {
+      for (String typed : "|x|'|,|:|[|]|{|}|\\|\u201c|\u00a0".split("\\|", -1)) {
+        for (int overwritten = 0; overwritten <= 1; overwritten++) {
+          String text = edited.substring(0, at) + typed + edited.substring(at + overwritten);
+          write(text);
+          reloader.reload();
+          assertThat(grantsAfterAReading()).as(text).isFalse();
+          write(GOOD);
+          assertThat(grantsAfterAReading()).as(text).isTrue();
+        }
+      }
+    }
   }
 
   @Test

@@ -60,6 +60,33 @@ class ManyCallsTest {
     assertThat(sweep(call, calls, from)).contains(": " + outcome);
   }
 
+  /** The sweep on a cluster has larger heaps, which would hide some uncounted memory. */
+  @Test
+  void aSampleOfOtherCalls() throws IOException, InterruptedException {
+    String cases =
+        """
+        SIGN(x); 800; many
+        APPROX_QUANTILE(id, 0.5, 65535) FILTER; 600; large_row
+        MAX(ids) FILTER; 1; many
+        MIN(doc) FILTER; 600; many
+        SUM(x) FILTER; 600; many GROUP BY id
+        COUNT(DISTINCT s) FILTER; 1; many
+        COUNT(DISTINCT ids) FILTER; 1; large_row
+        APPROX_COUNT_DISTINCT(x, 21) FILTER; 1; many GROUP BY id
+        LOWER(s); 800; large_row
+        APPROX_QUANTILE(tags, 0.5, 65535) FILTER; 600; large_row
+        LEAST(id); 800; many
+        VAR_POP(flag) FILTER; 1; many
+        AVG(DISTINCT __time) FILTER; 1; large_row
+        MIN(__time) FILTER; 600; many GROUP BY id
+        SUM(ids) FILTER; 600; large_row
+        """;
+    String[] arguments =
+        cases.strip().replace("FILTER", "FILTER (WHERE id <> # + 1)").split("; |\n", -1);
+
+    assertThat(sweep(arguments).lines().filter(line -> line.startsWith("Case"))).hasSize(15);
+  }
+
   /** Each needs more than its limit, and the query beside it differs only in needing less. */
   @ParameterizedTest
   @CsvSource(
@@ -162,14 +189,20 @@ class ManyCallsTest {
     return IntStream.range(0, count).mapToObj(item).collect(Collectors.joining(between));
   }
 
-  /** Runs the one case that it is given. */
+  /** Runs the cases that it is given, as three arguments each. */
   static final class Sweep {
     private Sweep() {}
 
     public static void main(String[] args) {
       SmallTables tables = tables();
-      Duration timeout = Duration.ofSeconds(100);
-      Case each = new Case(args[0], Integer.parseInt(args[1]), args[2]);
+      Duration timeout = Duration.ofSeconds(args.length == 3 ? 100 : 2);
+      for (int i = 0; i < args.length; i += 3) {
+        run(new Case(args[i], Integer.parseInt(args[i + 1]), args[i + 2]), tables, timeout);
+        tables.forgetScans();
+      }
+    }
+
+    private static void run(Case each, SmallTables tables, Duration timeout) {
       System.out.print(each + ": ");
       try (QueryMemory memory = new MemoryPool(POOL_BYTES).open()) {
         tables.limits = Limits.within(timeout).withMaxBytes(SCAN_BYTES).chargedTo(memory);
