@@ -146,9 +146,11 @@ public final class Api {
   }
 
   Json postRows(String path, byte[] rows) {
-    return patiently(
-            () -> exchange("POST", path, ColumnBatch.CONTENT_TYPE, rows, Integer.MAX_VALUE))
-        .json();
+    return postRows(path, ColumnBatch.CONTENT_TYPE, rows);
+  }
+
+  Json postRows(String path, String contentType, byte[] rows) {
+    return patiently(() -> exchange("POST", path, contentType, rows, Integer.MAX_VALUE)).json();
   }
 
   Reply send(String verb, String path, @Nullable Map<String, ?> json) {

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Appends one file exactly once. Batch {@code i} goes out as number {@code i / LANES} of the
@@ -72,6 +73,7 @@ final class FileLoad {
   private final int width;
   private final int resumedAt;
   private final String ofTheseBytes;
+  private final List<String> ofThisPath;
   private final InFlight<Boolean> sending;
   private final long[] nextSeqs = new long[LANES];
   private boolean marked;
@@ -82,14 +84,15 @@ final class FileLoad {
   private volatile boolean skipped;
 
   private FileLoad(
-      Job job, Path file, Attempt attempt, String ofTheseBytes, InFlight<Boolean> sending) {
+      Job job, Path file, Attempt attempt, List<String> ofThisPath, InFlight<Boolean> sending) {
     this.job = job;
     this.file = file;
     this.log = attempt.log();
     this.resumedAt = log.batches();
     this.producer = attempt.title().producer();
     this.width = Objects.requireNonNullElse(attempt.title().width(), job.batches().width());
-    this.ofTheseBytes = ofTheseBytes;
+    this.ofTheseBytes = ofThisPath.getFirst();
+    this.ofThisPath = ofThisPath;
     this.sending = sending;
   }
 
@@ -97,7 +100,8 @@ final class FileLoad {
     try (var records = new LoadRecords(job.cluster(), job.table(), file, job.label());
         var sending = new InFlight<Boolean>(Math.min(LANES, job.parallel()), _ -> {})) {
       String own = "load-" + Disk.digest(file, job.label());
-      return new FileLoad(job, file, attemptFor(job, records, own), own, sending).load();
+      List<String> all = Stream.concat(Stream.of(own), records.producers()).distinct().toList();
+      return new FileLoad(job, file, attemptFor(job, records, own), all, sending).load();
     }
   }
 
@@ -238,28 +242,49 @@ final class FileLoad {
 
   private void offer(Batch batch) {
     var next = new Numbered(count++, measure(batch));
-    if (isInTable(next.index())) {
-      // With batches skipped between them, the window would no longer keep a lane in order.
-      sending.finish();
+    if (next.index() == 0) {
+      begin(next);
+    } else if (isInTable(next.index())) {
       pass(next);
-      admit(next);
     } else {
       add(next);
     }
-    if (next.index() == 0) {
+  }
+
+  /** No file that begins like this one may be checked between this one's check and its marks. */
+  private void begin(Numbered first) {
+    FirstRows start = first.batch().firstRows();
+    var turn =
+        new LoadTurn(
+            job.marks(), markerOf("turn " + start.digests().getFirst(), job.label()), ofThisPath);
+    try {
+      if (isInTable(0)) {
+        pass(first);
+      } else {
+        boolean taken = turn.take();
+        requireNew(start);
+        if (!taken) {
+          throw repeats(
+              "the load of a file with the same first row is unfinished, so their rows may");
+        }
+        add(first);
+      }
       // A table without the first batch must have no other.
       sending.finish();
-      batch.firstRows().marks().forEach(this::mark);
-      FirstLines lines = FirstLines.of(file);
-      LongerFiles.note(lines);
-      lines.marks().forEach(this::mark);
+    } catch (VarveException failure) {
+      if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus()) {
+        turn.giveBack();
+      }
+      throw failure;
     }
+    start.marks().forEach(this::mark);
+    FirstLines lines = FirstLines.of(file);
+    LongerFiles.note(lines);
+    lines.marks().forEach(this::mark);
+    turn.giveBack();
   }
 
   private void add(Numbered next) {
-    if (next.index() == 0) {
-      requireNew(next.batch().firstRows());
-    }
     sending.makeRoom();
     admit(next);
     if (!marked) {
@@ -275,14 +300,15 @@ final class FileLoad {
     }
   }
 
+  /** A label makes this load overlook others, and does not hide it from them. */
   private void mark(String start) {
-    job.marks().set(markerOf(start));
+    Stream.of("", job.label()).distinct().forEach(label -> job.marks().set(markerOf(start, label)));
   }
 
   private final class Loads implements FirstRows.Table {
     @Override
     public boolean isMarked(String mark) {
-      return job.marks().nextSeq(markerOf(mark)) > 0;
+      return job.marks().nextSeq(markerOf(mark, job.label())) > 0;
     }
 
     @Override
@@ -358,8 +384,8 @@ final class FileLoad {
   }
 
   /** A producer whose one empty batch says that the table has a file that begins so. */
-  private String markerOf(String firstRows) {
-    return "load-start-" + Disk.digest((firstRows + job.label()).getBytes(UTF_8));
+  private static String markerOf(String firstRows, String label) {
+    return "load-start-" + Disk.digest((firstRows + label).getBytes(UTF_8));
   }
 
   private boolean isInTable(int index) {
@@ -375,12 +401,15 @@ final class FileLoad {
    * cut in another way.
    */
   private void pass(Numbered next) {
+    // With batches skipped between them, the window would no longer keep a lane in order.
+    sending.finish();
     if (next.index() >= resumedAt
         && (next.index() == 0 || !producer.equals(ofTheseBytes) || !isInTable(next.index() + 1))) {
       send(next);
     } else {
       count(next.batch(), true);
     }
+    admit(next);
   }
 
   private boolean send(Numbered next) {

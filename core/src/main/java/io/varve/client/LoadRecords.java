@@ -95,6 +95,12 @@ final class LoadRecords implements AutoCloseable {
         .flatMap(log -> Stream.ofNullable(Attempt.in(log)));
   }
 
+  /** The names of all the bytes that the path is known to have had. */
+  Stream<String> producers() {
+    return Stream.concat(attempts().map(Attempt::title), attemptsElsewhere().map(Elsewhere::title))
+        .map(Title::producer);
+  }
+
   private Stream<Elsewhere> attemptsElsewhere() {
     return Disk.list(folder).stream()
         .filter(log -> !log.getFileName().toString().startsWith(cluster))

@@ -1,7 +1,9 @@
 package io.varve.client;
 
+import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,6 +20,24 @@ record Marks(Api api, String table, FileBatches batches) {
 
   void set(String producer) {
     raise(producer, 1);
+  }
+
+  /**
+   * Takes a producer's batch for an owner, and says whether it is that owner's. The table keeps a
+   * batch's hash, so a blank line of spaces and tabs can tell owners apart.
+   */
+  boolean claim(String producer, long seq, String owner) {
+    String blank = Long.toBinaryString(Digests.of(owner)).replace('0', ' ').replace('1', '\t');
+    try {
+      api.postRows(
+          path(producer, seq), "application/x-ndjson", blank.getBytes(StandardCharsets.UTF_8));
+      return true;
+    } catch (VarveException refusal) {
+      if (EXPECTED_SEQ.matcher(refusal.getMessage()).find()) {
+        return false;
+      }
+      throw refusal;
+    }
   }
 
   /** Sends empty batches until a producer has so many. */

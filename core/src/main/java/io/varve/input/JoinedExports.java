@@ -26,7 +26,7 @@ final class JoinedExports {
 
   JoinedExports(InputLayout layout, @Nullable String firstMark) {
     provenance = layout.provenance();
-    startsWithExport = isOfStoredRow(firstMark);
+    startsWithExport = tellsItsPaths(firstMark);
     ending =
         firstMark != null && startsWithExport
             ? ExportedPaths.endingOf(firstMark)
@@ -38,12 +38,11 @@ final class JoinedExports {
     if (mark == null && startsWithExport) {
       mark = markAnywhere(line, offset, length);
     }
-    return mark != null && isOfStoredRow(mark) && !ExportedPaths.endingOf(mark).equals(ending);
+    return mark != null && tellsItsPaths(mark) && !ExportedPaths.endingOf(mark).equals(ending);
   }
 
-  private boolean isOfStoredRow(@Nullable String mark) {
-    return Provenance.namesATable(mark)
-        && provenance.decide(mark, false) == Provenance.Verdict.STORED;
+  private boolean tellsItsPaths(@Nullable String mark) {
+    return Provenance.namesATable(mark) && provenance.said() != RowKind.EVENTS;
   }
 
   /** An export writes it there, so events need not be parsed twice. */

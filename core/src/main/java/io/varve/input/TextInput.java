@@ -79,7 +79,7 @@ record TextInput(
     if (header == null) {
       return null;
     }
-    InputLayout layout = request.layOut(firstMark(text, header));
+    InputLayout layout = request.layOut(firstMark(text, header, request.table().fieldNames()));
     List<SourceField> fields = header.cells().stream().map(SourceField::value).toList();
     try {
       return new TextInput(
@@ -94,10 +94,10 @@ record TextInput(
     }
   }
 
-  private static @Nullable String firstMark(BufferedInputStream text, CsvHeader header)
-      throws IOException {
+  private static @Nullable String firstMark(
+      BufferedInputStream text, CsvHeader header, List<String> columns) throws IOException {
     int cell = ColumnNames.match(List.of(MARK), header.cells())[0];
-    if (cell == ColumnNames.UNKNOWN) {
+    if (cell == ColumnNames.UNKNOWN || columns.contains(header.cells().get(cell))) {
       return null;
     }
     try {

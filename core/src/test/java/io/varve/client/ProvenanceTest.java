@@ -416,6 +416,28 @@ final class ProvenanceTest {
   }
 
   @Test
+  void anotherTablesJsonLosesNoValueAtAPathOfItsOwn() {
+    TableSchema nested = table("$.bid.price");
+    assertThat(read(export(nested, "json"), PLAIN, OTHER)).contains("had other paths");
+    assertThat(read(export(nested, "json"), nested, OTHER)).isEqualTo(ROWS);
+    assertThat(read(export(MASKING, "json"), PLAIN, OTHER)).contains(ASKS);
+    assertThat(read(export(MASKING, "json"), PLAIN, STORED)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aColumnThatIsNamedLikeTheMarkIsNone() {
+    var table =
+        new TableSchema(
+            PLAIN.time(),
+            List.of(Column.TIME, new Column("varve_export", ColumnType.STRING), MICROS),
+            Granularity.HOUR,
+            List.of(),
+            List.of(),
+            null);
+    assertThat(upload("ts,varve_export\n5,a", table, OWN, TimeWindow.ANY)).isEqualTo("5 a null");
+  }
+
+  @Test
   void theOrderOfItsColumnsDoesNotMatter() {
     TableSchema then = table("$.a.x", "$.a.y");
     var now =

@@ -6,6 +6,9 @@ import io.varve.bench.rig.Processes;
 import io.varve.known.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
@@ -133,5 +136,32 @@ final class RotatedLogsTest extends Reruns {
     Files.writeString(dir.resolve("aligned.log"), "ts | name | id\n" + HOUR + " | DE | 1\n");
 
     assertThat(varve("load", "aligned", "aligned.log").failed()).contains("first row");
+  }
+
+  @Test
+  void aLogIsKnownThoughItWasLoadedUnderALabel() throws Exception {
+    createTable("labelled", "millis");
+    String start = "ts,fee\n" + HOUR + ",a\n";
+    Files.writeString(dir.resolve("labelled.log"), start);
+    Files.writeString(dir.resolve("labelled.log.1"), start + HOUR + ",b\n");
+    varve("load", "labelled", "labelled.log", "--as=tuesday").succeeded();
+    addColumn("labelled", "fee");
+
+    assertThat(varve("load", "labelled", "labelled.log.1").failed()).contains("the same rows");
+  }
+
+  @Test
+  void ofCommandsThatStartTogetherWithCopiesOfALogOneLoadsIt() throws Exception {
+    createTable("together", "millis");
+    List<Process> commands = new ArrayList<>();
+    for (int copy = 0; copy < 3; copy++) {
+      commands.add(start("load", "together", ids("together." + copy, 100 + copy).toString()));
+    }
+    for (Process command : commands) {
+      assertThat(command.waitFor(Duration.ofMinutes(2))).isTrue();
+    }
+
+    assertThat(row("SELECT COUNT(*) - COUNT(DISTINCT id) FROM together")).isEqualTo("0");
+    assertThat(commands).map(Process::exitValue).containsOnlyOnce(0);
   }
 }
