@@ -21,3 +21,18 @@ A store is stalled only while a request to storage has failed or is taking long.
 A starved leader still makes answers stale. For slow storage see [N246](N246-slow-storage-gives-late-answers.md).
 
 **Since then** `sharded` has [shown rows within 390 ms](../steady-widths.md#results) at p99, once on 16 stores and twice on 32. Only the starved leader remains.
+
+**Starving replicas on purpose.** We stopped and continued them by signals, as a CPU quota does, for 15 s each time. There were three replicas with the standard profile, four producers and about 600 queries a case, in one run on a busy machine.
+
+| Stopped, then running, in ms | The leader alone: pushes | Stale | All three: pushes | Stale |
+| --- | --- | --- | --- | --- |
+| Never stopped | 550 | 0 | | |
+| 90, 10 | 155 | 0 | 143 | 0 |
+| 98, 2 | 470 | 0 | 37 | 0 |
+| 200, 5 | 301 | 0 | 7 | 408 |
+| 400, 20 | 541 | 0 | 2 | 392 |
+| 1,000, 50 | 595 | 0 | 1 | 417 |
+
+So our name for this bug was wrong. A leader that is starved alone is replaced, in the last four rows, and marks nothing. It took starving all replicas, and then almost nothing commits, as without quorum.
+No query failed, and none lacked a push of 5 s before. The late answers of [the chaos run in CI](../quick-ci.md#clusters-of-full-size-run-last), whose other nodes were starved too, were not reproduced.
+No fix was tried: a router that cannot confirm its commit must either say so, or hold queries against promise 5.

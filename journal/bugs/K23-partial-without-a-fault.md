@@ -24,3 +24,7 @@ The second run had 5,785 stale answers against 218, since its starved replicas k
 **Cost.** When a writer is paused or cut off, the queries of about 2 s each wait a second for their mark. [Demoting writers](../waiting-for-a-core.md#priorities-measured) had not helped queries' median.
 
 **Still open.** Rows that are over 2 s late are marked. A store takes new shards over after 5 s whether or not it has caught up, which three did in the first run.
+
+**Tried again, and undone.** Since [cuts are in the log](../cut-in-the-log.md), no query waits, and rows are marked once they are a second late. We let a query with a short answer wait one more second, while the leader still heard the writer.
+Three cases of `SlowStoresTest` failed, which require a mark after 1.2 s and no wait if a writer is cut off from the stores. Rows that were 2.5 s late were still marked. A router cannot tell that cut from a starved writer,
+and the API gives a writer one second. So the marks are true, and only the causes of lateness can go, such as [the first rows' handshakes](N1561-first-rows-wait-for-handshakes.md).

@@ -24,6 +24,9 @@
 
 In seed 1883 a task was replaced just as quorum returned, so routers now mark for 4.5 s after an outage.
 
+**On real processes,** writers that got 3% of the time under a heavy stream left 692 of 1,578 answers without events of 5 s before. All of those were marked lagging, as were 68 others, and none was stale or partial.
+None of 1,729 answers was marked on a silent, a sparse or a steady topic.
+
 **Still open: N1560.** The other four seeds have overlapping faults. In one, a router starts just as quorum returns, so it cannot know of the outage. In the others tasks are replaced, and each starts its 2.5 s anew.
 So the simulation makes this check in every weather but storms. By the code, a broker that hangs also looks like a quiet topic until the task reports an error, and a unique table's wait for seals is not counted.
 
