@@ -15,3 +15,5 @@ oldest, so a thin stream's merges reset nothing. `TailSpillerTest` has the three
 **Test.** `FullLoadTest`, marked.
 
 **Since then** 32 machines have [read 480 partitions in 8 tasks](../lanes-on-machines.md), four times without a collapse. Storage stalled in one run, which cost freshness and no query. The marked test was not run.
+
+Answers that lack such rows are now [marked lagging](N1280-events-wait-in-kafka-unmarked.md). Nothing more was tried to clear the backlog sooner, since one machine cannot carry that rate.

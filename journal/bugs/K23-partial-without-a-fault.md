@@ -28,3 +28,13 @@ The second run had 5,785 stale answers against 218, since its starved replicas k
 **Tried again, and undone.** Since [cuts are in the log](../cut-in-the-log.md), no query waits, and rows are marked once they are a second late. We let a query with a short answer wait one more second, while the leader still heard the writer.
 Three cases of `SlowStoresTest` failed, which require a mark after 1.2 s and no wait if a writer is cut off from the stores. Rows that were 2.5 s late were still marked. A router cannot tell that cut from a starved writer,
 and the API gives a writer one second. So the marks are true, and only the causes of lateness can go, such as [the first rows' handshakes](N1561-first-rows-wait-for-handshakes.md).
+
+**The wide audit still fails beside other work.** Each row is one run of seed 1. All but the first played only `storage-cut all`.
+
+| Build | Scale | Shared cores | Partial in the cold start | Failed in it |
+| --- | --- | --- | --- | --- |
+| `2b6947e8` | 1 | 32 | 308 | 0 |
+| `c6b7689d` | 0.5 | 16, half of them full | 2,273 | 1,300 |
+| `770fb57a` | 1 | 28 | 4,264 | 1,666 |
+
+At `770fb57a` we logged why. From 3 s into the load, the leader missed writers' heartbeats for 1.5 s, and two lost their sessions. Later, writers' threads still waited for a core twice as long as they ran.

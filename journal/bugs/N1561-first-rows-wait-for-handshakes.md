@@ -1,6 +1,6 @@
 # N1561: a stream's first rows waited for hundreds of TLS handshakes
 
-**Found by** the wide audit, whose cold start had 1,202 partial answers in one run and 308 in another. The standard audit, which has no credentials and three stores, had none in the second round.
+**Found by** the wide audit, whose cold start had 1,202 partial answers in one run and 308 in another. The standard audit, which has no credentials and three stores, had none on the same code.
 
 **Cause.** A store does not poll a task that has no rows, and opened its connection with the first poll. So the first events made 8 stores shake hands with 48 writers, just as
 the load began on cold code. A store goes on without a task's rows after 700 ms.
@@ -14,6 +14,8 @@ We measured that between two new JVMs on busy cores. So the audit's handshakes m
 | 48 with TLS | 1,116 ms | 2.0 s | 2.1 s | 30 ms |
 
 **Fix.** A store opens the connection as soon as it hears of the task.
+
+**It was not enough.** We had hoped that this was the whole cause of those marks. With the fix, the cold start [still failed on a shared machine](K23-partial-without-a-fault.md), where writers' heartbeats came late.
 
 **Test.** `TaskMirrorTest.theLinkToAWriterIsOpenedBeforeItsTaskHasRows`.
 
