@@ -17,3 +17,15 @@
 In the second the cluster had all three cores, and 35 to 60 threads waited for them. It needed 40 s from the kill to a leader. Then live writers and stores lost their sessions for want of CPU, and each loss
 restarted tasks and moved shards. `up` gives longer leases only on two cores or to a crowd, so giving them on three is the next thing to try. Seeds 203, 207 and 209 were not run.
 Their 429s after a recovery may have been [K14](K14-refusals-as-quorum-returns.md).
+
+## Again, after the fixes of N1580 to N1583
+
+`up` now gives the longer leases on up to four cores.
+
+| Run | Result |
+| --- | --- |
+| `RollingRestartTest`, 2 cores, which another cluster shared | Passed, in 222 s. |
+| Seed 102, 3 cores, stopped after 7 minutes | The blackout healed after 66 s. |
+
+The leases did their job, but did not shorten the recovery. No node logged a lost session after the blackout, and there was a leader about 10 s after the last node had started. The three cores then stayed full: 13 cold JVMs took in
+the backlog and ran about 25 compactions, while queries waited for about 7 s. Nothing was seen to stand still. **K21 is still open,** and needs less work or more cores.

@@ -95,7 +95,6 @@ class FullLoadTest {
 
   /** On a copy of the checkout, since the build that runs this test must stay as it is. */
   @Test
-  @KnownBug(id = "K20", failsWith = "ERROR[^\n]*RollingRestartTest", needs = FULL_LOAD)
   void aRollingRestartFailsNoQueryOnTwoCores() throws Exception {
     Path copy = dir.resolve("checkout");
     assertPassed(run("git clone --quiet . " + copy));
