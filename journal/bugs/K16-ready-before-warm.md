@@ -27,3 +27,14 @@ Each row is one run of `audit/run --seed 1 --scale 0.25`, on 10 cores of a busy 
 
 **Still open.** Neither audit was run at the full load. A smaller cluster, a node that is restarted and one under `varve node` still stop at 10 s, since someone is waiting for them.
 Ten stores and routers do not get warm in 90 s on 10 cores, so the wide audit fails there. Its replicas, which never warm up, then held a dozen elections in a minute, and answers were stale.
+
+## The zones again
+
+Each row is one run of `audit/run --seed 1 --zones`, on cores that other work shared. In both, no query of the cold start failed or was marked.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 2b6947e8 | `zone-roll` at half the load on 16 cores, stopped after its first roll | No query failed or was marked. **`ROLLS_ARE_SMOOTH` broke:** the p99 rose from 39 to 97 ms. |
+| About 0daf128f | `zone-kill` and `zone-cut` at the full load on 28 cores | No query failed on the other routers. **`HEDGED_READS` broke:** 3 of 234,572 took 1.02 to 1.44 s. |
+
+In the roll, the restarted zone's JVMs filled the cores for about 25 s. Two of the three slow queries came as 21 launchers started and took 17 cores. The third read its own write while a new leader was elected. Nothing was changed for these.

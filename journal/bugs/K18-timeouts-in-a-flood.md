@@ -18,3 +18,13 @@ A query that is slow by itself still gets its whole time, and then 504.
 **Cost.** In an overload, a query that would have ended in its last quarter is refused.
 
 **Still open.** Hardly any query of such a flood is answered, since they share the cores until all are refused. A flood that fills the routers' own cores still gets other keys refused.
+
+## After N1581
+
+[N1581](N1581-a-slow-round-taken-for-a-queue.md) removed one cause, and was not enough. This is one run of `--variant neighbours --query-capacity 20000 --surge 8` on 28 cores, with about 10,300 other queries in each surge.
+
+| Flood | Others refused | Their p99 |
+| --- | --- | --- |
+| One key | 16 | 477 ms |
+| Another table, with events | 4,089 | 4,766 ms |
+| Heavy queries | 0 | 31 ms |
