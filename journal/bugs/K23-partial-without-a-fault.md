@@ -36,5 +36,6 @@ and the API gives a writer one second. So the marks are true, and only the cause
 | `2b6947e8` | 1 | 32 | 308 | 0 |
 | `c6b7689d` | 0.5 | 16, half of them full | 2,273 | 1,300 |
 | `770fb57a` | 1 | 28 | 4,264 | 1,666 |
+| `2b6947e8`, as its control | 1 | 28 | 5,376 | 1,761 |
 
 At `770fb57a` we logged why. From 3 s into the load, the leader missed writers' heartbeats for 1.5 s, and two lost their sessions. Later, writers' threads still waited for a core twice as long as they ran.
