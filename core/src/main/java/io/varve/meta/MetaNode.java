@@ -1,5 +1,6 @@
 package io.varve.meta;
 
+import io.varve.cluster.api.ErasureApi;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
@@ -89,7 +90,12 @@ public final class MetaNode implements RoleNode {
             Duration.ofSeconds(positive(config, "meta.backupSeconds", 60)),
             positive(config, "meta.backupsKept", 2),
             backing);
-    Reaper reaper = new Reaper(leader, node.objects(), reaping);
+    var disks = new NodeDisks(replicas.names(), replicas::call, node.rpc()::call);
+    Reaper reaper = new Reaper(leader, node.objects(), disks, reaping);
+    node.rpcServer()
+        .serve(
+            ErasureApi.CLEAR,
+            erased -> CompletableFuture.completedFuture(log.scrubbedThrough() >= erased.commit()));
     CutKeeper cuts = new CutKeeper(commands, node.rpc(), proposer::submit);
     new MetaService(node, founding, log, feed, proposer, leases, cuts, reaper).serve();
     node.rpcServer().serve(MetaApi.BACKUP, _ -> backups.takeNow());

@@ -48,12 +48,15 @@ final class Reaper {
   private final Deletions deletions;
   private final UnfinishedUploads unfinished;
   private final Unaccounted unaccounted;
+  private final NodeDisks disks;
+  private volatile @Nullable String awaitedDisks;
   private @Nullable Sweep sweep;
   private long turn;
   private long listAfterNanos;
   private boolean warnedOfUploads;
 
-  Reaper(Leader leader, ObjectStore objects, Loop loop) {
+  Reaper(Leader leader, ObjectStore objects, NodeDisks disks, Loop loop) {
+    this.disks = disks;
     this.leader = leader;
     this.objects = objects;
     this.loop = loop;
@@ -74,7 +77,8 @@ final class Reaper {
   }
 
   @Nullable String problem() {
-    return deletions.problem();
+    String undeleted = deletions.problem();
+    return undeleted == null ? awaitedDisks : undeleted;
   }
 
   private void reap() {
@@ -92,10 +96,13 @@ final class Reaper {
     if (sweep == null || due.stream().noneMatch(sweep::serves)) {
       sweep = due.isEmpty() ? null : new Sweep(due);
     }
+    if (due.isEmpty()) {
+      awaitedDisks = null;
+    }
     if (sweep != null && sweep.advance()) {
       deletions.run();
       for (Job erasure : due) {
-        if (sweep.serves(erasure) && clearLog(erasure) && clearBeginnings(erasure)) {
+        if (sweep.serves(erasure) && clearDisks(erasure) && clearLog(erasure) && clearBeginnings(erasure)) {
           leader.submit(new Command.ConfirmErased(erasure.id()));
         }
       }
@@ -137,6 +144,16 @@ final class Reaper {
       }
       return orphans.isEmpty();
     }
+  }
+
+  private boolean clearDisks(Job erasure) {
+    List<String> nodes = disks.mayHold(erasure, leader.image());
+    awaitedDisks =
+        nodes.isEmpty()
+            ? null
+            : "Erasure %d waits for the disks of %s, which may hold its rows. Start those nodes, or free their disks. If a store is gone for good, wipe its disk and send DELETE /v1/nodes/NAME."
+                .formatted(erasure.id(), String.join(", ", nodes));
+    return nodes.isEmpty();
   }
 
   /** False until a backup can take the place of the entries that may quote the rows. */

@@ -1,5 +1,6 @@
 package io.varve.store;
 
+import io.varve.cluster.api.ErasureApi;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.varve.base.Budget;
@@ -110,6 +111,19 @@ public final class StoreNode implements RoleNode {
     new LeftoverSweep(
             loop, this::ready, meta.feed()::current, () -> loaders.execute(copies::removeLeftovers))
         .start();
+    node.rpcServer()
+        .serve(
+            ErasureApi.CLEAR,
+            erased -> CompletableFuture.supplyAsync(() -> clear(erased), Thread::startVirtualThread));
+  }
+
+  /** A file leaves the disk with the last image that has it. */
+  private boolean clear(ErasureApi.Erased erased) {
+    if (!store.ready()) {
+      return false;
+    }
+    copies.removeLeftovers();
+    return store.status().hasLeftBehind(erased.table(), erased.commit());
   }
 
   private CoreShares cores(MemoryLedger memory, int lanes) {

@@ -1,5 +1,11 @@
 package io.varve.meta;
 
+import io.varve.meta.recovery.RestoreReport;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.FileRef;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
@@ -51,6 +57,28 @@ final class GoingBackTest {
     assertThat(report)
         .anyMatch(line -> line.contains("job " + mistake) && line.contains("is cancelled"))
         .anyMatch(line -> line.contains("job " + wanted) && line.contains("runs again"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatHasSucceededRunsAgainOnlyIfItHidNoRows(boolean hides) throws Restore.WouldLose {
+    long worker = done(new Command.OpenSession(1, "w", Node.WORKER, "h:1", "h:2"));
+    long table = done(new Command.PutTable(2, "t", SampleRows.schema(List.of())));
+    if (hides) {
+            var file = new FileRef(ObjectKeys.of(worker, 1), 0, 1);
+      var segment = new StoredSegment(file, StorageLife.SEGMENT.summary());
+      done(new Command.Push(3, "t", table, List.of(new Command.Batch(null, 0, 0, List.of(segment)))));
+    }
+    long job = done(new Command.SubmitJob(4, new JobSpec("t", Interval.ALL, "", null)));
+    long backup = leader.backUp();
+    done(new Command.CommitReplace(done(new Command.ClaimJob(5, job, worker)), null));
+
+    RestoreReport report = new Restore(objects, backup, false, true).run(null);
+
+    assertThat(History.read(objects).latest().timeline().jobs())
+        .map(Job::state)
+        .containsExactly(hides ? Job.State.FAILED : Job.State.QUEUED);
+    assertThat(report.cancelled().contains(job)).isEqualTo(hides);
   }
 
   private long done(Command command) {

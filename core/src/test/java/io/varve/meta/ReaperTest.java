@@ -185,6 +185,36 @@ final class ReaperTest {
     assertThat(localFilesDuringUploads).isEmpty();
   }
 
+  @Test
+  void anErasureWaitsForAStoreThatIsDownUntilItsDiskIsClear() {
+    done(new Command.CloseSession(done(new Command.OpenSession(8, "s", Node.STORE, "h:3", "h:4"))));
+    long erasure = erase();
+    assertWaitsFor("s", erasure);
+    leader.unclearDisks.add("h:4");
+    done(new Command.OpenSession(9, "s", Node.STORE, "h:3", "h:4"));
+    assertWaitsFor("s", erasure);
+    leader.unclearDisks.clear();
+    runUntil(() -> isComplete(erasure));
+    assertThat(leader.reaper.problem()).isNull();
+  }
+
+  @Test
+  void itWaitsForAReplicaButNotForAStoreThatIsForgotten() {
+    done(new Command.CloseSession(done(new Command.OpenSession(8, "s", Node.STORE, "h:3", "h:4"))));
+    done(new Command.ForgetNode(9, "s"));
+    leader.unclearDisks.add("meta");
+    long erasure = erase();
+    assertWaitsFor("meta", erasure);
+    leader.unclearDisks.clear();
+    runUntil(() -> isComplete(erasure));
+  }
+
+  private void assertWaitsFor(String node, long erasure) {
+    time.run(Duration.ofMinutes(5).toMillis());
+    assertThat(isComplete(erasure)).isFalse();
+    assertThat(leader.reaper.problem()).contains("the disks of " + node + ", which");
+  }
+
   private long erase() {
     var request = new FileRef(ObjectKeys.of(session, 0), 0, 1);
     objects.put(request.key(), new byte[1]);

@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 /** One seed's steps on a cluster's storage, and a model of what that must hold after each. */
 final class StorageLife {
   private static final TableSchema SCHEMA = SampleRows.schema(List.of());
-  private static final EncodedSegment SEGMENT =
+  static final EncodedSegment SEGMENT =
       SegmentWriter.write(SCHEMA, SampleRows.random(new Random(1), 3, 0));
   private static final Interval BUCKET =
       SCHEMA.segmentGranularity().bucketOf(SEGMENT.summary().minTime());

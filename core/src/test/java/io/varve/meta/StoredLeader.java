@@ -1,5 +1,9 @@
 package io.varve.meta;
 
+import io.varve.rpc.Method;
+import io.varve.meta.log.Peers;
+import java.util.HashSet;
+import java.util.Set;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
@@ -38,6 +42,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredLeader implements Log {
   final Reaper reaper;
+
+  /** The replicas, and the addresses of the stores, that still hold erased rows. */
+  final Set<String> unclearDisks = new HashSet<>();
+
   private final VirtualLoop time;
   private final Feed feed;
   private final Proposer proposer;
@@ -78,7 +86,16 @@ final class StoredLeader implements Log {
             2,
             chores);
     backups.start();
-    reaper = new Reaper(leader, objects, chores);
+    Peers nodes =
+        new Peers() {
+          @Override
+          @SuppressWarnings("unchecked") // The reaper's only call gives a Boolean.
+          public <Q, R> CompletableFuture<R> call(
+              String name, Method<Q, R> method, Q request, Duration timeout) {
+            return CompletableFuture.completedFuture((R) (Boolean) !unclearDisks.contains(name));
+          }
+        };
+    reaper = new Reaper(leader, objects, new NodeDisks(List.of("meta"), nodes, nodes), chores);
     reaper.start();
     chores.execute(() ->
         leader.repeat(

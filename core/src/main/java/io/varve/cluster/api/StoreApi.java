@@ -206,6 +206,11 @@ public final class StoreApi {
       return Arrays.stream(epochs.held).anyMatch(held -> held >= commit && holds(table, held));
     }
 
+    /** Whether it has no image of a table from before a commit. */
+    public boolean hasLeftBehind(long table, long commit) {
+      return epochs.held.length == 0 || (epochs.held[0] >= commit && reached(table, commit));
+    }
+
     void write(ByteBuf out) {
       epochs.write(out);
       holding.write(out);

@@ -72,6 +72,7 @@ final class RaftMachine extends BaseStateMachine {
 
   private volatile long snapshotBytes;
   private volatile long scrubbedFor;
+  private volatile long scrubbedThrough;
   private @Nullable Scrub scrub;
   private long bytesSinceSnapshot;
   private double dueShare = drawShare();
@@ -190,7 +191,8 @@ final class RaftMachine extends BaseStateMachine {
       bytesSinceSnapshot = 0;
       snapshotting = true;
       Position position = applied;
-      background.execute(() -> snapshot(position, image, scrubs));
+      long erasure = scrubs ? scrubbedFor : 0;
+      background.execute(() -> snapshot(position, image, erasure));
     }
     latest = new Latest(applied, image);
     return CompletableFuture.completedFuture(Message.EMPTY);
@@ -212,16 +214,33 @@ final class RaftMachine extends BaseStateMachine {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Ratis logs a failed purge; the next one retries.
-  private void snapshot(Position position, LogStateMachine.Image image, boolean scrubs) {
+  /** It begins anew if a later snapshot came first, or the log could not be purged. */
+  private void noteScrub(long erasure, @Nullable CompletableFuture<Long> purged) {
+    if (purged == null) {
+      scrubbedFor = 0;
+    } else {
+      var _ = purged.whenComplete((_, failure) -> {
+ if (failure == null) {scrubbedThrough = erasure;} else {scrubbedFor = 0;}});
+    }
+  }
+
+  long scrubbedThrough() {
+    return scrubbedThrough;
+  }
+
+  /** {@code erasure} is the commit of the one that it scrubs the folder for, or 0. */
+  private void snapshot(Position position, LogStateMachine.Image image, long erasure) {
+    boolean scrubs = erasure != 0;
     try {
       Position previous = snapshotPosition();
+      CompletableFuture<Long> purged = null;
       if (publish(position, files.draft(image), scrubs)) {
         // The log since the previous snapshot stays, so that a lagging peer needs no snapshot.
-        raftLog().purge((scrubs ? position : previous).index());
+        purged = raftLog().purge((scrubs ? position : previous).index());
       }
       if (scrubs) {
         new LogFolders(settings.folder()).deleteSetAside();
+        noteScrub(erasure, purged);
       }
     } catch (IOException | RuntimeException e) {
       if (scrubs) {

@@ -148,6 +148,10 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     return machine.awaitsSnapshot();
   }
 
+  long scrubbedThrough() {
+    return machine.scrubbedThrough();
+  }
+
   boolean startsFromASnapshot() {
     return division.getRaftLog().getStartIndex() > 0;
   }

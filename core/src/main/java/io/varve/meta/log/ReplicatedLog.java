@@ -94,6 +94,12 @@ public final class ReplicatedLog implements Log, AutoCloseable {
         : open.confirmedAtNanos(reign.term());
   }
 
+  /** The commit of the latest erasure that this run has rid its folder of, or 0. */
+  public long scrubbedThrough() {
+    Replica open = replica;
+    return open == null ? 0 : open.scrubbedThrough();
+  }
+
   @Override
   public boolean startsFromASnapshot() {
     Replica open = replica;

@@ -97,7 +97,7 @@ public record Restore(
           new Opening(
                   objects,
                   planned,
-                  plan.withoutFailedJobs(),
+                  plan.withJobsCancelled(),
                   seen.applyAsLong(plan.history().latest()),
                   kept)
               .make(planned, allowed);
@@ -117,7 +117,7 @@ public record Restore(
     try (var _ = new Hold(objects, plan.commit())) {
       RestoreReport report = plan.report(objects, last, plan.faultsIn(objects, true));
       requireAskedFor(plan, report);
-      copy.make(plan.withoutFailedJobs().ofNoCluster(), last, report.faults());
+      copy.make(plan.withJobsCancelled().ofNoCluster(), last, report.faults());
       return report;
     }
   }

@@ -61,22 +61,29 @@ record RestorePlan(
     return new RestorePlan(history, true, backup, backup.image(), skipped);
   }
 
-  /** The state's unfinished jobs, of which users have since been told that they took no effect. */
-  private List<Long> failedSince() {
+  /** The state's unfinished jobs that have ended since, and must not take effect by themselves. */
+  private List<Long> jobsToCancel() {
     Timeline latest = history.latest().timeline();
     return state.timeline().jobs().stream()
         .filter(job -> !job.finished())
         .map(Job::id)
-        .filter(id -> mayHaveFailed(latest.job(id)))
+        .filter(id -> !mayRunAgain(latest.job(id)))
         .toList();
   }
 
-  private static boolean mayHaveFailed(@Nullable Job job) {
-    return job == null || job.state() == Job.State.FAILED;
+  /** A job that has hidden rows may be the very reason to go back. */
+  private boolean mayRunAgain(@Nullable Job job) {
+    return job != null && job.state() != Job.State.FAILED && !(goesBack && hasHiddenRows(job));
   }
 
-  CatalogImage withoutFailedJobs() {
-    return state.cancelling(failedSince());
+  private static boolean hasHiddenRows(Job job) {
+    return job.commit() != 0
+        && job.spec().changesRows()
+        && (job.figures() == null || job.figures().before().rows() > 0);
+  }
+
+  CatalogImage withJobsCancelled() {
+    return state.cancelling(jobsToCancel());
   }
 
   long commit() {
@@ -101,6 +108,6 @@ record RestorePlan(
     List<ObjectInfo> unnamed =
         source.list(ObjectKeys.PREFIX).stream().filter(o -> state.unaccounted(o.key())).toList();
     return new RestoreReport(
-        state, start, last, history.backups(), skipped, unnamed, faults, failedSince());
+        state, start, last, history.backups(), skipped, unnamed, faults, jobsToCancel());
   }
 }

@@ -109,7 +109,7 @@ record JobView(
     if (job.purging()) {
       Job awaited = job.awaitedIn(timeline.jobs());
       return awaited == null
-          ? "The files and metadata backups that hold the rows are yet to be deleted."
+          ? "The files and metadata backups that hold the rows are yet to be deleted. /v1/status names any node that holds that up."
           : "Job %d is yet to end or be cancelled, and its statement may quote the rows."
               .formatted(awaited.id());
     }

@@ -1,5 +1,10 @@
 package io.varve.router.sql;
 
+import io.varve.base.Clock;
+import io.varve.cluster.metadata.CommandSink;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.function.LongSupplier;
+import java.util.Collections;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
@@ -29,14 +34,28 @@ final class ReaderExports {
   /** As often as the tokens are read, however many commits there are. */
   private static final Duration CHECK_GAP = Duration.ofMillis(500);
 
+  /** Far more than there can be unfinished jobs. */
+  private static final int KNOWN_RIGHTS = 16_384;
+
   private final Lake lake;
   private final Tokens tokens;
   private final Protocols protocols;
-  private final Metadata metadata;
-  private final Set<Long> ending = ConcurrentHashMap.newKeySet();
-  private volatile long checkedAt = System.nanoTime();
+  private final CommandSink metadata;
+  private final LongSupplier session;
 
-  ReaderExports(Lake lake, Tokens tokens, Protocols protocols, Metadata metadata) {
+  /** The rights of exports that this router's tokens have granted at some time. */
+  private final Set<Long> known =
+      Collections.newSetFromMap(
+          Caffeine.newBuilder().maximumSize(KNOWN_RIGHTS).<Long, Boolean>build().asMap());
+
+  private final Set<Long> ending = ConcurrentHashMap.newKeySet();
+  private final Clock clock;
+  private volatile long checkedAt;
+
+  ReaderExports(Lake lake, Tokens tokens, Protocols protocols, CommandSink metadata, LongSupplier session, Clock clock) {
+ this.clock = clock;
+ checkedAt = clock.nanos();
+    this.session = session;
     this.lake = lake;
     this.tokens = tokens;
     this.protocols = protocols;
@@ -69,7 +88,9 @@ final class ReaderExports {
   }
 
   JobSpec mark(JobSpec export, Grant grant) {
-    return protocols.finalized() >= 5 ? export.byAReaderWith(rights(grant, export)) : export;
+    long rights = rights(grant, export);
+    known.add(rights);
+    return protocols.finalized() >= 5 ? export.byAReaderWith(rights) : export;
   }
 
   /** A digest, which is never 0, of its token and of the filters on the tables that it reads. */
@@ -85,14 +106,14 @@ final class ReaderExports {
 
   /** Fails the unfinished ones whose tokens are gone, or have other filters now. */
   void onTimeline(Timeline timeline) {
-    if (System.nanoTime() - checkedAt < CHECK_GAP.toNanos()) {
+    if (clock.nanos() - checkedAt < CHECK_GAP.toNanos()) {
       return;
     }
-    checkedAt = System.nanoTime();
+    checkedAt = clock.nanos();
     for (Job job : timeline.jobs()) {
       if (!job.finished()
           && job.spec().byAReader()
-          && isRevoked(job.spec())
+          && isRevoked(job)
           && ending.add(job.id())) {
         var refusal =
             new Command.RefuseJob(job.id(), "its token was removed, or its rights changed");
@@ -101,8 +122,21 @@ final class ReaderExports {
     }
   }
 
-  private boolean isRevoked(JobSpec export) {
-    return !tokens.anyGrant(
+  /**
+   * Rights that a router has lacked ever since the request are ones that its file has yet to get.
+   * One that joined later cannot tell, and takes them for revoked.
+   */
+  private boolean isRevoked(Job export) {
+    long rights = export.spec().readerRights();
+    if (isGranted(export.spec())) {
+      known.add(rights);
+      return false;
+    }
+    return known.contains(rights) || session.getAsLong() > export.id();
+  }
+
+  private boolean isGranted(JobSpec export) {
+    return tokens.anyGrant(
         String.valueOf(export.askedBy()), grant -> rights(grant, export) == export.readerRights());
   }
 }

@@ -59,7 +59,7 @@ final class FailedExports {
       if (job == null || job.finished()) {
         ExportFolder folder = Objects.requireNonNull(foldersByJob.remove(id));
         if (job != null && mayHaveLeftFiles(job, timeline)) {
-          takeBack(id, folder, 1);
+          takeBack(id, folder);
         }
       }
     }
@@ -89,7 +89,7 @@ final class FailedExports {
             .loop()
             .await(
                 Objects.requireNonNull(othersFoldersByJob.remove(id)),
-                folder -> takeBack(id, folder, 1),
+                folder -> takeBack(id, folder),
                 _ -> {});
       }
     }
@@ -104,19 +104,30 @@ final class FailedExports {
     return new ExportFolder(lake, request, job.lock(), context.session().id());
   }
 
-  private void takeBack(long job, ExportFolder folder, int tries) {
+  /** A helper that wakes late writes its drafts after the holder of the ended lock has tidied up. */
+  void discardDrafts(long lock, CompletableFuture<ExportFolder> quiet) {
+    context
+        .loop()
+        .await(quiet, folder -> tidy("The export under lock " + lock, folder::discardDrafts, 1), _ -> {});
+  }
+
+  private void takeBack(long job, ExportFolder folder) {
+    tidy("The failed export " + job, folder::takeBack, 1);
+  }
+
+  private void tidy(String whose, Runnable removal, int tries) {
     context
         .loop()
         .await(
             turns.take(
                 context.loop(),
-                () -> CompletableFuture.runAsync(folder::takeBack, context.fetches().executor())),
+                () -> CompletableFuture.runAsync(removal, context.fetches().executor())),
             _ -> {},
             failure -> {
               if (tries < TRIES && WorkerContext.isPassing(failure.code())) {
-                context.loop().schedule(PAUSE, () -> takeBack(job, folder, tries + 1));
+                context.loop().schedule(PAUSE, () -> tidy(whose, removal, tries + 1));
               } else {
-                LOG.warn("The failed export {} may have left files: {}", job, failure.getMessage());
+                LOG.warn("{} may have left files: {}", whose, failure.getMessage());
               }
             });
   }

@@ -119,6 +119,7 @@ public final class JobScheduler {
         JobWork ended = Objects.requireNonNull(helpByLock.remove(lock));
         ended.cancel();
         ended.release();
+        ended.folderWhenQuiet().ifPresent(folder -> failedExports.discardDrafts(lock, folder));
       }
     }
     failedExports.onTimeline(next);

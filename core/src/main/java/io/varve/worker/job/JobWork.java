@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -63,6 +64,10 @@ final class JobWork {
   private @Nullable CompletableFuture<JobSource> source;
   private @Nullable CompletableFuture<FileReader> files;
   private @Nullable CompletableFuture<ExportQuery> export;
+
+  /** Ends once no piece of another worker's export is being written. */
+  private CompletableFuture<Void> drafting = CompletableFuture.allOf();
+
   private final RetentionGuard retention = new RetentionGuard();
   private volatile boolean cancelled;
   private volatile boolean ranParts;
@@ -222,6 +227,12 @@ final class JobWork {
     cancelled = true;
   }
 
+  /** The folder of the export that it has helped with, once it writes no more there. */
+  Optional<CompletableFuture<ExportFolder>> folderWhenQuiet() {
+    return Optional.ofNullable(export)
+        .map(planned -> planned.thenCombine(drafting, (query, _) -> query.folder()));
+  }
+
   void checkLock() {
     if (cancelled) {
       throw new VarveException(ErrorCode.CANCELLED, "The job's lock has ended");
@@ -232,13 +243,14 @@ final class JobWork {
   CompletableFuture<WorkerApi.Uploaded> help(WorkerApi.Split piece) {
     Set<Long> origins = Set.copyOf(piece.origins());
     if (spec.kind() == JobSpec.Kind.EXPORT) {
-      return export()
+      CompletableFuture<List<WorkerApi.ExportedFile>> writing = export()
           .thenCompose(query ->
               query.write(
                   query.input().stream()
                       .filter(entry -> origins.contains(entry.origin()))
-                      .toList()))
-          .thenApply(written -> new WorkerApi.Uploaded(List.of(), List.of(), written));
+                      .toList()));
+      drafting = CompletableFuture.allOf(drafting, writing).exceptionally(_ -> null);
+      return writing.thenApply(written -> new WorkerApi.Uploaded(List.of(), List.of(), written));
     }
     List<StoredSegment> output = new ArrayList<>();
     Rewriter.Sink sink =

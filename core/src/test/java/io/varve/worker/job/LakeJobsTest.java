@@ -1,5 +1,7 @@
 package io.varve.worker.job;
 
+import io.varve.known.KnownBug;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -240,6 +242,47 @@ final class LakeJobsTest {
     rig.loop.run(1_000);
 
     assertThat(folder.list(10)).extracting(LakeFolder.Version::name).containsExactly("_SUCCESS");
+  }
+
+  @Test
+  void aHelperThatWakesAfterTheExportLeavesNoDraft() {
+    fill();
+    long job = export("SELECT * FROM t", null);
+    List<String> late = new ArrayList<>();
+    rig.lake.before =
+        step -> {
+          String holders = "-" + rig.timeline().job(job).session() + ".zstd.parquet";
+          if (late.isEmpty() && step.startsWith("draft part") && !step.endsWith(holders)) {
+            late.add(step);
+            rig.loop.run(10_000);
+            assertThat(rig.timeline().job(job).finished()).isTrue();
+          }
+        };
+    rig.loop.run(20_000);
+    succeeds(job);
+    assertThat(late).isNotEmpty();
+    assertThat(folder.drafts()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "B22", failsWith = "Expecting empty but was.*part-")
+  void aCancelledExportLeavesNothingThoughAllWorkersWereLost(@TempDir Path scratch) {
+    fill();
+    long job = export("SELECT * FROM t", null);
+    Rig later = new Rig(scratch);
+    once(
+        "publish _SUCCESS",
+        () -> {
+          rig.log.stream().skip(later.log.size()).forEach(later::apply);
+          folder.list(100).forEach(file -> later.lake.open("lake").put(file.name(), new byte[1]));
+        });
+    succeeds(job);
+    rig = later;
+    folder = later.lake.open("lake");
+    rig.done(new Command.CancelJob(job));
+    rig.startWorker();
+    rig.startWorker();
+    assertLeavesNothing(job);
   }
 
   private void assertLeavesNothing(long job) {
