@@ -53,7 +53,7 @@ record EarlierBackfills(Path folder, Function<Object, Path> recordOf, long table
    * to try, a record with just their rows and size is taken for theirs.
    */
   private boolean wereNotedByOrder() {
-    String title = tableId + " " + files.rows + " " + files.size;
+    String title = titleByOrder();
     Set<Path> alike =
         Disk.list(folder).stream()
             .filter(record -> record.toString().endsWith(".done"))
@@ -62,6 +62,10 @@ record EarlierBackfills(Path folder, Function<Object, Path> recordOf, long table
     return !alike.isEmpty()
         && (files.paths.size() > MAX_REORDERED
             || anyOrderNames(alike, new ArrayList<>(files.paths), 0));
+  }
+
+  private String titleByOrder() {
+    return tableId + " " + files.rows + " " + files.size;
   }
 
   private boolean anyOrderNames(Set<Path> records, List<Path> paths, int fixed) {
@@ -85,6 +89,11 @@ record EarlierBackfills(Path folder, Function<Object, Path> recordOf, long table
         var _ = done.admit(0, Long.toString(storedRows));
         done.sync();
       }
+    }
+    // The command of release 0.4.0 may be run after this one.
+    try (SentLog done = SentLog.open(recordOf.apply(files.paths))) {
+      done.restart(titleByOrder());
+      done.sync();
     }
   }
 }

@@ -1,11 +1,11 @@
 package io.varve.meta;
 
-import io.varve.cluster.api.ErasureApi;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
+import io.varve.cluster.api.ErasureApi;
 import io.varve.cluster.link.ReplicaAddresses;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.StoredImages;

@@ -37,7 +37,8 @@ record NodeDisks(List<String> replicas, Peers toReplicas, Peers toStores) {
     return List.copyOf(clear.keySet());
   }
 
-  private static CompletableFuture<Boolean> ask(Peers peers, String whom, ErasureApi.Erased erased) {
+  private static CompletableFuture<Boolean> ask(
+      Peers peers, String whom, ErasureApi.Erased erased) {
     return peers.call(whom, ErasureApi.CLEAR, erased, PATIENCE).exceptionally(_ -> false);
   }
 

@@ -102,7 +102,10 @@ final class Reaper {
     if (sweep != null && sweep.advance()) {
       deletions.run();
       for (Job erasure : due) {
-        if (sweep.serves(erasure) && clearDisks(erasure) && clearLog(erasure) && clearBeginnings(erasure)) {
+        if (sweep.serves(erasure)
+            && clearDisks(erasure)
+            && clearLog(erasure)
+            && clearBeginnings(erasure)) {
           leader.submit(new Command.ConfirmErased(erasure.id()));
         }
       }

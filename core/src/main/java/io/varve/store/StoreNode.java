@@ -1,12 +1,12 @@
 package io.varve.store;
 
-import io.varve.cluster.api.ErasureApi;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.varve.base.Budget;
 import io.varve.base.DirectMemory;
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
+import io.varve.cluster.api.ErasureApi;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.QueryLimits;
 import io.varve.cluster.api.SlotLoad;
@@ -114,7 +114,8 @@ public final class StoreNode implements RoleNode {
     node.rpcServer()
         .serve(
             ErasureApi.CLEAR,
-            erased -> CompletableFuture.supplyAsync(() -> clear(erased), Thread::startVirtualThread));
+            erased ->
+                CompletableFuture.supplyAsync(() -> clear(erased), Thread::startVirtualThread));
   }
 
   /** A file leaves the disk with the last image that has it. */

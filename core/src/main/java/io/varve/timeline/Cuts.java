@@ -12,8 +12,10 @@ import java.util.TreeSet;
  *
  * @param positions the commits that no entry may have rows on both sides of
  * @param frozenThrough no merge may take an entry through this commit
+ * @param backfills those whose stranded entries no merge may take
  */
-public record Cuts(NavigableSet<Long> positions, long frozenThrough) {
+public record Cuts(
+    NavigableSet<Long> positions, long frozenThrough, List<WaitingBackfill> backfills) {
   public static Cuts of(Timeline timeline, TableView table, Bucket bucket) {
     NavigableSet<Long> positions = new TreeSet<>();
     positions.add(bucket.undoCut());
@@ -30,7 +32,13 @@ public record Cuts(NavigableSet<Long> positions, long frozenThrough) {
         frozenThrough = Math.max(frozenThrough, carry.through());
       }
     }
-    return new Cuts(positions, frozenThrough);
+    List<WaitingBackfill> backfills =
+        table.arrivals().stream()
+            .filter(arrival -> arrival.interval().contains(bucket.start()))
+            .map(arrival -> WaitingBackfill.of(arrival, table))
+            .toList();
+    backfills.forEach(backfill -> positions.add(backfill.cut()));
+    return new Cuts(positions, frozenThrough, backfills);
   }
 
   /**
@@ -45,16 +53,17 @@ public record Cuts(NavigableSet<Long> positions, long frozenThrough) {
   /**
    * Workers also keep these apart. The catalog need not, as such a backfill looks before it cuts.
    */
-  public Cuts andThoseOf(List<WaitingBackfill> backfills, Bucket bucket) {
+  public Cuts andThoseOf(List<WaitingBackfill> waiting, Bucket bucket) {
     NavigableSet<Long> more = new TreeSet<>(positions);
-    backfills.stream()
+    waiting.stream()
         .filter(backfill -> backfill.interval().contains(bucket.start()))
-        .forEach(backfill -> more.add(backfill.id()));
-    return new Cuts(more, frozenThrough);
+        .forEach(backfill -> more.add(Math.max(backfill.cut(), bucket.version())));
+    return new Cuts(more, frozenThrough, backfills);
   }
 
   public boolean freezes(Entry entry) {
-    return entry.lastCommit() <= frozenThrough;
+    return entry.lastCommit() <= frozenThrough
+        || backfills.stream().anyMatch(backfill -> backfill.isStranded(entry));
   }
 
   /** Whether a cut lies between the first and the last commit of some rows. */
@@ -72,6 +81,9 @@ public record Cuts(NavigableSet<Long> positions, long frozenThrough) {
       from = to;
     }
     sides.add(bucket.committed().subList(from, bucket.committed().size()));
+    if (!backfills.isEmpty()) {
+      sides.replaceAll(side -> side.stream().filter(entry -> !freezes(entry)).toList());
+    }
     sides.removeIf(List::isEmpty);
     return sides;
   }

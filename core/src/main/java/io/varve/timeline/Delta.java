@@ -2,6 +2,7 @@ package io.varve.timeline;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Mappers;
+import io.varve.base.Since;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.index.Patch;
 import java.util.List;
@@ -82,7 +83,7 @@ public record Delta(
         placement.applyTo(base.placementIndex()));
   }
 
-  /** The schema, the width, the rollups and the inbox are null if they are unchanged. */
+  /** The schema, the width, the rollups, the inbox and the arrivals are null if unchanged. */
   record TablePatch(
       long id,
       String name,
@@ -94,7 +95,8 @@ public record Delta(
       Patch<Long, TaskCut> cuts,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Width width,
       @JsonInclude(JsonInclude.Include.NON_NULL) Rollups.@Nullable Changes rollups,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Inbox.@Nullable Changes inbox) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Inbox.@Nullable Changes inbox,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> arrivals) {
     /** Snapshots before format 4 hold deltas without cuts. */
     TablePatch {
       cuts = Objects.requireNonNullElseGet(cuts, () -> new Patch<>(List.of(), List.of()));
@@ -115,7 +117,8 @@ public record Delta(
               Patch.between(from.cutIndex(), newer.cutIndex()),
               from.width().equals(newer.width()) ? null : newer.width(),
               Rollups.Changes.between(from.rollups(), newer.rollups()),
-              Inbox.Changes.between(from.inbox(), newer.inbox()));
+              Inbox.Changes.between(from.inbox(), newer.inbox()),
+              from.arrivals().equals(newer.arrivals()) ? null : newer.arrivals());
       return patch.changesNothing() ? null : patch;
     }
 
@@ -123,6 +126,7 @@ public record Delta(
       return schema == null
           && rollups == null
           && inbox == null
+          && arrivals == null
           && buckets.changesNothing()
           && streams.changesNothing()
           && tasks.changesNothing()
@@ -145,7 +149,8 @@ public record Delta(
           cuts.applyTo(from.cutIndex()),
           Objects.requireNonNullElse(width, from.width()),
           rollups == null ? from.rollups() : rollups.applyTo(from.rollups()),
-          inbox == null ? from.inbox() : inbox.applyTo(from.inbox()));
+          inbox == null ? from.inbox() : inbox.applyTo(from.inbox()),
+          Objects.requireNonNullElse(arrivals, from.arrivals()));
     }
 
     private static TableView startingPoint(

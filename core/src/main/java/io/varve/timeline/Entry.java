@@ -78,6 +78,11 @@ public record Entry(
             && !BulkPushes.isBulk(stored().summary().rows(), stored().summary().slots()));
   }
 
+  /** Whether it is a pushed batch or a load's output, as it was committed. */
+  public boolean sentByAClient() {
+    return source == Source.PUSH || (source == Source.REPLACE && lastCommit > firstVersion);
+  }
+
   /** A new origin in this one's place among the commits, and in its run. No writer knows of it. */
   public Entry succeededBy(long newOrigin, long version, StoredSegment segment) {
     Source kind = source == Source.REPLACE ? source : Source.MERGE;

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param error why the latest attempt failed
  * @param submittedMillis by the metadata leader's calendar, or 0 if release 0.1.0 took it
  * @param finishedMillis likewise, or 0
- * @param cut its first lock, once a later attempt has kept that lock's cut; its id, if it is a
- *     {@link WaitingBackfill} that cuts there; or 0
+ * @param cut its first lock, once a later attempt has kept that lock's cut; an earlier commit, if
+ *     it is a {@link WaitingBackfill} that cuts there; or 0
  */
 public record Job(
     long id,

@@ -1,6 +1,8 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
+import io.varve.base.Since;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param id never reused, not even by a table of the same name
  * @param buckets those that hold an entry, sorted by start
  * @param cuts one for each task, unless that was created under rules before version 4
+ * @param announced its {@link #arrivals}, or null if it has none
  */
 public record TableView(
     long id,
@@ -26,7 +29,8 @@ public record TableView(
     List<TaskCut> cuts,
     Width width,
     Rollups rollups,
-    Inbox inbox) {
+    Inbox inbox,
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> announced) {
   public static final Order<String, TableView> ORDER = Order.by(TableView::name);
 
   public TableView {
@@ -38,6 +42,7 @@ public record TableView(
     flushes = Index.of(Flush.ORDER, flushes);
     cuts = Index.of(TaskCut.ORDER, Objects.requireNonNullElse(cuts, List.of()));
     width = Objects.requireNonNullElse(width, Width.FULL);
+    announced = announced == null || announced.isEmpty() ? null : List.copyOf(announced);
   }
 
   /** A table of full width, without rollups. */
@@ -61,7 +66,8 @@ public record TableView(
         cuts,
         Width.FULL,
         Rollups.NONE,
-        Inbox.NONE);
+        Inbox.NONE,
+        List.of());
   }
 
   /** A table without streams. */
@@ -133,23 +139,34 @@ public record TableView(
 
   public TableView withSchema(TableSchema other) {
     return new TableView(
-        id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox);
+        id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced);
   }
 
   public TableView with(Inbox other) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other, announced);
   }
 
   public TableView withRollups(Rollups others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox, announced);
   }
 
   /** Rollups stand for the rows of its own buckets, so it has none. */
   public TableView withBuckets(List<Bucket> others) {
     return new TableView(
-        id, name, schema, others, streams, tasks, flushes, cuts, width, Rollups.NONE, inbox);
+        id,
+        name,
+        schema,
+        others,
+        streams,
+        tasks,
+        flushes,
+        cuts,
+        width,
+        Rollups.NONE,
+        inbox,
+        announced);
   }
 
   /** Visits the buckets that differ from an earlier view's, in time proportional to them. */
@@ -164,27 +181,42 @@ public record TableView(
 
   public TableView withStreams(List<StreamView> others) {
     return new TableView(
-        id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox);
+        id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox, announced);
   }
 
   public TableView withTasks(List<Task> others) {
     return new TableView(
-        id, name, schema, buckets, streams, others, flushes, cuts, width, rollups, inbox);
+        id, name, schema, buckets, streams, others, flushes, cuts, width, rollups, inbox,
+        announced);
   }
 
   public TableView withFlushes(List<Flush> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox);
+        id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox, announced);
   }
 
   public TableView withWidth(Width other) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox, announced);
   }
 
   public TableView withCuts(List<TaskCut> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, others, width, rollups, inbox);
+        id, name, schema, buckets, streams, tasks, flushes, others, width, rollups, inbox,
+        announced);
+  }
+
+  public TableView withArrivals(List<Arrival> others) {
+    return new TableView(
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, others);
+  }
+
+  public List<Arrival> arrivals() {
+    return Objects.requireNonNullElse(announced, List.of());
+  }
+
+  public Index<Long, Arrival> arrivalIndex() {
+    return Index.of(Arrival.ORDER, arrivals());
   }
 
   public Index<Long, Bucket> bucketIndex() {

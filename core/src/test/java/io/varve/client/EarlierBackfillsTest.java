@@ -33,6 +33,14 @@ class EarlierBackfillsTest {
     assertThat(rowsLeft(List.of(Path.of("tuesday.csv")), 2000)).isEmpty();
   }
 
+  @Test
+  void release040FindsOneOfThisRelease() {
+    List<Path> paths = List.of(Path.of("b.csv"), Path.of("a.csv"));
+    var files = new EarlierBackfills.Given(paths, 2000, "bytes", 10, 0);
+    new EarlierBackfills(dir, this::recordOf, 7, files).note(10);
+    assertThat(recordOf(paths)).hasContent("7 10 2000");
+  }
+
   private Path recordOf(Object subject) {
     return dir.resolve(Disk.digestOf(subject) + ".done");
   }

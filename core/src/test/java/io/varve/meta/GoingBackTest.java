@@ -1,22 +1,20 @@
 package io.varve.meta;
 
-import io.varve.meta.recovery.RestoreReport;
-import io.varve.timeline.StoredSegment;
-import io.varve.timeline.ObjectKeys;
-import io.varve.timeline.FileRef;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
 import io.varve.base.VirtualLoop;
 import io.varve.meta.recovery.History;
 import io.varve.meta.recovery.Restore;
+import io.varve.meta.recovery.RestoreReport;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.segment.SampleRows;
+import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.StoredSegment;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -24,6 +22,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of the jobs that were unfinished in a backup. */
 final class GoingBackTest {
@@ -65,9 +65,11 @@ final class GoingBackTest {
     long worker = done(new Command.OpenSession(1, "w", Node.WORKER, "h:1", "h:2"));
     long table = done(new Command.PutTable(2, "t", SampleRows.schema(List.of())));
     if (hides) {
-            var file = new FileRef(ObjectKeys.of(worker, 1), 0, 1);
+      var file = new FileRef(ObjectKeys.of(worker, 1), 0, 1);
       var segment = new StoredSegment(file, StorageLife.SEGMENT.summary());
-      done(new Command.Push(3, "t", table, List.of(new Command.Batch(null, 0, 0, List.of(segment)))));
+      leader.submit(
+          new Command.Push(
+              3, "t", table, List.of(new Command.Batch(null, 0, 0, List.of(segment)))));
     }
     long job = done(new Command.SubmitJob(4, new JobSpec("t", Interval.ALL, "", null)));
     long backup = leader.backUp();

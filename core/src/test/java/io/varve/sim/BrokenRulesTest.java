@@ -87,12 +87,12 @@ final class BrokenRulesTest {
         Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
         "timeline/catalog/JobRules",
         "backfill.hasLaterAppendsIn(table)",
-        "backfill.id() < 0"),
+        "backfill.job() < 0"),
     OVERWRITE_HIDES_WHAT_ANOTHER_REPLACE_READ_MEANWHILE(
         Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
         "timeline/catalog/BackfillRules",
         "each.interval().overlaps(hours)",
-        "each.id() < 0"),
+        "each.job() < 0"),
     RULE_5_A_JOB_THAT_STARTS_AGAIN_TAKES_A_NEW_CUT(
         Promise.NO_ANSWER_MIXES_VERSIONS,
         "timeline/JobSpec",

@@ -31,6 +31,7 @@ abstract class OnStreams {
 
   static LocalCluster cluster;
   static VarveClient varve;
+  static Path lake;
 
   /** Where a test may hand out OAuth tokens. */
   static int tokenPort;
@@ -49,8 +50,15 @@ abstract class OnStreams {
   @BeforeAll
   static void startCluster(@TempDir Path dir) {
     tokenPort = Processes.freePorts(1);
+    lake = dir.resolve("lake");
     var settings =
-        Map.of("warmUpMillis", "0", "writer.oauthUrls", "http://127.0.0.1:" + tokenPort + "/token");
+        Map.of(
+            "warmUpMillis",
+            "0",
+            "lake.locations",
+            lake.toUri().toString(),
+            "writer.oauthUrls",
+            "http://127.0.0.1:" + tokenPort + "/token");
     cluster =
         LocalCluster.up(dir.resolve("varve"), new LocalCluster.Shape(1, 2, 1, 1, 1, settings));
     varve = cluster.client();

@@ -6,7 +6,11 @@ import io.varve.base.Mappers;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient.Reply;
+import io.varve.known.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.Producer;
@@ -163,6 +167,40 @@ class UnreadRecordsTest extends OnStreams {
       hung.abortTransaction();
       assertThat(rowsOfSnapshot(name)).isEqualTo(5);
       awaitExactRows();
+    }
+  }
+
+  @Test
+  void aBackfillCarriesWhatIsPushedWhileItsRequestWaits() throws IOException {
+    backfillWhile(() -> varve.append(name, "{\"ts\":1800000000000,\"id\":500}"));
+    assertThat(ids()).containsExactly(500L, 1000L);
+  }
+
+  @Test
+  @KnownBug(id = "N1630", failsWith = "could not find the following elements:\\s+.11L")
+  void andWhatReachesKafkaMeanwhile() throws IOException {
+    backfillWhile(() -> produce(0, 1));
+    assertThat(ids()).containsExactly(11L, 1000L);
+  }
+
+  /** Replaces ten records, which the stream cannot read until the action is over, with row 1000. */
+  private void backfillWhile(Runnable action) throws IOException {
+    Path file = Files.createDirectories(lake).resolve(name + ".json");
+    Files.writeString(file, "{\"ts\":1800000000000,\"id\":1000}");
+    kafka.createTopic(name, 1);
+    startStream();
+    awaitState("running");
+    String request = "{%s, \"overwrite\": true, \"uri\": \"%s\"}".formatted(HOUR, file.toUri());
+    try (Producer<String, String> hung = withOpenTransaction("hung")) {
+      produce(0, 10);
+      var reply =
+          CompletableFuture.supplyAsync(
+              () -> varve.send("POST", "/v1/tables/" + name + "/backfills", request));
+      assertThat(reply).as("the request, while it waits").failsWithin(Duration.ofSeconds(2));
+      action.run();
+      hung.abortTransaction();
+      String job = reply.join().orThrow().json().path("job").asString();
+      assertThat(varve.awaitJob(job, PATIENCE).path("state").asString()).isEqualTo("succeeded");
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -138,7 +139,13 @@ public final class Launcher {
 
   /** Stops every node, the metadata replicas last, and tells how many were running. */
   public int down() {
-    ClusterFile cluster = folder.update(ClusterFile::asStopped);
+    ClusterFile cluster = file();
+    try {
+      cluster = folder.update(ClusterFile::asStopped);
+    } catch (VarveException unwritable) {
+      System.err.println(
+          "An 'up' that is still running may start the nodes again. " + unwritable.getMessage());
+    }
     return stop(cluster.nodes().stream().filter(node -> node.role() != Role.META).toList())
         + stop(cluster.nodes(Role.META));
   }
@@ -173,7 +180,16 @@ public final class Launcher {
   }
 
   private Member launch(String name, boolean restart) {
-    return folder.update(cluster -> spawn(cluster, name, restart)).node(name);
+    Set<Long> recorded = Set.copyOf(children.keySet());
+    try {
+      return folder.update(cluster -> spawn(cluster, name, restart)).node(name);
+    } catch (VarveException unwritable) {
+      // No later command could find it.
+      children.values().stream()
+          .filter(child -> !recorded.contains(child.pid()))
+          .forEach(ProcessHandle::destroyForcibly);
+      throw unwritable;
+    }
   }
 
   private ClusterFile spawn(ClusterFile cluster, String name, boolean restart) {

@@ -219,8 +219,14 @@ final class RaftMachine extends BaseStateMachine {
     if (purged == null) {
       scrubbedFor = 0;
     } else {
-      var _ = purged.whenComplete((_, failure) -> {
- if (failure == null) {scrubbedThrough = erasure;} else {scrubbedFor = 0;}});
+      var _ =
+          purged.whenComplete((_, failure) -> {
+            if (failure == null) {
+              scrubbedThrough = erasure;
+            } else {
+              scrubbedFor = 0;
+            }
+          });
     }
   }
 

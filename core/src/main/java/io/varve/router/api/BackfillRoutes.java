@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Starts jobs that read files of the lake. */
@@ -133,26 +134,67 @@ record BackfillRoutes(
             () ->
                 catalog
                     .latest()
-                    .thenComposeAsync(
-                        timeline -> {
-                          TableView meant = timeline.requireTable(table);
-                          JobSpec spec = specOf(asked, timeline, meant, http.askedBy());
-                          return catchUp(spec, asked)
-                              .thenCompose(_ -> queue(spec, contents, meant));
-                        },
-                        CatalogLink.SLOW));
+                    .thenCompose(timeline ->
+                        start(
+                            asked,
+                            contents,
+                            timeline,
+                            timeline.requireTable(table),
+                            http.askedBy())));
     return job.thenApply(id -> HttpResponse.json(Map.of("job", id)));
   }
 
-  /** The job keeps what commits after it is queued, and its files may hold the live rows. */
-  private CompletableFuture<Long> queue(JobSpec spec, long contents, TableView table) {
+  private CompletableFuture<Long> start(
+      Asked asked, long contents, Timeline timeline, TableView table, String askedBy) {
+    return announced(
+        asked,
+        table,
+        arrival ->
+            CompletableFuture.supplyAsync(
+                    () -> specOf(asked, timeline, table, askedBy), CatalogLink.SLOW)
+                .thenCompose(spec ->
+                    catchUp(spec, asked).thenCompose(_ -> queue(spec, contents, table, arrival))));
+  }
+
+  /** Has the catalog keep apart the rows that clients send while a job is being prepared. */
+  private CompletableFuture<Long> announced(
+      Asked asked, TableView table, LongFunction<CompletableFuture<Long>> prepare) {
+    var _ = asked.checkedUri();
+    if (asked.interval() == null
+        || Boolean.TRUE.equals(asked.dryRun())
+        || protocols.finalized() < 5) {
+      return prepare.apply(0);
+    }
+    Command announce =
+        new Command.AnnounceBackfill(
+            CatalogLink.newRequest(), table.name(), Intervals.parse(asked.interval()));
+    return catalog
+        .metadata()
+        .submit(announce.meantFor(table), Outcome.Done.class)
+        .thenCompose(arrival ->
+            prepare
+                .apply(arrival.commit())
+                .whenComplete((_, failure) -> {
+                  if (failure != null) {
+                    var _ =
+                        catalog
+                            .metadata()
+                            .submit(new Command.WithdrawBackfill(table.name(), arrival.commit()));
+                  }
+                }));
+  }
+
+  /** The job keeps what streams commit after it is queued, and its files may hold the live rows. */
+  private CompletableFuture<Long> queue(
+      JobSpec spec, long contents, TableView table, long arrival) {
     CompletableFuture<Long> flushed =
         WaitingBackfill.isOne(spec, table) && !spec.awaitsStreams()
             ? catalog.flush(table, spec.interval())
             : CompletableFuture.completedFuture(0L);
     return flushed
         .thenApply(flush ->
-            new Command.SubmitJob(CatalogLink.newRequest(), spec, contents, List.of(), flush))
+            new Command.SubmitJob(
+                CatalogLink.newRequest(), spec, contents, List.of(), flush, arrival))
         .thenCompose(submit -> catalog.write(submit.meantFor(table)));
   }
 

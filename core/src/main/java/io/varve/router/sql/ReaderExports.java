@@ -1,15 +1,12 @@
 package io.varve.router.sql;
 
-import io.varve.base.Clock;
-import io.varve.cluster.metadata.CommandSink;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.function.LongSupplier;
-import java.util.Collections;
+import io.varve.base.Clock;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
-import io.varve.cluster.metadata.Metadata;
+import io.varve.cluster.metadata.CommandSink;
 import io.varve.http.Grant;
 import io.varve.http.Tokens;
 import io.varve.input.DataFiles;
@@ -21,9 +18,11 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.transport.Protocols;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +51,15 @@ final class ReaderExports {
   private final Clock clock;
   private volatile long checkedAt;
 
-  ReaderExports(Lake lake, Tokens tokens, Protocols protocols, CommandSink metadata, LongSupplier session, Clock clock) {
- this.clock = clock;
- checkedAt = clock.nanos();
+  ReaderExports(
+      Lake lake,
+      Tokens tokens,
+      Protocols protocols,
+      CommandSink metadata,
+      LongSupplier session,
+      Clock clock) {
+    this.clock = clock;
+    checkedAt = clock.nanos();
     this.session = session;
     this.lake = lake;
     this.tokens = tokens;
@@ -111,10 +116,7 @@ final class ReaderExports {
     }
     checkedAt = clock.nanos();
     for (Job job : timeline.jobs()) {
-      if (!job.finished()
-          && job.spec().byAReader()
-          && isRevoked(job)
-          && ending.add(job.id())) {
+      if (!job.finished() && job.spec().byAReader() && isRevoked(job) && ending.add(job.id())) {
         var refusal =
             new Command.RefuseJob(job.id(), "its token was removed, or its rights changed");
         var _ = metadata.submit(refusal).whenComplete((_, _) -> ending.remove(job.id()));

@@ -62,7 +62,8 @@ final class TailSpiller {
     if (commits.size() > ROUNDS_BEFORE_SPILLING) {
       commits.removeLast();
     }
-    Predicate<Entry> frozen = epoch.locks().isEmpty() ? _ -> false : frozenIn(epoch, table);
+    Predicate<Entry> frozen =
+        epoch.locks().isEmpty() && table.arrivals().isEmpty() ? _ -> false : frozenIn(epoch, table);
 
     // One that was spilled is no sign of merges.
     roundsAsOldest =

@@ -1,9 +1,14 @@
 package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
+import io.varve.timeline.Arrival;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.TableView;
 import io.varve.timeline.WaitingBackfill;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,21 +18,121 @@ record BackfillRules(State state, JobRecords records) {
   static final String OVERTAKEN =
       "rows were appended to its hours while it waited, and another replace of them came first. It would have discarded those rows, so nothing was changed";
 
+  /**
+   * For listing the files and waiting for streams. A dead router holds up some merges this long.
+   */
+  static final long PREPARATION_MILLIS = Duration.ofMinutes(2).toMillis();
+
+  private static final int MAX_ARRIVALS = 2_048;
+
+  Outcome announce(String name, Interval interval, LockRules locks) {
+    TableView table = state.table(name);
+    LockRules.requireWholeBuckets(table, interval);
+    Refusal.limit(table.arrivals().size() + 1, MAX_ARRIVALS, "waiting backfills of a table");
+    keepPositions(table, interval, locks);
+    put(name, new Arrival(state.commit, interval, state.now + PREPARATION_MILLIS, 0));
+    return state.done();
+  }
+
+  Outcome withdraw(String table, long id) {
+    Arrival arrival = state.table(table).arrivalIndex().find(id);
+    if (arrival != null && arrival.job() == 0) {
+      forget(table, id);
+      state.lockPositions = state.lockPositions.without(id);
+    }
+    return state.done();
+  }
+
+  /**
+   * Ties the job that this commit queues to its arrival.
+   *
+   * @param announced 0 if the request came before the upgrade was finalized
+   */
+  void queue(TableView table, Interval interval, long announced, LockRules locks) {
+    Arrival arrival = table.arrivalIndex().find(announced);
+    LockPositions then = state.lockPositions.find(announced);
+    keepPositions(table, interval, locks);
+    if (arrival != null && then != null) {
+      put(table.name(), arrival.queuedAs(state.commit));
+      LockPositions now = Objects.requireNonNull(state.lockPositions.find(state.commit));
+      state.lockPositions = state.lockPositions.with(now.withProducersOf(then));
+    } else if (announced != 0 && hasChangedSince(announced, table, interval)) {
+      throw Refusal.conflict(
+          "No job was started. The interval got rows while the request waited, and they can no longer be told from those that it is to replace");
+    }
+  }
+
+  private static void keepPositions(TableView table, Interval interval, LockRules locks) {
+    locks.keepPositions(table, AsideRules.whyNoPositions(table, interval) == null, 0);
+  }
+
+  private boolean hasChangedSince(long commit, TableView table, Interval hours) {
+    return isReplacedSince(commit, table, hours)
+        || table.buckets(hours).stream().anyMatch(each -> !each.committedAfter(commit).isEmpty());
+  }
+
+  private boolean isReplacedSince(long commit, TableView table, Interval hours) {
+    return state.book(table.name()).replacedIndex().between(hours.start(), hours.end()).stream()
+        .anyMatch(replaced -> replaced.commit() > commit);
+  }
+
+  void expire(TableView table) {
+    for (Arrival arrival : table.arrivals()) {
+      Job job = state.jobs.find(arrival.job());
+      if (arrival.job() == 0 && state.now >= arrival.deadline()) {
+        withdraw(table.name(), arrival.id());
+      } else if (arrival.job() != 0 && (job == null || !WaitingBackfill.isWaiting(job))) {
+        forget(table.name(), arrival.id());
+      }
+    }
+  }
+
+  private void put(String name, Arrival arrival) {
+    TableView table = state.table(name);
+    state.put(table.withArrivals(table.arrivalIndex().with(arrival)));
+  }
+
+  private void forget(String name, long arrival) {
+    TableView table = state.table(name);
+    state.put(table.withArrivals(table.arrivalIndex().without(arrival)));
+  }
+
   @Nullable WaitingBackfill waiting(Job job) {
+    TableView table = state.table(job.spec().table());
     return state.rules.since(Rules.V5)
             && job.attempts() == 0
-            && WaitingBackfill.isOne(job.spec(), state.table(job.spec().table()))
-        ? new WaitingBackfill(job.id(), job.spec().interval())
+            && WaitingBackfill.isOne(job.spec(), table)
+        ? WaitingBackfill.of(job, table)
         : null;
   }
 
-  /** A unique table's replace may have dropped a later row as a repeat of its own output. */
+  /**
+   * A lock's tables and positions are filed under its cut. A unique table's replace may have
+   * dropped a later row as a repeat of its own output.
+   */
   boolean canCut(WaitingBackfill backfill, TableView table) {
-    Interval hours = backfill.interval();
-    return backfill.canCut(table)
-        && (!table.schema().hasIdentity()
-            || state.book(table.name()).replacedIndex().between(hours.start(), hours.end()).stream()
-                .allMatch(replaced -> replaced.commit() < backfill.id()));
+    long cut = backfill.cutIn(table);
+    return backfill.canCutAt(cut, table)
+        && (cut == backfill.cut() || (state.lockPositions.has(cut) && !state.pinned.has(cut)))
+        && !(table.schema().hasIdentity()
+            && isReplacedSince(backfill.cut(), table, backfill.interval()));
+  }
+
+  /** Moves what clients sent while the request waited for streams to the far side of the cut. */
+  void rescueStranded(WaitingBackfill backfill, TableView table) {
+    // Another backfill would not know them for stranded afterwards.
+    overtake(table, backfill.interval());
+    FileRules files = new FileRules(state);
+    BucketEditor buckets = new BucketEditor(state, table.name());
+    for (Bucket bucket : table.buckets(backfill.interval())) {
+      List<Entry> stranded = backfill.strandedIn(bucket);
+      if (!stranded.isEmpty()) {
+        stranded.forEach(entry -> files.refer(entry.stored().file()));
+        buckets.postdate(bucket.start(), stranded);
+        files.hide(stranded);
+      }
+    }
+    buckets.save();
   }
 
   static List<WaitingBackfill> waitingIn(State state, TableView table) {
@@ -38,15 +143,18 @@ record BackfillRules(State state, JobRecords records) {
   List<WaitingBackfill> endangeredBy(TableView table, Interval hours) {
     return waitingIn(state, table).stream()
         .filter(each -> each.interval().overlaps(hours))
-        .map(each -> new WaitingBackfill(each.id(), each.interval().intersect(hours)))
-        .filter(each -> each.hasLaterAppendsIn(table))
+        .filter(each -> each.within(hours).hasLaterAppendsIn(table))
         .toList();
   }
 
   void overtake(TableView table, Interval hours) {
     for (WaitingBackfill backfill : endangeredBy(table, hours)) {
-      Job job = Objects.requireNonNull(state.jobs.find(backfill.id()));
-      records.put(job.stopped(Job.State.FAILED, OVERTAKEN));
+      Job job = state.jobs.find(backfill.job());
+      if (job == null) {
+        withdraw(table.name(), backfill.arrival());
+      } else {
+        records.put(job.stopped(Job.State.FAILED, OVERTAKEN));
+      }
     }
   }
 }

@@ -131,6 +131,27 @@ final class BucketEditor {
     put(swapped(open(start), inputs, output));
   }
 
+  /**
+   * Gives some entries this commit, as if they were appended now. That counts as a replace, since
+   * an earlier commit no longer tells which rows a query at it has read.
+   */
+  void postdate(long start, List<Entry> entries) {
+    Bucket bucket = open(start);
+    List<Entry> later = new ArrayList<>();
+    for (Entry entry : entries) {
+      later.add(
+          new Entry(
+              state.nextId++,
+              bucket.version(),
+              Entry.Source.MERGE,
+              0,
+              entry.stored(),
+              state.commit,
+              state.commit));
+    }
+    putVersion(swapped(bucket, entries, later));
+  }
+
   private Bucket swapped(Bucket before, List<Entry> inputs, List<Entry> output) {
     long start = before.start();
     Bucket bucket = before;

@@ -48,6 +48,7 @@ public final class Catalog {
   private final ErasureRules erasures;
   private final RequestIdRules repeats;
   private final JobRules jobs;
+  private final BackfillRules backfills;
   private final SessionRules sessions;
   private final TableRules tables;
   private final CalendarRules calendar;
@@ -82,6 +83,7 @@ public final class Catalog {
     snapshots = new SnapshotRules(state, files);
     repeats = new RequestIdRules(state);
     jobs = new JobRules(state, locks, flushes, records, repeats);
+    backfills = new BackfillRules(state, records);
     sessions = new SessionRules(state, tasks, jobs, files);
     calendar = new CalendarRules(state);
     tables = new TableRules(state, streams, jobs, history, rollups);
@@ -215,6 +217,8 @@ public final class Catalog {
           carries.commit(
               commit, () -> rejects.noting(commit.lock(), () -> switches.commit(commit)));
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
+      case Command.AnnounceBackfill it -> backfills.announce(it.table(), it.interval(), locks);
+      case Command.WithdrawBackfill it -> backfills.withdraw(it.table(), it.arrival());
       case Command.SubmitJob submit -> jobs.submit(submit);
       case Command.RecallJob recall -> repeats.recall(recall.contents());
       case Command.ClaimJob claim -> jobs.claim(claim.job(), claim.session());
@@ -253,6 +257,7 @@ public final class Catalog {
     boolean more = false;
     for (TableView table : state.tables) {
       flushes.expire(table);
+      backfills.expire(table);
       carries.expireHolds(table);
       inboxes.noticeStall(table.name());
       tasks.replaceUnconfirmed(table);

@@ -20,12 +20,15 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A unique table's appends, from their commit to the seal that shows those which are new. */
@@ -327,9 +330,12 @@ record InboxRules(State state, FileRules files) {
     if (table == null || table.id() != request.tableId()) {
       return expired("Table " + request.table() + " was dropped during the append");
     }
-    // A batch without rows waits here too, since it falls with any earlier one of its producer.
     List<Inbox.Append> waiting = table.inbox().waiting();
-    if (!waiting.isEmpty() && waiting.getFirst().commit() <= request.pushedAt()) {
+    if (!waiting.isEmpty()
+        && waiting.getFirst().commit() <= request.pushedAt()
+        && (memo == null
+            || !(memo.outcome() instanceof Outcome.Done)
+            || followsOneOf(waiting, state, request))) {
       return Receipt.WAITING;
     }
     if (memo == null) {
@@ -338,6 +344,30 @@ record InboxRules(State state, FileRules files) {
     return memo.outcome() instanceof Outcome.Refused refusal
         ? Receipt.failing(refusal.toException())
         : new Receipt(memo.outcome().expect(Outcome.Done.class).commit(), memo.seq());
+  }
+
+  /** A batch without rows needs no seal, but it falls with any earlier one of its producer. */
+  private static boolean followsOneOf(
+      List<Inbox.Append> waiting, State state, Receipt.Request request) {
+    Set<String> seen = new HashSet<>();
+    for (Inbox.Append append : waiting) {
+      Inbox.Sent sent = append.sent();
+      if (sent == null || append.commit() > request.pushedAt()) {
+        continue;
+      }
+      if (sent.ticket() == request.ticket()) {
+        return true;
+      }
+      String id = sent.producer();
+      TableBook.Producer producer =
+          id != null && seen.add(id) ? state.book(request.table()).producerIndex().find(id) : null;
+      if (producer != null
+          && LongStream.range(sent.seq(), producer.nextSeq())
+              .anyMatch(seq -> Receipt.ticketOf(request.table(), id, seq, 0) == request.ticket())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Receipt expired(String why) {

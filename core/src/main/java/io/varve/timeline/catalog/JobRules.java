@@ -63,7 +63,7 @@ final class JobRules {
           "unfinished exports of this token");
     }
     if (state.rules.since(Rules.V5) && WaitingBackfill.isOne(spec, table)) {
-      locks.keepPositions(table, AsideRules.whyNoPositions(table, spec.interval()) == null, 0);
+      backfills.queue(table, spec.interval(), command.arrival(), locks);
     }
     queue(spec);
     if (spec.locksHours()) {
@@ -118,8 +118,10 @@ final class JobRules {
       if (!backfills.canCut(backfill, table)) {
         return failAtClaim(job, BackfillRules.OVERTAKEN);
       }
-      state.jobs = state.jobs.with(job.claimed(session, state.commit, id));
-      return locks.grantAsOfRequest(job);
+      long cut = backfill.cutIn(table);
+      state.jobs = state.jobs.with(job.claimed(session, state.commit, cut));
+      backfills.rescueStranded(backfill, table);
+      return locks.grantAsOf(cut, job);
     }
     state.jobs =
         state.jobs.with(job.claimed(session, state.commit, idle == null ? 0 : job.lockCommit()));

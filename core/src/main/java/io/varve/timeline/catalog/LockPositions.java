@@ -41,6 +41,10 @@ record LockPositions(
     return new LockPositions(lock, streams, producers, retained);
   }
 
+  LockPositions withProducersOf(LockPositions earlier) {
+    return new LockPositions(lock, streams, earlier.producers, retainedFrom);
+  }
+
   LockPositions withoutStreams() {
     return new LockPositions(lock, Map.of(), producers, retainedFrom);
   }

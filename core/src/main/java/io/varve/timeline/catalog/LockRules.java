@@ -4,6 +4,7 @@ import io.varve.base.Interval;
 import io.varve.schema.Granularity;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -135,9 +136,9 @@ final class LockRules {
     keep((ofStreamsToo ? positions : positions.withoutStreams()).reading(retainedFor(job)));
   }
 
-  /** Gives a job its first lock as if it had held an idle one since its request. */
-  Outcome grantAsOfRequest(Job job) {
-    Timeline first = Timeline.ofTables(job.id(), state.nextId, state.tables);
+  /** Gives a job its first lock as if it had held an idle one since a commit. */
+  Outcome grantAsOf(long cut, Job job) {
+    Timeline first = Timeline.ofTables(cut, state.nextId, state.tables);
     state.pinned = state.pinned.with(first);
     return lockAfter(first, job.spec().table(), job.spec().interval(), job.id());
   }
@@ -205,7 +206,10 @@ final class LockRules {
   }
 
   private void add(TableView table, Interval interval, long cut, long job, long leaseMillis) {
-    new BackfillRules(state, jobs).overtake(table, interval);
+    Job holder = state.jobs.find(job);
+    if (holder == null || holder.spec().mode() != JobSpec.Mode.DRY_RUN) {
+      new BackfillRules(state, jobs).overtake(table, interval);
+    }
     long id = state.commit;
     state.locks =
         state.locks.with(

@@ -181,7 +181,8 @@ final class RejectRules {
             .map(lock -> new Refill(lock.interval(), lock.cut()));
     Stream<Refill> waiting =
         BackfillRules.waitingIn(state, state.table(book.table())).stream()
-            .map(backfill -> new Refill(backfill.interval(), backfill.id()));
+            .map(backfill ->
+                new Refill(backfill.interval(), Math.max(backfill.job(), backfill.arrival())));
     return Stream.of(book.refills().stream(), held, waiting).flatMap(each -> each).toList();
   }
 

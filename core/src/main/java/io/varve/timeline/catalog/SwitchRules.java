@@ -58,7 +58,8 @@ final class SwitchRules {
           locks.requireAllParts(book, command.parts());
           Job job = state.jobs.find(lock.job());
           LakeRules lake = new LakeRules(state);
-          if (lock.schema().hasIdentity()) {
+          boolean dryRun = job != null && job.spec().mode() == JobSpec.Mode.DRY_RUN;
+          if (lock.schema().hasIdentity() && !dryRun) {
             // Its output wins over the same events among the carried rows.
             new BackfillRules(state, jobs)
                 .overtake(state.table(lock.table()), lake.target(lock).interval());

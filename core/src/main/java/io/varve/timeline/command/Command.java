@@ -622,13 +622,15 @@ public sealed interface Command {
    * @param contents as in {@link RecallJob}
    * @param reads the tables whose live rows it needs, whatever their times
    * @param flush the commit of a {@link RequestFlush} that must not have failed, or 0
+   * @param arrival the commit of its {@link AnnounceBackfill}, or 0
    */
   record SubmitJob(
       long request,
       JobSpec spec,
       long contents,
       List<String> reads,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long flush)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long flush,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long arrival)
       implements Identified {
     /** Earlier releases named no tables. */
     public SubmitJob {
@@ -636,7 +638,7 @@ public sealed interface Command {
     }
 
     public SubmitJob(long request, JobSpec spec, long contents, List<String> reads) {
-      this(request, spec, contents, reads, 0);
+      this(request, spec, contents, reads, 0, 0);
     }
 
     @Override
@@ -770,4 +772,12 @@ public sealed interface Command {
 
   /** Lets go of the files of the backup at a commit. {@link Outcome.Done}. */
   record DropBackup(long commit) implements Command {}
+
+  /** Records an {@link io.varve.timeline.Arrival}. The commit of {@link Outcome.Done} is its id. */
+  @Since(5)
+  record AnnounceBackfill(long request, String table, Interval interval) implements Identified {}
+
+  /** Ends an arrival, unless its job has been queued. {@link Outcome.Done}. */
+  @Since(5)
+  record WithdrawBackfill(String table, long arrival) implements Command {}
 }

@@ -55,7 +55,8 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
                               each.file(), files.request().allowed().nullColumns())),
               context.jobs().executor());
     }
-    if (job.cut() == job.id() && !files.request().overwrite()) {
+    boolean cutsBeforeItsLock = job.cut() != 0 && (job.attempts() == 1 || job.cut() <= job.id());
+    if (cutsBeforeItsLock && !files.request().overwrite()) {
       return CompletableFuture.failedFuture(
           new VarveException(
               ErrorCode.CONFLICT,

@@ -104,11 +104,16 @@ final class FailedExports {
     return new ExportFolder(lake, request, job.lock(), context.session().id());
   }
 
-  /** A helper that wakes late writes its drafts after the holder of the ended lock has tidied up. */
+  /**
+   * A helper that wakes late writes its drafts after the holder of the ended lock has tidied up.
+   */
   void discardDrafts(long lock, CompletableFuture<ExportFolder> quiet) {
     context
         .loop()
-        .await(quiet, folder -> tidy("The export under lock " + lock, folder::discardDrafts, 1), _ -> {});
+        .await(
+            quiet,
+            folder -> tidy("The export under lock " + lock, folder::discardDrafts, 1),
+            _ -> {});
   }
 
   private void takeBack(long job, ExportFolder folder) {

@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -45,6 +44,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -243,12 +243,13 @@ final class JobWork {
   CompletableFuture<WorkerApi.Uploaded> help(WorkerApi.Split piece) {
     Set<Long> origins = Set.copyOf(piece.origins());
     if (spec.kind() == JobSpec.Kind.EXPORT) {
-      CompletableFuture<List<WorkerApi.ExportedFile>> writing = export()
-          .thenCompose(query ->
-              query.write(
-                  query.input().stream()
-                      .filter(entry -> origins.contains(entry.origin()))
-                      .toList()));
+      CompletableFuture<List<WorkerApi.ExportedFile>> writing =
+          export()
+              .thenCompose(query ->
+                  query.write(
+                      query.input().stream()
+                          .filter(entry -> origins.contains(entry.origin()))
+                          .toList()));
       drafting = CompletableFuture.allOf(drafting, writing).exceptionally(_ -> null);
       return writing.thenApply(written -> new WorkerApi.Uploaded(List.of(), List.of(), written));
     }

@@ -209,7 +209,7 @@ final class TableMerges {
   @SuppressWarnings("ReferenceEquality") // Most commits leave the very same list.
   private void noteJobs(List<Job> jobs) {
     if (jobs != timeline.jobs()) {
-      backfills = WaitingBackfill.of(jobs, table);
+      backfills = WaitingBackfill.of(jobs, table).stream().filter(each -> each.job() != 0).toList();
     }
   }
 

@@ -1,11 +1,11 @@
 package io.varve.router.sql;
 
-import io.varve.http.Grant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
 import io.varve.base.VirtualLoop;
 import io.varve.http.Access;
+import io.varve.http.Grant;
 import io.varve.http.Tokens;
 import io.varve.objects.MemoryLake;
 import io.varve.timeline.Job;
@@ -15,7 +15,6 @@ import io.varve.timeline.command.Command;
 import io.varve.transport.Protocols;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +34,18 @@ final class ReaderExportsTest {
     current.anyGrant(
         "reader",
         grant -> {
-          var spec = new JobSpec("t", Interval.NONE, "", null, JobSpec.Kind.EXPORT, JobSpec.Mode.COMMIT, null, null, "reader", List.of("t"));
+          var spec =
+              new JobSpec(
+                  "t",
+                  Interval.NONE,
+                  "",
+                  null,
+                  JobSpec.Kind.EXPORT,
+                  JobSpec.Mode.COMMIT,
+                  null,
+                  null,
+                  "reader",
+                  List.of("t"));
           return jobs.add(Job.queued(JOB, accepting.mark(spec, grant), 0));
         });
   }

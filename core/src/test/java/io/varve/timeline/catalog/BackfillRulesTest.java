@@ -5,18 +5,20 @@ import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.THE_HOUR;
 import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
-import io.varve.known.KnownBug;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Rows 0 to 2 were there when a backfill of rows 10 and 11 was asked for. */
 final class BackfillRulesTest {
   private final World world = new World();
-  private final long job;
+  private long job;
 
   BackfillRulesTest() {
     world.push(H, ids(0, 3));
@@ -24,19 +26,12 @@ final class BackfillRulesTest {
   }
 
   private long submit(Interval hours) {
-    var spec =
-        new JobSpec(
-            TABLE,
-            hours,
-            "request",
-            null,
-            JobSpec.Kind.BACKFILL,
-            JobSpec.Mode.COMMIT,
-            null,
-            null,
-            null,
-            List.of());
-    return world.done(new Command.SubmitJob(world.request(), spec));
+    return submit(hours, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT, 0);
+  }
+
+  private long submit(Interval hours, JobSpec.Kind kind, JobSpec.Mode mode, long arrival) {
+    var spec = new JobSpec(TABLE, hours, "request", null, kind, mode, null, null, null, List.of());
+    return world.done(new Command.SubmitJob(world.request(), spec, 0, List.of(), 0, arrival));
   }
 
   @Test
@@ -111,7 +106,6 @@ final class BackfillRulesTest {
   }
 
   @Test
-  @KnownBug(id = "N1524", failsWith = "rows were appended")
   void aRowThatComesAfterTheOtherReplaceIsCarried() {
     long other = world.lock(THE_HOUR);
     world.stage(other, 0, H, ids(0, 2));
@@ -123,8 +117,104 @@ final class BackfillRulesTest {
     assertThat(world.rows()).containsExactly(3L, 10L, 11L);
   }
 
+  @Test
+  void soItIsIfThatReplacesOutputWasMerged() {
+    long other = world.lock(THE_HOUR);
+    world.stage(other, 0, H, ids(0, 2));
+    world.commit(other);
+    world.single(world.mergeOf(H, world.bucket(H).committed()));
+    world.push(H, ids(3, 4));
+    world.done(new Command.AbortReplace(claim(), "a passing fault", true));
+    finish(claim());
+    assertThat(world.rows()).containsExactly(3L, 10L, 11L);
+  }
+
+  @Test
+  void aDryRunAheadOfItDoesItNoHarm() {
+    world.done(new Command.CancelJob(job));
+    long dryRun = submit(THE_HOUR, JobSpec.Kind.BACKFILL, JobSpec.Mode.DRY_RUN, 0);
+    job = submit(THE_HOUR);
+    world.push(H, ids(3, 4));
+    finish(claim(dryRun));
+    finish(claim());
+    assertThat(world.rows()).containsExactly(3L, 10L, 11L);
+  }
+
+  @Test
+  void anUndoDoesNotMakeALaterLoadLookOld() {
+    world.done(new Command.CancelJob(job));
+    world.done(
+        new Command.PutTable(
+            world.request(), TABLE, World.SCHEMA.undoableFor(Duration.ofHours(1))));
+    long earlier = world.lock(THE_HOUR);
+    long replaced = world.done(new Command.CommitReplace(earlier, null));
+    job = submit(THE_HOUR);
+    load(3);
+    world.done(new Command.Undo(world.request(), TABLE, replaced, "tester", false));
+    world.submit(new Command.ClaimJob(world.request(), job, world.worker));
+    assertThat(world.follower.job(job).error()).isEqualTo(BackfillRules.OVERTAKEN);
+  }
+
+  @Test
+  void itCarriesWhatClientsSentWhileItsRequestWaited() {
+    long arrival = announce();
+    world.push(H, ids(3, 5));
+    load(5);
+    assertThat(world.single(world.mergeOf(H, world.bucket(H).committed())))
+        .isInstanceOf(Outcome.Refused.class);
+    job = submit(THE_HOUR, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT, arrival);
+    world.restart();
+    world.done(new Command.AbortReplace(claim(), "a passing fault", true));
+    finish(claim());
+    assertThat(world.rows()).containsExactly(3L, 4L, 5L, 10L, 11L);
+    assertThat(world.follower.job(job).figures().before().rows()).isEqualTo(3);
+  }
+
+  @Test
+  void anExportThatHadThoseRowsCannotBePutBackBesideThem() {
+    long arrival = announce();
+    world.push(H, ids(3, 5));
+    job = submit(THE_HOUR, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT, arrival);
+    world.done(new Command.AbortReplace(claim(), "a bad row", false));
+    assertThat(world.rows()).isEqualTo(ids(0, 5));
+    var lock = world.lockOf(THE_HOUR, job);
+    assertThat(world.submit(lock)).isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  void itsRequestIsRefusedOnceAnotherReplaceReadsThoseRows() {
+    long arrival = announce();
+    world.push(H, ids(3, 5));
+    world.lock(THE_HOUR);
+    assertThatThrownBy(() -> submit(THE_HOUR, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT, arrival))
+        .hasMessageContaining("No job was started");
+  }
+
+  @Test
+  void theArrivalOfADeadRouterLapses() {
+    announce();
+    world.pass(Duration.ofMillis(BackfillRules.PREPARATION_MILLIS));
+    assertThat(world.table().arrivals()).isEmpty();
+  }
+
+  /** Starts over, with a request that has only just arrived. */
+  private long announce() {
+    world.done(new Command.CancelJob(job));
+    return world.done(new Command.AnnounceBackfill(world.request(), TABLE, THE_HOUR));
+  }
+
+  private void load(int id) {
+    long lock = claim(submit(Interval.NONE, JobSpec.Kind.LOAD, JobSpec.Mode.COMMIT, 0));
+    world.stage(lock, 0, H, ids(id, id + 1));
+    world.commit(lock);
+  }
+
+  private long claim(long id) {
+    return world.done(new Command.ClaimJob(world.request(), id, world.worker));
+  }
+
   private long claim() {
-    return world.done(new Command.ClaimJob(world.request(), job, world.worker));
+    return claim(job);
   }
 
   private void finish(long lock) {

@@ -75,7 +75,7 @@ final class FlushTest extends RaceSetting {
     assertThat(world.refuses(lock, Reason.NOT_READY)).contains(World.STREAM, "can't be stored");
     var job =
         new Command.SubmitJob(
-            world.request(), new JobSpec(TABLE, THE_HOUR, "sql", null), 0, List.of(), flush);
+            world.request(), new JobSpec(TABLE, THE_HOUR, "sql", null), 0, List.of(), flush, 0);
     assertThat(world.refuses(job, Reason.NOT_READY)).contains("can't be stored");
   }
 

@@ -9,8 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
+import io.varve.known.KnownBug;
 import io.varve.schema.Granularity;
+import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.segment.SegmentSummary;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
@@ -555,6 +558,56 @@ final class InboxRulesTest {
     assertThat(world.rows()).hasSize(10);
     assertThat(world.offsets()).isEqualTo(Map.of(0, 0L, 1, 0L));
     assertOnlyNeededFilesStay();
+  }
+
+  @Test
+  void aBatchWithoutRowsWaitsOnlyForItsOwnProducer() {
+    push("stuck", 0, ids(0, 1));
+    assertThat(receipt(pushNoRows("mark", 0))).isNotEqualTo(Receipt.WAITING);
+    assertThat(receipt(pushNoRows("stuck", 1))).isEqualTo(Receipt.WAITING);
+    assertThat(receipt(pushNoRows("stuck", 2))).isEqualTo(Receipt.WAITING);
+  }
+
+  private Receipt.Request pushNoRows(String producer, long seq) {
+    long before = world.follower.commit();
+    long table = world.table().id();
+    var batch = new Command.Batch(producer, seq, 0, List.of());
+    Outcome pushed = world.single(new Command.Push(world.request(), TABLE, table, List.of(batch)));
+    return new Receipt.Request(
+        TABLE,
+        table,
+        before,
+        pushed.expect(Outcome.Pushed.class).commit(),
+        Receipt.ticketOf(TABLE, producer, seq, 0));
+  }
+
+  @Test
+  @KnownBug(id = "N1382", failsWith = "Too many rows of table")
+  void aStreamGoesOnHoweverManyRowsAreSetAside() {
+    startStream(1);
+    FakeWriter writer = new FakeWriter(world, 0);
+    long rows = 4_000_000;
+    var summary =
+        new SegmentSummary(rows, H, H, -1, Slots.ALL, 0, new long[] {rows, rows}, new long[2]);
+    var busyHour = new Command.Sealed(writer.origin(H), new StoredSegment(newFile(), summary));
+    world.submit(
+        new Command.CommitAppend(
+            writer.task.id(),
+            world.nextSeq(writer.task),
+            List.of(busyHour),
+            List.of(),
+            List.of(),
+            0,
+            null,
+            List.of(),
+            0,
+            0,
+            0));
+    world.done(sealThatClosesTheHour());
+
+    writer = new FakeWriter(world, 0);
+    writer.read(World.hours(1, 2).start(), 1);
+    assertThat(world.submit(writer.prepare())).isNotInstanceOf(Outcome.Refused.class);
   }
 
   private Command.Seal sealThatClosesTheHour() {

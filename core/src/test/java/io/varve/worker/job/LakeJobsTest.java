@@ -1,7 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.known.KnownBug;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,7 @@ import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.input.BackfillGuards;
 import io.varve.input.DataFiles;
+import io.varve.known.KnownBug;
 import io.varve.objects.LakeFolder;
 import io.varve.objects.MemoryLake;
 import io.varve.query.sql.parse.SqlQuery;
@@ -31,6 +30,7 @@ import io.varve.timeline.command.Command;
 import io.varve.worker.Rig;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

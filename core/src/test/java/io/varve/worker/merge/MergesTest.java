@@ -51,6 +51,21 @@ class MergesTest {
     expectOneSegmentWithin(3_000, false);
   }
 
+  @Test
+  @KnownBug(id = "N1480", failsWith = "suspects while it merged")
+  void aMergeCanBeBlamedForItsWorkersDeath() {
+    rig.startWorker();
+    rig.append(20, 0);
+    rig.append(20, 0);
+    long suspects = 0;
+    for (int millis = 0; millis < 3_000; millis++) {
+      rig.loop.run(1);
+      suspects += rig.suspects().mapToLong(each -> each.sample().size()).sum();
+    }
+    assertThat(rig.entries()).hasSize(1);
+    assertThat(suspects).as("suspects while it merged").isPositive();
+  }
+
   private void expectOneSegmentWithin(int millis, boolean storesAnswer) {
     rig.startWorker();
     rig.storesAnswer = storesAnswer;
