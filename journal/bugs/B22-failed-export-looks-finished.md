@@ -12,6 +12,6 @@
 
 **A lost worker** left its files too, since no other node had the job's request once the job had ended. Every worker now reads the request of a running export, and cleans up once the job has failed and its worker's session is gone (`norOneWhoseWorkerIsLostBeforeItHasCleanedUp`). That costs each worker one small read for each export.
 
-**Left.** A look and its delete are two requests, so a worker that is paused between them can still delete one marker of a later export, in a folder that was emptied by hand. A conditional delete cannot close that gap: every `_SUCCESS` has the same tag, and a directory has no such call. If all workers are lost together, the files stay.
+**Left.** A look and its delete are two requests, so a worker that is paused between them can still delete one marker of a later export, in a folder that was emptied by hand. A conditional delete cannot close that gap: every `_SUCCESS` has the same tag, and a directory has no such call. If all workers are lost together, the files stay, and `aCancelledExportLeavesNothingThoughAllWorkersWereLost` is marked.
 
 **Tests.** `LakeJobsTest.anExportWhoseManifestIsRefusedLeavesNothing`, `norDoesOneThatIsCancelled` and `norOneThatIsCancelledBetweenItsAttempts`.

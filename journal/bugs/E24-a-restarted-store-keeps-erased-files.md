@@ -8,7 +8,7 @@
 
 **Fix.** While an erasure is unfinished, it deletes them as soon as it is ready. Otherwise it still waits, so that a rolling restart keeps its caches.
 
-**What remains.** An erasure does not wait for a store that is down or not yet ready. Such a store deletes the files about 30 s after its start, or once it is ready.
+An erasure still did not wait for a store that was down or not yet ready. That is [N1631](N1631-erasure-passes-over-nodes-disks.md).
 
 **Test.** `LeftoverSweepTest.duringAnErasureTheyGoAsSoonAsTheStoreIsReady`.
 

@@ -27,8 +27,21 @@ A job that a router of 0.4.0 queued had no such flush, so the changelog says to 
 | One without `overwrite` no longer failed when its empty interval filled meanwhile. | It does again. |
 | A compaction passed the waiting job, and so failed it. | The compaction fails instead. |
 | A unique table's replace dropped the later rows as repeats of its own output, so the backfill saw none and hid them all. | Such a commit fails the backfill. |
-| Rows that come while the request itself waits for the streams are replaced. | None. They commit among the rows that it waits for, and no commit parts the two. The request has not been answered by then, so it simply comes after them, as a lock from outside does. |
+| Rows that came while the request itself waited for the streams were replaced. | At first we only reworded the manual, which was no fix. See below. |
 
-**Tests.** `BackfillRulesTest`, `MergesTest`, and the simulation's `Overwrites`, with two broken rules. It passed 1,200 seeds each for a plain and a unique table.
+**Rows that come while the request waits.** No commit parts them from the streams' rows, but their entries say who made them. So the router first logs the request's [arrival](../../docs/protocol.md#jobs-on-the-lake).
+Pushed and loaded entries after it are kept out of merges, and the job's first claim moves them past the cut. A unique table simply cuts at the arrival. Events from Kafka are [N1630](N1630-kafka-events-during-a-backfills-request.md).
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the request if rows were pushed meanwhile | Its retry would replace them all the same. |
+| Hold pushes back until the job is queued | They would wait for up to 25 s, and so would batches that share their commit. |
+| Give the lock one cut for each kind of source | Undo, rollups and merges all rely on the input being a prefix. |
+| Move the entries when the job is queued | They would need a commit that has yet to happen. |
+| Move them at the first claim | **Chosen.** It costs one more commit for each request, and those entries stay unmerged while the job waits. |
+
+Reading this code showed one more loss. A load's rows were told from a replace's output by the bucket's version, so an undo made them look old, and a waiting backfill hid them. The entry's own first version now decides.
+
+**Tests.** `UnreadRecordsTest.aBackfillCarriesWhatIsPushedWhileItsRequestWaits`, `BackfillRulesTest`, `MergesTest`, and the simulation's `Overwrites`, with two broken rules. It passed 1,200 seeds each for a plain and a unique table.
 
 **Cost.** A backfill can now fail because it was overtaken. In the simulation, where another replace comes every second or two, a little over a third do.

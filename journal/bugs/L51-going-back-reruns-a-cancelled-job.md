@@ -10,6 +10,7 @@ The report showed the load's table as empty, so the operator loaded it again, an
 **Fix.** The restore looks up each such job in the history that it gives up. One that failed there, or that is forgotten, starts out cancelled. The report says of every job whether it runs again.
 Cancelling all of them was rejected, since an accepted job is promised to outlast a restore.
 
-**What remains.** A job that had succeeded runs again, even if it is why the operator goes back. `--dry-run` shows that, and an earlier backup or an undo avoids it. A cancellation is lost if the stored log has lost its commit.
+**A job that had succeeded** still ran again, even if it was why the operator went back. Going back now cancels it too if it has hidden any row. One that only added rows can destroy nothing, so it runs again.
+A job whose end the stored log has lost counts as unfinished.
 
 **Test.** `GoingBackTest`. **Cost.** None.

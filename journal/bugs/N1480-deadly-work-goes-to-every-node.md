@@ -8,3 +8,4 @@
 
 **Tests.** `SuspectsTest`, `DeathNoteTest`, `SuspectQueriesTest`, `SuspectRecordsTest` and `LakeJobsTest.norOneThatIsBlamedForAWorkersDeath`.
 The whole path needs an uncharged allocation, so it was tried only on a patched build.
+Merges are not watched, and `MergesTest.aMergeCanBeBlamedForItsWorkersDeath` is marked.

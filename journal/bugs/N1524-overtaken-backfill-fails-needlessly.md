@@ -1,8 +1,11 @@
-# N1524: a queued backfill fails although its later rows could be kept
+# N1524: a queued backfill failed although its later rows could be kept
 
-**Found by** an independent tester, which was a model. It is open, and loses nothing.
+**Found by** an independent tester, which was a model.
 
-**Cause.** The fix of [L39](L39-queued-backfill-discards-later-rows.md) cuts only at the job's own id. A replace that passes it gives the old rows a later commit, so a row that comes after that one fails the job.
-A cut at that replace's own cut would do, but a pinned timeline is filed under its cut, and two jobs could want the same one.
+**Cause.** The fix of [L39](L39-queued-backfill-discards-later-rows.md) cut only at the job's own id. A replace that passed it gave the old rows a later commit, so a row that came after that one failed the job.
+A dry run's lock failed it too, although that mixes no rows.
 
-**Test.** `BackfillRulesTest.aRowThatComesAfterTheOtherReplaceIsCarried` is marked.
+**Fix.** The job cuts at the lock of the last replace that passed it, and dry runs do not count. We had feared that two jobs could want the same cut, under which a pinned timeline is filed. The second then fails, as both did before.
+A compaction that really reads the later rows still fails the job, as the manual says.
+
+**Tests.** `BackfillRulesTest.aRowThatComesAfterTheOtherReplaceIsCarried`, `soItIsIfThatReplacesOutputWasMerged` and `aDryRunAheadOfItDoesItNoHarm`.

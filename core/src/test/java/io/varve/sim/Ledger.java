@@ -181,8 +181,10 @@ final class Ledger {
           lakeAttempts.put(commit, lakeJobs.get(claim.job()));
       case Command.CommitReplace done when lakeAttempts.containsKey(done.lock()) ->
           commitFromLake(commit, requireNonNull(lakeAttempts.get(done.lock())));
-      case Command.SubmitJob submit ->
-          byJob.put(commit, requireNonNull(byRequest.get(submit.request())));
+      case Command.SubmitJob submit -> {
+        byJob.put(commit, requireNonNull(byRequest.get(submit.request())));
+        overwrites.noteQueued(commit, submit);
+      }
       case Command.Seal seal -> requireNonNull(repeats).seal(commit, seal);
       case Command.ResetStream reset -> requireNonNull(repeats).reset(commit, reset.offsets());
       case Command.RewriteRejects replay ->
@@ -245,6 +247,8 @@ final class Ledger {
     for (Row row : rows) {
       if (replace.correction.interval().contains(row.time)
           && row.committedAt <= replace.cut
+          && !(replace.correction.kind() == JobSpec.Kind.BACKFILL
+              && overwrites.spares(row, replace.cut))
           && row.storedAt(commit)) {
         row.revise(commit, replace.correction.applyTo(row.id, row.revisionAt(commit)));
       }

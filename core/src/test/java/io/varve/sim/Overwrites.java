@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.varve.base.Interval;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Overwrites {
   private final List<Interval> asked = new ArrayList<>();
+  private final Map<Long, Long> arrivals = new HashMap<>();
   private @Nullable Cluster cluster;
 
   void submitTo(Cluster target) {
@@ -26,7 +31,30 @@ final class Overwrites {
         target.ledger.intend(
             new Correction(hours, 0, 1, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT));
     JobSpec job = LakeUser.reading(target, "overwrite" + request, List.of("\n"), hours, 0);
-    LakeUser.submit(target, request, job.awaitingStreams(!Repeats.areIn(target.world)), _ -> {});
+    JobSpec spec = job.awaitingStreams(!Repeats.areIn(target.world));
+    if ((Math.abs(target.world.seed) & Simulation.ANNOUNCING) == 0) {
+      LakeUser.submit(target, request, spec, _ -> {});
+      return;
+    }
+    target.clientMetadata.settle(
+        new Command.AnnounceBackfill(target.world.random.nextLong(), Table.NAME, hours),
+        outcome -> {
+          long arrival = outcome.expect(Outcome.Done.class).commit();
+          Command submit = new Command.SubmitJob(request, spec, 0, List.of(), 0, arrival);
+          target.world.afterMillis(
+              target.world.between(0, 1_500), () -> target.clientMetadata.settle(submit, _ -> {}));
+        });
+  }
+
+  void noteQueued(long job, Command.SubmitJob submit) {
+    if (submit.arrival() != 0) {
+      arrivals.put(job, submit.arrival());
+    }
+  }
+
+  /** Whether a client sent a row after the request of the job with this cut had arrived. */
+  boolean spares(Row row, long cut) {
+    return row.pushed() && row.committedAt > arrivals.getOrDefault(cut, Long.MAX_VALUE);
   }
 
   /** A unique table's backfill that is overtaken, with no append meanwhile, cuts at its lock. */
@@ -51,7 +79,7 @@ final class Overwrites {
       world.count(
           job.state() == Job.State.FAILED
               ? "overwrites that were overtaken"
-              : job.lockCommit() == job.id()
+              : job.lockCommit() <= job.id()
                   ? "overwrites that cut at their request"
                   : "overwrites");
     }

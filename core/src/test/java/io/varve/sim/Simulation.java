@@ -35,6 +35,9 @@ final class Simulation {
   /** With this added to a seed that uses the lake, backfills also overwrite hours. */
   static final long OVERWRITING = 1L << 46;
 
+  /** With this added too, their requests take a while before the jobs are queued. */
+  static final long ANNOUNCING = 1L << 39;
+
   private static final int GRACE_TICKS = 31;
 
   private final World world;

@@ -77,6 +77,25 @@ final class BinVarveTest {
   }
 
   @Test
+  void noNodeIsLeftRunningBecauseTheClustersFileCannotBeWritten() throws Exception {
+    assertThat(varve("up --detach --port=" + port + " " + SMALLEST).waitFor()).isZero();
+    ProcessHandle.of(cluster().node("router-1").pid()).orElseThrow().destroyForcibly();
+    Files.createDirectory(dir.resolve("varve-data/.cluster.json"));
+
+    assertThat(varve("start router-1").waitFor()).isEqualTo(1);
+    int down = varve("down").waitFor();
+
+    String own = dir.toRealPath().resolve("varve-data").toString();
+    List<ProcessHandle> left =
+        ProcessHandle.allProcesses()
+            .filter(each -> each.info().commandLine().orElse("").contains(own))
+            .toList();
+    left.forEach(ProcessHandle::destroyForcibly);
+    assertThat(left).isEmpty();
+    assertThat(down).isZero();
+  }
+
+  @Test
   void aTakenPortIsNamedAndNothingIsLeftRunning() throws Exception {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       assertThat(varve("up --detach --port=" + port + " " + SMALLEST).waitFor()).isEqualTo(1);

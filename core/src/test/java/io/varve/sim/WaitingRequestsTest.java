@@ -1,0 +1,17 @@
+package io.varve.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class WaitingRequestsTest {
+  @ParameterizedTest
+  @ValueSource(longs = {Simulation.FIRST_LAKE_SEED, Simulation.FIRST_UNIQUE_SEED})
+  void everyPromiseHoldsWhileTheRequestsOfBackfillsWait(long first) {
+    Seeds.Report report = Seeds.run(first + Simulation.OVERWRITING + Simulation.ANNOUNCING, 60);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally()).containsKey("overwrites that cut at their request");
+  }
+}
