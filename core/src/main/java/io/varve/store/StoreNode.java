@@ -6,6 +6,7 @@ import io.varve.base.Budget;
 import io.varve.base.DirectMemory;
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
+import io.varve.cluster.api.ErasureApi;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.QueryLimits;
 import io.varve.cluster.api.SlotLoad;
@@ -110,6 +111,20 @@ public final class StoreNode implements RoleNode {
     new LeftoverSweep(
             loop, this::ready, meta.feed()::current, () -> loaders.execute(copies::removeLeftovers))
         .start();
+    node.rpcServer()
+        .serve(
+            ErasureApi.CLEAR,
+            erased ->
+                CompletableFuture.supplyAsync(() -> clear(erased), Thread::startVirtualThread));
+  }
+
+  /** A file leaves the disk with the last image that has it. */
+  private boolean clear(ErasureApi.Erased erased) {
+    if (!store.ready()) {
+      return false;
+    }
+    copies.removeLeftovers();
+    return store.status().hasLeftBehind(erased.table(), erased.commit());
   }
 
   private CoreShares cores(MemoryLedger memory, int lanes) {

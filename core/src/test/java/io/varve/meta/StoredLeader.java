@@ -9,9 +9,11 @@ import io.varve.cluster.node.Identity;
 import io.varve.meta.log.Archive;
 import io.varve.meta.log.Log;
 import io.varve.meta.log.LogStateMachine.Change;
+import io.varve.meta.log.Peers;
 import io.varve.meta.log.Recorder;
 import io.varve.meta.log.Witness;
 import io.varve.objects.ObjectStore;
+import io.varve.rpc.Method;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -22,11 +24,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredLeader implements Log {
   final Reaper reaper;
+
+  /** The replicas, and the addresses of the stores, that still hold erased rows. */
+  final Set<String> unclearDisks = new HashSet<>();
+
   private final VirtualLoop time;
   private final Feed feed;
   private final Proposer proposer;
@@ -78,7 +86,16 @@ final class StoredLeader implements Log {
             2,
             chores);
     backups.start();
-    reaper = new Reaper(leader, objects, chores);
+    Peers nodes =
+        new Peers() {
+          @Override
+          @SuppressWarnings("unchecked") // The reaper's only call gives a Boolean.
+          public <Q, R> CompletableFuture<R> call(
+              String name, Method<Q, R> method, Q request, Duration timeout) {
+            return CompletableFuture.completedFuture((R) (Boolean) !unclearDisks.contains(name));
+          }
+        };
+    reaper = new Reaper(leader, objects, new NodeDisks(List.of("meta"), nodes, nodes), chores);
     reaper.start();
     chores.execute(() ->
         leader.repeat(

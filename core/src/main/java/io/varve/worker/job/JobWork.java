@@ -44,6 +44,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -63,6 +64,10 @@ final class JobWork {
   private @Nullable CompletableFuture<JobSource> source;
   private @Nullable CompletableFuture<FileReader> files;
   private @Nullable CompletableFuture<ExportQuery> export;
+
+  /** Ends once no piece of another worker's export is being written. */
+  private CompletableFuture<Void> drafting = CompletableFuture.allOf();
+
   private final RetentionGuard retention = new RetentionGuard();
   private volatile boolean cancelled;
   private volatile boolean ranParts;
@@ -222,6 +227,12 @@ final class JobWork {
     cancelled = true;
   }
 
+  /** The folder of the export that it has helped with, once it writes no more there. */
+  Optional<CompletableFuture<ExportFolder>> folderWhenQuiet() {
+    return Optional.ofNullable(export)
+        .map(planned -> planned.thenCombine(drafting, (query, _) -> query.folder()));
+  }
+
   void checkLock() {
     if (cancelled) {
       throw new VarveException(ErrorCode.CANCELLED, "The job's lock has ended");
@@ -232,13 +243,15 @@ final class JobWork {
   CompletableFuture<WorkerApi.Uploaded> help(WorkerApi.Split piece) {
     Set<Long> origins = Set.copyOf(piece.origins());
     if (spec.kind() == JobSpec.Kind.EXPORT) {
-      return export()
-          .thenCompose(query ->
-              query.write(
-                  query.input().stream()
-                      .filter(entry -> origins.contains(entry.origin()))
-                      .toList()))
-          .thenApply(written -> new WorkerApi.Uploaded(List.of(), List.of(), written));
+      CompletableFuture<List<WorkerApi.ExportedFile>> writing =
+          export()
+              .thenCompose(query ->
+                  query.write(
+                      query.input().stream()
+                          .filter(entry -> origins.contains(entry.origin()))
+                          .toList()));
+      drafting = CompletableFuture.allOf(drafting, writing).exceptionally(_ -> null);
+      return writing.thenApply(written -> new WorkerApi.Uploaded(List.of(), List.of(), written));
     }
     List<StoredSegment> output = new ArrayList<>();
     Rewriter.Sink sink =
