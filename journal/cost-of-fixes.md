@@ -33,3 +33,20 @@ The median p99 was 3% worse, inside the older code's range. The host held up the
 Writers' waiting for merges (79764d56) came after these runs, and is not timed.
 
 This load has no gzip, Parquet, Protobuf, JDBC, joins or string functions, so the fixes to those are not timed. Each entry in [bugs/](bugs) says what work it adds.
+
+## Against release 0.4.0
+
+Each commit ran in turn with 609ceb8c, three times, on an otherwise idle machine with 32 AMD EPYC cores. No answer was wrong. Later fixes are not timed.
+
+```bash
+bin/varve bench --history-rows 20000 --warmup 25 --duration 20
+bin/varve bench --history-rows 20000 --warmup 45 --duration 30 --meta 5 --writers 240 --partitions 240 --stores 45 --routers 6 --workers 4
+```
+
+| Run | Commit | Median p99, ms | The release's | Writers' CPU seconds | The release's |
+| --- | --- | --- | --- | --- | --- |
+| Standard | 32259241 | 5.85 | 5.77 | 32 to 34 | 30 to 31 |
+| Standard | 2b6947e8 | 6.09 | 6.61 | 34 to 36 | 31 to 34 |
+| 300 processes | 2b6947e8 | 41.5 | 42.7 | 72 to 73 | 70 to 74 |
+
+In the second row the host held up the release's runs more, which flatters the newer code. On 300 processes, neither refused or failed a query, even in the warm-up.

@@ -211,6 +211,11 @@ final class TableRules {
       starts.forEach(start -> buckets.replace(start, state.commit, state.commit, List.of()));
       buckets.save();
       history.record(table, Change.Kind.RETENTION, 0, state.commit, starts);
+      if (state.rules.since(Rules.V5)) {
+        // A bucket with a pending segment stays, but its rows are lost all the same.
+        var last = new TableBook.Replaced(starts.getLast(), state.commit, state.commit);
+        state.put(state.book(table.name()).withExpired(last));
+      }
     }
     if (state.rules.since(Rules.V2)) {
       forgetReplaces(table.name(), horizon);

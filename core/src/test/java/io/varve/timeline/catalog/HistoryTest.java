@@ -129,6 +129,20 @@ final class HistoryTest {
   }
 
   @Test
+  void aRetentionStepIsKnownThoughAStreamStillWritesItsBucket() {
+    world.push(H - 100 * HOUR, List.of(7L));
+    world.join("writer", Node.WRITER);
+    world.startStream(1);
+    new FakeWriter(world, 0).read(H - 100 * HOUR, 2);
+    TableSchema brief = World.schema(Duration.ofHours(1), SCHEMA.columns().getLast());
+    world.done(new PutTable(world.request(), TABLE, brief.undoableFor(UNDO_FOR)));
+    world.submit(new Command.Tick());
+
+    assertThat(world.rows()).doesNotContain(7L);
+    assertThat(world.catalog.image().retainedFrom(TABLE)).isEqualTo(H - 99 * HOUR);
+  }
+
+  @Test
   void aDroppedTableReturnsWithItsPositionsAndItsHistory() {
     world.join("writer", Node.WRITER);
     world.startStream(1);
