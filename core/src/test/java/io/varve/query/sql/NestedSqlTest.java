@@ -105,7 +105,9 @@ final class NestedSqlTest {
           """
           1767225600123         | 1767225600123         | TIMESTAMP DATE BIGINT DOUBLE DECIMAL(18,2) BOOLEAN VARCHAR
           1.7672256e12          | 1767225600000         | TIMESTAMP DATE BIGINT DOUBLE DECIMAL(18,2) BOOLEAN
-          2026                  | 2026                  | TIMESTAMP DATE
+          2026                  | '2026-01-01'          | TIMESTAMP DATE
+          2026.5                | 2026.5                | TIMESTAMP DATE
+          20260105              | 20260105              | TIMESTAMP DATE
           -2.5                  | -2.5                  | TIMESTAMP DATE BIGINT DOUBLE DECIMAL(18,2) BOOLEAN VARCHAR
           0.0                   | 0.0                   | TIMESTAMP BIGINT DOUBLE BOOLEAN
           9223372036854775807   | 9223372036854775807   | BIGINT DOUBLE BOOLEAN

@@ -146,6 +146,17 @@ class SlipsTest {
         "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) NOT IN (SELECT 20300105)",
         "DELETE FROM t WHERE EXTRACT(EPOCH FROM __time) > 20300105",
         "DELETE FROM t WHERE TIME_EXTRACT(__time, 'epoch') < 1793491200000",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) / 1000 > 20270201",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) / 1000 < 1793491200000",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) / 1000.0 > 20270201",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) * 0.001 > 20270201",
+        "DELETE FROM t WHERE FLOOR(TIMESTAMP_TO_MILLIS(__time) / 1e3) > '20270201'",
+        "DELETE FROM t WHERE DIV(TIMESTAMP_TO_MILLIS(till), 1000) NOT IN (20270201)",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) / 1000 NOT IN (SELECT 20270201)",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) / 86400000 < 20270201",
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) + 3600000 > 20270201",
+        "DELETE FROM t WHERE EXTRACT(EPOCH FROM __time) * 1000 > 1793491200",
+        "DELETE FROM t WHERE CAST(__time AS DOUBLE) > 20270201",
         "UPDATE t SET till = 20261101",
         "REPLACE INTO t OVERWRITE ALL SELECT * FROM t WHERE __time < 20261101"
       })
@@ -169,6 +180,21 @@ class SlipsTest {
         "TIMESTAMP_TO_MILLIS(__time) % 1000 < 1000",
         "EXTRACT(EPOCH FROM __time) > 1000000000",
         "EXTRACT(YEAR FROM __time) > 2001",
+        "EXTRACT(YEAR FROM __time + INTERVAL '1' HOUR) < 9000",
+        "TIMESTAMP_TO_MILLIS(__time) BETWEEN 1000000000000 AND 9223372036854775807",
+        "TIMESTAMP_TO_MILLIS(__time) > -9223372036854775807",
+        "__time < 4611686018427387903",
+        "__time <= 253402300799999",
+        "EXTRACT(EPOCH FROM __time) < 253402214400",
+        "TIMESTAMP_TO_MILLIS(__time) / 1000 BETWEEN 1000000000 AND 9223372036854775807",
+        "TIMESTAMP_TO_MILLIS(__time) / 1000.0 > 1000000000.5",
+        "TIMESTAMP_TO_MILLIS(__time) / 86400000 > 10000",
+        "TIMESTAMP_TO_MILLIS(__time) * 1000000 > 1000000000000000000",
+        "TIMESTAMP_TO_MILLIS(__time) / 3600000 % 24 < 99",
+        "TIMESTAMP_TO_MILLIS(__time) % 86400000 >= -1",
+        "TIMESTAMP_TO_MILLIS(__time) - n > 5000",
+        "TIMESTAMP_TO_MILLIS(__time) - TIMESTAMP_TO_MILLIS(__time) < 5000",
+        "TIMESTAMPDIFF(DAY, __time, TIMESTAMP '2027-01-01 00:00:00') < 20000",
         "'a' || n = 'a' || 100",
         "(n > 0) = TRUE",
         "(n > 0) = 'true'",
@@ -218,6 +244,17 @@ class SlipsTest {
   void aWriteRefusesBarsThatStandForOr(String filter) {
     assertThatThrownBy(() -> tables.write("DELETE FROM t WHERE " + filter))
         .hasMessageContaining("write OR");
+  }
+
+  @Test
+  void anAssignmentMaySubtractNumbersThatAreADateOnlyWithAShortYear() {
+    assertThat(tables.write("UPDATE t SET n = 30-5-10 WHERE n = 100")).contains("15 null");
+    for (String set : List.of("n = 30-5-2010", "n = 30/5/10", "till = 30-5-10")) {
+      assertThatThrownBy(() -> tables.write("UPDATE t SET " + set), set)
+          .hasMessageContaining("A date needs quotes");
+    }
+    assertThatThrownBy(() -> tables.write("UPDATE t SET n = 1 WHERE n > 30-5-10"))
+        .hasMessageContaining("A date needs quotes");
   }
 
   @Test

@@ -73,7 +73,7 @@ final class StrictWritesTest extends ApiSetting {
     }
     assertThat(ask("POST /v1/sql/task", body.formatted(name, "'1799366400'")).status())
         .isEqualTo(400);
-    for (String time : List.of("1799366400000", "0", "'1970-01-02'", "null")) {
+    for (String time : List.of("1799366400000", "253402300799999", "0", "'1970-01-02'", "null")) {
       ok("POST /v1/sql/task", body.formatted(name, time));
     }
   }

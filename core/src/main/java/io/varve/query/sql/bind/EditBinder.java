@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a DELETE or an UPDATE as two queries: one counts its rows, and one rewrites a segment. */
 public final class EditBinder {
+  static final String SET = "SET";
+
   private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
 
   /** No row is that far from 1970, and the end of a bucket cannot overflow within it. */
@@ -141,7 +143,7 @@ public final class EditBinder {
       }
       int index = schema.indexOf(name);
       Expr value =
-          ExprBinder.ofRows(queries, "SET", scope)
+          ExprBinder.ofRows(queries, SET, scope)
               .bind(Objects.requireNonNull(update.getSourceExpressionList().get(i)));
       outputs.set(
           index,

@@ -66,7 +66,7 @@ record NestedBinder(ExprBinder exprs) {
     throw SqlErrors.invalid("Expected JSON_VALUE(json, path [RETURNING type])");
   }
 
-  /** A number or a boolean is cast as one, and not as its text. */
+  /** A number or a boolean is cast as one, and not as its text, unless it is a year. */
   private Expr returning(List<SqlNode> operands, SqlDataTypeSpec spec) {
     OperatorBinder operators = new OperatorBinder(exprs);
     Coercion coercion = exprs.coercion();
@@ -90,6 +90,11 @@ record NestedBinder(ExprBinder exprs) {
     if (type == BOOLEAN || type == TIMESTAMP) {
       Expr whole = new Expr.Coalesce(List.of(new Expr.Cast(text, LONG), pastLong), LONG);
       Expr number = new Expr.Cast(type == BOOLEAN ? real : whole, type);
+      if (type == TIMESTAMP) {
+        // Of all numbers, only a year parses as a time.
+        Expr year = Exprs.call("$TIMESTAMP_OR_NULL", TIMESTAMP, text, Exprs.of(coercion.zone()));
+        number = new Expr.Coalesce(List.of(year, number), type);
+      }
       return operators.cast(
           new Expr.Case(List.of(isNumber), List.of(number), coercion.cast(text, type), type), spec);
     }

@@ -369,7 +369,7 @@ record OperatorBinder(ExprBinder exprs) {
         && start.getKind() == call.getKind()
         && Stream.concat(start.getOperandList().stream(), Stream.of(call.<SqlNode>operand(1)))
             .allMatch(exprs.binding().literals()::isWrittenInteger)) {
-      new Slips(exprs.coercion()).checkWritten(result);
+      new Slips(exprs.coercion()).checkWritten(result, exprs.clause().equals(EditBinder.SET));
     }
     return result;
   }

@@ -37,6 +37,7 @@ public record Comparisons(Coercion coercion) {
       return compare(op.mirrored(), /* left= */ right, /* right= */ left);
     }
     if (Decimals.isWide(left) && Decimals.isExact(right) && !Exprs.isNull(right)) {
+      new Slips(coercion).checkBesideNumber(left, right);
       return new Compare(op, Decimals.compared(left, right), Exprs.of(0));
     }
     Expr restated = restated(right, left, op);

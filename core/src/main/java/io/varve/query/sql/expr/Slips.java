@@ -5,6 +5,8 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import java.util.List;
+import java.util.OptionalDouble;
+import java.util.stream.Stream;
 
 /**
  * Refuses numbers that implicit casts would give a meaning which their writer cannot have meant.
@@ -16,6 +18,12 @@ public record Slips(Coercion coercion) {
 
   /** In 2286. Epoch microseconds and 20261101120000 are further. */
   private static final double MOST_MILLIS = 1e13;
+
+  private static final double YEAR_9999_MILLIS = 2.5337e14;
+  private static final double YEAR_10000_MILLIS = 2.5341e14;
+
+  /** Druid's end of time. */
+  private static final double HALF_THE_LARGEST_LONG = 0x1p62;
 
   /** No difference or quotient of a date's three numbers is larger. */
   private static final double MOST_OF_A_DATE = 9999;
@@ -35,32 +43,37 @@ public record Slips(Coercion coercion) {
 
   /** For a value that is compared with a number, which may be a time counted from 1970. */
   public void checkBesideNumber(Expr number, Expr value) {
-    boolean seconds = isEpochSeconds(number);
-    if (!seconds && Exprs.withoutRelabelling(number).type() != ColumnType.TIMESTAMP) {
+    if (EpochCount.isPlain(number)) {
+      checkForDate(value);
+    }
+    if (coercion.use() != Coercion.Use.WRITE || !Exprs.isConstant(value)) {
       return;
     }
-    checkForDate(value);
     Expr given =
         Labels.isText(value) ? new Expr.Cast(Labels.bare(value), ColumnType.DOUBLE) : value;
-    if (isUnlikely(given, seconds ? 1_000 : 1)) {
+    OptionalDouble unit = new EpochCount(coercion).unitMillisOf(number);
+    if (unit.isPresent() && isUnlikely(given, unit.getAsDouble())) {
       throw SqlErrors.invalid(
-          "The number %s is no likely time in epoch %s: compare the time itself with a date in quotes, as in '2026-11-01'"
-              .formatted(shown(value), seconds ? "seconds" : "milliseconds"));
+          "The number %s is no likely time in the unit of the other side, which counts from 1970: compare the time itself with a date in quotes, as in '2026-11-01'"
+              .formatted(shown(value)));
     }
   }
 
-  private static boolean isEpochSeconds(Expr number) {
-    return number instanceof Expr.Call(String name, List<Expr> arguments, _)
-        && name.equals("TIME_EXTRACT")
-        && arguments.get(1) instanceof Expr.Literal(Value unit)
-        && "EPOCH".equalsIgnoreCase(unit.text());
-  }
-
-  private boolean isUnlikely(Expr time, int unitMillis) {
+  private boolean isUnlikely(Expr time, double unitMillis) {
     return coercion.use() == Coercion.Use.WRITE
         && isGivenNumber(time)
-        && !hasSize(time, 0, 0)
-        && !hasSize(time, LEAST_MILLIS / unitMillis, MOST_MILLIS / unitMillis);
+        && likelySizes(unitMillis).noneMatch(sizes -> hasSize(time, sizes.least, sizes.most));
+  }
+
+  private record Sizes(double least, double most) {}
+
+  /** The first and the last two stand for the open end of a range. */
+  private static Stream<Sizes> likelySizes(double unitMillis) {
+    return Stream.of(
+        new Sizes(0, 0),
+        new Sizes(LEAST_MILLIS / unitMillis, MOST_MILLIS / unitMillis),
+        new Sizes(YEAR_9999_MILLIS / unitMillis, YEAR_10000_MILLIS / unitMillis),
+        new Sizes(HALF_THE_LARGEST_LONG, Double.POSITIVE_INFINITY));
   }
 
   private String shown(Expr constant) {
@@ -71,7 +84,7 @@ public record Slips(Coercion coercion) {
   /** The same for a write's parameter, which is a time by the time that SQL sees it. */
   public static void checkParameter(long millis) {
     double size = Math.abs((double) millis);
-    if (millis != 0 && (size < LEAST_MILLIS || size > MOST_MILLIS)) {
+    if (likelySizes(1).noneMatch(sizes -> sizes.least <= size && size <= sizes.most)) {
       throw SqlErrors.invalid(
           "The parameter %d is no likely time in epoch milliseconds: give it as text, as in \"2026-11-01\""
               .formatted(millis));
@@ -91,19 +104,24 @@ public record Slips(Coercion coercion) {
     }
   }
 
-  /** For arithmetic on three written numbers. A write takes none that reads as a date. */
-  public void checkWritten(Expr arithmetic) {
+  /**
+   * For arithmetic on three written numbers. A write takes none that reads as a date.
+   *
+   * @param assigned whether it is part of a new value, where {@code 30-5-10} is likelier an amount
+   */
+  public void checkWritten(Expr arithmetic, boolean assigned) {
     if (coercion.use() == Coercion.Use.WRITE
-        && arithmetic instanceof Expr.Arithmetic(_, Expr.Arithmetic start, Expr last, _)
-        && isDate(start.left(), start.right(), last)) {
+        && arithmetic instanceof Expr.Arithmetic(var op, Expr.Arithmetic start, Expr last, _)
+        && isDate(
+            start.left(), start.right(), last, !assigned || op == Expr.Arithmetic.Op.DIVIDE)) {
       checkForDate(arithmetic);
     }
   }
 
   /** Its year comes first or last. */
-  private boolean isDate(Expr first, Expr second, Expr last) {
+  private boolean isDate(Expr first, Expr second, Expr last, boolean shortYears) {
     return (hasSize(first, 1900, 2199) && isMonthAndDay(second, last))
-        || ((hasSize(last, 1900, 2199) || hasSize(last, 10, 99))
+        || ((hasSize(last, 1900, 2199) || (shortYears && hasSize(last, 10, 99)))
             && (isMonthAndDay(first, second) || isMonthAndDay(second, first)));
   }
 
