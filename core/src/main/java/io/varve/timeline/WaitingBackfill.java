@@ -11,8 +11,10 @@ import java.util.stream.Stream;
  * @param job 0 while its router still prepares it
  * @param arrival the commit of its {@link Arrival}, or of its job if it has none
  * @param cut the commit by which its router has had the streams commit what the files may hold
+ * @param lateCommits see {@link Arrival}
  */
-public record WaitingBackfill(long job, Interval interval, long arrival, long cut) {
+public record WaitingBackfill(
+    long job, Interval interval, long arrival, long cut, List<Long> lateCommits) {
   public static List<WaitingBackfill> of(List<Job> jobs, TableView table) {
     Stream<Arrival> queued =
         jobs.stream()
@@ -31,7 +33,8 @@ public record WaitingBackfill(long job, Interval interval, long arrival, long cu
   static WaitingBackfill of(Arrival arrival, TableView table) {
     long queued = arrival.job() == 0 ? Long.MAX_VALUE : arrival.job();
     long cut = table.schema().hasIdentity() ? arrival.id() : queued;
-    return new WaitingBackfill(arrival.job(), arrival.interval(), arrival.id(), cut);
+    return new WaitingBackfill(
+        arrival.job(), arrival.interval(), arrival.id(), cut, arrival.lateCommits());
   }
 
   private static Arrival arrivalOf(Job job, TableView table) {
@@ -53,7 +56,7 @@ public record WaitingBackfill(long job, Interval interval, long arrival, long cu
   }
 
   public WaitingBackfill within(Interval hours) {
-    return new WaitingBackfill(job, interval.intersect(hours), arrival, cut);
+    return new WaitingBackfill(job, interval.intersect(hours), arrival, cut, lateCommits);
   }
 
   /** Whether its hours have rows that came later, and that no replace has read. */
@@ -72,7 +75,9 @@ public record WaitingBackfill(long job, Interval interval, long arrival, long cu
 
   /** Whether an entry of its hours came after the request, and yet lies before the cut. */
   boolean isStranded(Entry entry) {
-    return arrival < entry.lastCommit() && entry.lastCommit() <= cut && entry.sentByAClient();
+    return arrival < entry.lastCommit()
+        && entry.lastCommit() <= cut
+        && (entry.sentByAClient() || lateCommits.contains(entry.lastCommit()));
   }
 
   public List<Entry> strandedIn(Bucket bucket) {

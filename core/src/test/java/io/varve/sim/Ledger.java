@@ -141,6 +141,7 @@ final class Ledger {
           .advances()
           .forEach(advance ->
               append(commit, advance.partition(), advance.from(), advance.to().offset()));
+      overwrites.noteAppend(commit, append);
       if (repeats != null) {
         repeats.reads.committed(commit, append);
       }

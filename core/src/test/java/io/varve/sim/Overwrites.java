@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Overwrites {
   private final List<Interval> asked = new ArrayList<>();
   private final Map<Long, Long> arrivals = new HashMap<>();
+  private final Map<Long, Map<Integer, Long>> ends = new HashMap<>();
+  private final Map<Long, List<Long>> lateFor = new HashMap<>();
   private @Nullable Cluster cluster;
 
   void submitTo(Cluster target) {
@@ -40,10 +43,29 @@ final class Overwrites {
         new Command.AnnounceBackfill(target.world.random.nextLong(), Table.NAME, hours),
         outcome -> {
           long arrival = outcome.expect(Outcome.Done.class).commit();
+          if ((Math.abs(target.world.seed) & Simulation.NOTING_ENDS) != 0) {
+            noteEnds(target, arrival);
+          }
           Command submit = new Command.SubmitJob(request, spec, 0, List.of(), 0, arrival);
           target.world.afterMillis(
               target.world.between(0, 1_500), () -> target.clientMetadata.settle(submit, _ -> {}));
         });
+  }
+
+  private void noteEnds(Cluster target, long arrival) {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    for (int partition = 0; partition < target.broker.partitions(); partition++) {
+      offsets.put(partition, (long) target.broker.end(partition));
+    }
+    ends.put(arrival, offsets);
+    target.clientMetadata.settle(
+        new Command.NoteEnds(Table.NAME, arrival, "topic", offsets), _ -> {});
+  }
+
+  void noteAppend(long commit, Command.CommitAppend append) {
+    if (append.lateFor() != null) {
+      lateFor.put(commit, append.lateFor());
+    }
   }
 
   void noteQueued(long job, Command.SubmitJob submit) {
@@ -52,9 +74,19 @@ final class Overwrites {
     }
   }
 
-  /** Whether a client sent a row after the request of the job with this cut had arrived. */
+  /** Whether a row is known to have come after the request of the job with this cut. */
   boolean spares(Row row, long cut) {
-    return row.pushed() && row.committedAt > arrivals.getOrDefault(cut, Long.MAX_VALUE);
+    long arrival = arrivals.getOrDefault(cut, Long.MAX_VALUE);
+    if (row.pushed()) {
+      return row.committedAt > arrival;
+    }
+    boolean late =
+        lateFor.getOrDefault(row.committedAt, List.of()).contains(arrival)
+            && row.position >= requireNonNull(ends.get(arrival)).getOrDefault(row.source, 0L);
+    if (late) {
+      requireNonNull(cluster).world.count("late records that an overwrite keeps");
+    }
+    return late;
   }
 
   /** A unique table's backfill that is overtaken, with no append meanwhile, cuts at its lock. */

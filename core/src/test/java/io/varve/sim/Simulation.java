@@ -38,6 +38,9 @@ final class Simulation {
   /** With this added too, their requests take a while before the jobs are queued. */
   static final long ANNOUNCING = 1L << 39;
 
+  /** And with this, their arrivals learn where the topic ends. */
+  static final long NOTING_ENDS = 1L << 38;
+
   private static final int GRACE_TICKS = 31;
 
   private final World world;

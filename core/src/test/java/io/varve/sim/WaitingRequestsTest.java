@@ -2,6 +2,7 @@ package io.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -13,5 +14,14 @@ final class WaitingRequestsTest {
 
     assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
     assertThat(report.tally()).containsKey("overwrites that cut at their request");
+  }
+
+  @Test
+  void andWhileTasksPartTheirRowsAtKafkasEnds() {
+    long first = Simulation.FIRST_LAKE_SEED + Simulation.OVERWRITING + Simulation.ANNOUNCING;
+    Seeds.Report report = Seeds.run(first + Simulation.NOTING_ENDS, 60);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally()).containsKey("late records that an overwrite keeps");
   }
 }

@@ -6,7 +6,6 @@ import io.varve.base.Mappers;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient.Reply;
-import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,7 +176,6 @@ class UnreadRecordsTest extends OnStreams {
   }
 
   @Test
-  @KnownBug(id = "N1630", failsWith = "could not find the following elements:\\s+.11L")
   void andWhatReachesKafkaMeanwhile() throws IOException {
     backfillWhile(() -> produce(0, 1));
     assertThat(ids()).containsExactly(11L, 1000L);

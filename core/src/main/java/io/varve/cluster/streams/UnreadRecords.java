@@ -13,6 +13,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,20 @@ public final class UnreadRecords {
 
   /** Awaits every stream of some tables, and gives one that stays behind, if any does. */
   public CompletableFuture<Optional<Behind>> awaitAll(List<TableView> tables) {
-    return await(tables, LONGEST_WAIT);
+    return await(tables, LONGEST_WAIT, 0);
+  }
+
+  /** The same for a backfill, whose arrival learns the goal, so that later records are kept. */
+  public CompletableFuture<Optional<Behind>> awaitFor(long arrival, TableView table) {
+    return await(List.of(table), LONGEST_WAIT, arrival);
+  }
+
+  /** For a backfill that waits for no stream, and so not for this either. */
+  public void tellEnds(long arrival, TableView table) {
+    for (StreamView stream : table.streams()) {
+      var name = new StreamName(table.name(), stream.name());
+      Thread.startVirtualThread(new Wait(name, clock.nanos(), Duration.ZERO, arrival)::askForEnds);
+    }
   }
 
   /**
@@ -64,17 +78,19 @@ public final class UnreadRecords {
    * will fill its own gap, so waiting out its lag would count the rows twice all the same.
    */
   public CompletableFuture<Optional<Behind>> findLagging(List<TableView> tables) {
-    return await(tables, STANDSTILL);
+    return await(tables, STANDSTILL, 0);
   }
 
-  private CompletableFuture<Optional<Behind>> await(List<TableView> tables, Duration limit) {
+  private CompletableFuture<Optional<Behind>> await(
+      List<TableView> tables, Duration limit, long arrival) {
     long start = clock.nanos();
     List<Wait> waits =
         tables.stream()
             .flatMap(table ->
                 table.streams().stream()
                     .map(stream ->
-                        new Wait(new StreamName(table.name(), stream.name()), start, limit)))
+                        new Wait(
+                            new StreamName(table.name(), stream.name()), start, limit, arrival)))
             .toList();
     return waits.isEmpty()
         ? CompletableFuture.completedFuture(Optional.empty())
@@ -92,13 +108,15 @@ public final class UnreadRecords {
     private final StreamName name;
     private final long startNanos;
     private final Duration limit;
+    private final long arrival;
     private @Nullable TopicEnds ends;
     private String whyNoEnds = "No writer is running.";
     private long leastUnread = Long.MAX_VALUE;
     private long advancedNanos;
     private long flushedNanos;
 
-    Wait(StreamName name, long startNanos, Duration limit) {
+    Wait(StreamName name, long startNanos, Duration limit, long arrival) {
+      this.arrival = arrival;
       this.limit = limit;
       this.name = name;
       this.startNanos = startNanos;
@@ -176,10 +194,17 @@ public final class UnreadRecords {
 
     private @Nullable TopicEnds askForEnds() {
       List<Node> candidates = writers.candidates();
+      if (candidates.isEmpty()) {
+        return null;
+      }
       try {
-        return candidates.isEmpty()
-            ? null
-            : writers.call(candidates.getFirst(), WriterApi.ENDS, name, STANDSTILL).join();
+        TopicEnds found =
+            writers.call(candidates.getFirst(), WriterApi.ENDS, name, STANDSTILL).join();
+        if (arrival != 0) {
+          var note = new Command.NoteEnds(name.table(), arrival, found.topicId(), found.offsets());
+          var _ = meta.submit(note, Outcome.Done.class).join();
+        }
+        return found;
       } catch (CompletionException failure) {
         whyNoEnds = VarveException.of(failure).getMessage();
         return null;

@@ -149,11 +149,12 @@ record BackfillRoutes(
     return announced(
         asked,
         table,
-        arrival ->
-            CompletableFuture.supplyAsync(
-                    () -> specOf(asked, timeline, table, askedBy), CatalogLink.SLOW)
-                .thenCompose(spec ->
-                    catchUp(spec, asked).thenCompose(_ -> queue(spec, contents, table, arrival))));
+        arrival -> {
+          CompletableFuture<?> streams = catchUp(asked, table, arrival);
+          return CompletableFuture.supplyAsync(
+                  () -> specOf(asked, timeline, table, askedBy), CatalogLink.SLOW)
+              .thenCompose(spec -> streams.thenCompose(_ -> queue(spec, contents, table, arrival)));
+        });
   }
 
   /** Has the catalog keep apart the rows that clients send while a job is being prepared. */
@@ -325,14 +326,15 @@ record BackfillRoutes(
         });
   }
 
-  private CompletableFuture<?> catchUp(JobSpec spec, Asked asked) {
-    if (!spec.awaitsStreams()) {
+  /** Its goal is where Kafka ends now, however long the files take to list. */
+  private CompletableFuture<?> catchUp(Asked asked, TableView table, long arrival) {
+    if (!asked.awaitsStreams(table.schema())) {
+      if (arrival != 0 && !table.schema().hasIdentity()) {
+        unread.tellEnds(arrival, table);
+      }
       return CompletableFuture.completedFuture(true);
     }
-    return catalog
-        .latest()
-        .thenApply(timeline -> List.of(timeline.requireTable(spec.table())))
-        .thenCompose(asked.appends() ? unread::findLagging : unread::awaitAll)
+    return (asked.appends() ? unread.findLagging(List.of(table)) : unread.awaitFor(arrival, table))
         .thenAccept(found ->
             found.ifPresent(behind -> {
               throw new VarveException(

@@ -5,12 +5,17 @@ import io.varve.timeline.Arrival;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
+import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
 import io.varve.timeline.WaitingBackfill;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link WaitingBackfill} carries the rows that were appended since its request, or fails. */
@@ -30,7 +35,7 @@ record BackfillRules(State state, JobRecords records) {
     LockRules.requireWholeBuckets(table, interval);
     Refusal.limit(table.arrivals().size() + 1, MAX_ARRIVALS, "waiting backfills of a table");
     keepPositions(table, interval, locks);
-    put(name, new Arrival(state.commit, interval, state.now + PREPARATION_MILLIS, 0));
+    put(state, name, new Arrival(state.commit, interval, state.now + PREPARATION_MILLIS, 0));
     return state.done();
   }
 
@@ -43,6 +48,43 @@ record BackfillRules(State state, JobRecords records) {
     return state.done();
   }
 
+  Outcome noteEnds(Command.NoteEnds command) {
+    String topicId = command.topicId();
+    Arrival arrival = state.table(command.table()).arrivalIndex().find(command.arrival());
+    if (arrival != null && arrival.job() == 0 && !arrival.divides(topicId)) {
+      Map<Integer, Long> committed = new TreeMap<>();
+      state.book(command.table()).offsets().stream()
+          .filter(each -> each.partition().topicId().equals(topicId))
+          .forEach(each -> committed.put(each.partition().number(), each.committed()));
+      put(
+          state,
+          command.table(),
+          arrival.reaching(topicId, command.offsets()).reaching(topicId, committed));
+    }
+    return state.done();
+  }
+
+  /** A task may pass an arrival's ends before it hears of them, and so moves them. */
+  static void noteAppend(State state, String name, Task task, Command.CommitAppend command) {
+    TableView table = state.table(name);
+    StreamView stream = table.stream(task.stream());
+    String topicId = stream == null ? null : stream.topicId();
+    for (Arrival arrival : table.arrivals()) {
+      if (topicId == null || !arrival.divides(topicId)) {
+        continue;
+      }
+      if (command.lateFor() != null && command.lateFor().contains(arrival.id())) {
+        put(state, name, arrival.withLateCommit(state.commit));
+      } else {
+        Map<Integer, Long> passed = new TreeMap<>();
+        command.advances().stream()
+            .filter(each -> each.from() <= arrival.endOf(topicId, each.partition()))
+            .forEach(each -> passed.put(each.partition(), each.to().offset()));
+        put(state, name, arrival.reaching(topicId, passed));
+      }
+    }
+  }
+
   /**
    * Ties the job that this commit queues to its arrival.
    *
@@ -53,9 +95,10 @@ record BackfillRules(State state, JobRecords records) {
     LockPositions then = state.lockPositions.find(announced);
     keepPositions(table, interval, locks);
     if (arrival != null && then != null) {
-      put(table.name(), arrival.queuedAs(state.commit));
+      put(state, table.name(), arrival.queuedAs(state.commit));
       LockPositions now = Objects.requireNonNull(state.lockPositions.find(state.commit));
-      state.lockPositions = state.lockPositions.with(now.withProducersOf(then));
+      state.lockPositions =
+          state.lockPositions.with(now.withProducersOf(then).endingAt(arrival, table));
     } else if (announced != 0 && hasChangedSince(announced, table, interval)) {
       throw Refusal.conflict(
           "No job was started. The interval got rows while the request waited, and they can no longer be told from those that it is to replace");
@@ -87,7 +130,7 @@ record BackfillRules(State state, JobRecords records) {
     }
   }
 
-  private void put(String name, Arrival arrival) {
+  private static void put(State state, String name, Arrival arrival) {
     TableView table = state.table(name);
     state.put(table.withArrivals(table.arrivalIndex().with(arrival)));
   }
@@ -118,7 +161,7 @@ record BackfillRules(State state, JobRecords records) {
             && isReplacedSince(backfill.cut(), table, backfill.interval()));
   }
 
-  /** Moves what clients sent while the request waited for streams to the far side of the cut. */
+  /** Moves what came while the request waited for streams to the far side of the cut. */
   void rescueStranded(WaitingBackfill backfill, TableView table) {
     // Another backfill would not know them for stranded afterwards.
     overtake(table, backfill.interval());

@@ -219,6 +219,7 @@ public final class Catalog {
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
       case Command.AnnounceBackfill it -> backfills.announce(it.table(), it.interval(), locks);
       case Command.WithdrawBackfill it -> backfills.withdraw(it.table(), it.arrival());
+      case Command.NoteEnds ends -> backfills.noteEnds(ends);
       case Command.SubmitJob submit -> jobs.submit(submit);
       case Command.RecallJob recall -> repeats.recall(recall.contents());
       case Command.ClaimJob claim -> jobs.claim(claim.job(), claim.session());

@@ -2,7 +2,9 @@ package io.varve.timeline.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Since;
+import io.varve.timeline.Arrival;
 import io.varve.timeline.Positions;
+import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.index.Order;
 import java.util.AbstractList;
@@ -43,6 +45,20 @@ record LockPositions(
 
   LockPositions withProducersOf(LockPositions earlier) {
     return new LockPositions(lock, streams, earlier.producers, retainedFrom);
+  }
+
+  /** Leaves out what streams have read beyond an arrival's ends. */
+  LockPositions endingAt(Arrival arrival, TableView table) {
+    Map<String, Map<Integer, Long>> earlier = new TreeMap<>(streams);
+    for (StreamView stream : table.streams()) {
+      String topicId = stream.topicId();
+      if (topicId != null && arrival.divides(topicId) && streams.containsKey(stream.name())) {
+        Map<Integer, Long> offsets = new TreeMap<>(streams.get(stream.name()));
+        offsets.replaceAll((partition, at) -> Math.min(at, arrival.endOf(topicId, partition)));
+        earlier.put(stream.name(), offsets);
+      }
+    }
+    return new LockPositions(lock, earlier, producers, retainedFrom);
   }
 
   LockPositions withoutStreams() {

@@ -243,6 +243,7 @@ public sealed interface Command {
    * @param lastChunk the segments hold exactly the chunks up to this one that were not committed
    * @param filtered the number of records that the table's filter dropped within the advances
    * @param spans what has been read of the partitions that advance
+   * @param lateFor the arrivals in whose hours it has rows, all of records past their ends
    */
   record CommitAppend(
       long task,
@@ -256,7 +257,8 @@ public sealed interface Command {
       long flushed,
       long lastChunk,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor)
       implements Command {
     public CommitAppend(
         long task,
@@ -282,6 +284,7 @@ public sealed interface Command {
           flushed,
           lastChunk,
           filtered,
+          null,
           null);
     }
 
@@ -780,4 +783,9 @@ public sealed interface Command {
   /** Ends an arrival, unless its job has been queued. {@link Outcome.Done}. */
   @Since(5)
   record WithdrawBackfill(String table, long arrival) implements Command {}
+
+  /** Tells an arrival where a topic ends, unless it knows or has its job. {@link Outcome.Done}. */
+  @Since(5)
+  record NoteEnds(String table, long arrival, String topicId, Map<Integer, Long> offsets)
+      implements Command {}
 }

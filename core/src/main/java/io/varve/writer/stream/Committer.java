@@ -74,7 +74,10 @@ final class Committer {
             plan.flushed(),
             plan.lastChunk(),
             plan.generation().filtered(),
-            plan.spans().isEmpty() ? null : plan.spans());
+            plan.spans().isEmpty() ? null : plan.spans(),
+            plan.generation().lateFor().isEmpty()
+                ? null
+                : List.copyOf(plan.generation().lateFor()));
     channel.submit(
         command,
         outcome -> {

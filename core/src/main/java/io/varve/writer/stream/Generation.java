@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import io.varve.base.Interval;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.schema.TableSchema;
 import io.varve.segment.EncodedSegment;
@@ -16,8 +17,11 @@ import io.varve.writer.live.BucketedRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks that one commit will cover. Once it is cut, nothing more is added. */
@@ -27,6 +31,7 @@ final class Generation {
 
   private final List<BucketedRows> batches = new ArrayList<>();
   private final List<RejectedRecord> rejects = new ArrayList<>();
+  private final SortedSet<Long> lateFor = new TreeSet<>();
   private long heapBytes;
   private long rows;
   private long filtered;
@@ -41,6 +46,21 @@ final class Generation {
     filtered += chunk.filtered();
     heapBytes += chunkBytes;
     rows += chunk.rows().rows().rows();
+  }
+
+  boolean hasRowsIn(Interval hours) {
+    return batches.stream()
+        .flatMapToLong(each -> LongStream.of(each.buckets()))
+        .anyMatch(hours::contains);
+  }
+
+  /** Notes that all its rows in the hours of these arrivals came after them. */
+  void markLateFor(List<Long> arrivals) {
+    lateFor.addAll(arrivals);
+  }
+
+  SortedSet<Long> lateFor() {
+    return lateFor;
   }
 
   /** From now on, only its commit raises the task's cut. */

@@ -95,6 +95,7 @@ public final class StreamTask {
   private TableSchema schema;
   private ChunkDecoder decoder;
   private OwedRecords owed = new OwedRecords(Map.of(), Map.of());
+  private Watersheds watersheds = Watersheds.NONE;
   private long confirmed;
   private Generation open = new Generation();
   private @Nullable Generation committing;
@@ -197,6 +198,7 @@ public final class StreamTask {
       leaving |= own != null && own.leaving();
       caughtUp |= own != null && !own.inherits();
       StreamView view = table.stream(stream);
+      watersheds = Watersheds.of(table, view);
       rejectsFull = view != null && view.rejecting() == StreamView.Rejecting.FULL;
       stalled = rejectsFull || channel.hasProblems();
       for (Flush flush : table.flushes()) {
@@ -326,10 +328,33 @@ public final class StreamTask {
       return;
     }
     if (chunk != null && chunk.rows().buckets().length <= bucketRoom()) {
-      allocateAndPublish(chunk, records);
+      publishOnItsSide(chunk, records);
     } else {
       split(records, records.records().size() / 2);
       readOn();
+    }
+  }
+
+  /** Rows wait for the next generation if the open one is on the other side of a watershed. */
+  private void publishOnItsSide(DecodedRecords chunk, Records records) {
+    Watersheds near = watersheds.over(chunk.rows().buckets());
+    Watersheds.Sides sides = near.part(records.records());
+    if (sides != null) {
+      split(records, sides.early(), sides.late());
+      readOn();
+      return;
+    }
+    SourceRecord any = records.records().getFirst();
+    if (near.separate(open, any)) {
+      commitDue = true;
+      commitIfDue();
+    }
+    if (near.separate(open, any)) {
+      unpublished.addFirst(records);
+      reader.holdOnly(bytesBeyondShare());
+      paused = true;
+    } else {
+      allocateAndPublish(chunk, records, near.before(any));
     }
   }
 
@@ -396,15 +421,17 @@ public final class StreamTask {
 
   private void split(Records records, int at) {
     List<SourceRecord> all = records.records();
-    List<SourceRecord> first = all.subList(0, at);
+    split(records, all.subList(0, at), all.subList(at, all.size()));
+  }
+
+  private void split(Records records, List<SourceRecord> first, List<SourceRecord> rest) {
     Map<Integer, LogPosition> afterFirst = new TreeMap<>();
     first.forEach(record -> afterFirst.put(record.partition(), record.next()));
-    unpublished.addFirst(
-        new Records(all.subList(first.size(), all.size()), records.next(), records.ends()));
+    unpublished.addFirst(new Records(rest, records.next(), records.ends()));
     unpublished.addFirst(new Records(first, afterFirst, records.ends()));
   }
 
-  private void allocateAndPublish(DecodedRecords chunk, Records records) {
+  private void allocateAndPublish(DecodedRecords chunk, Records records, List<Long> lateFor) {
     if (leaving || isHandingOver()) {
       channel.schedule(TaskChannel.RETRY_DELAY, () -> decode(records));
       commitIfDue();
@@ -414,11 +441,12 @@ public final class StreamTask {
     if (lacking.isEmpty()) {
       channel.report(ALLOCATING, null);
       publish(chunk);
+      open.markLateFor(lateFor);
       advance(records);
       return;
     }
     // A cut may close other buckets' origins meanwhile.
-    allocate(lacking, () -> allocateAndPublish(chunk, records));
+    allocate(lacking, () -> allocateAndPublish(chunk, records, lateFor));
   }
 
   private void allocate(List<Long> buckets, Runnable then) {
