@@ -161,8 +161,11 @@ record BackfillRules(State state, JobRecords records) {
             && isReplacedSince(backfill.cut(), table, backfill.interval()));
   }
 
-  /** Moves what came while the request waited for streams to the far side of the cut. */
-  void rescueStranded(WaitingBackfill backfill, TableView table) {
+  /**
+   * Moves what came while the request waited for streams just past the cut. Any further, and it
+   * would seem to have come after the requests that have followed.
+   */
+  void rescueStranded(WaitingBackfill backfill, TableView table, long cut) {
     // Another backfill would not know them for stranded afterwards.
     overtake(table, backfill.interval());
     FileRules files = new FileRules(state);
@@ -171,7 +174,7 @@ record BackfillRules(State state, JobRecords records) {
       List<Entry> stranded = backfill.strandedIn(bucket);
       if (!stranded.isEmpty()) {
         stranded.forEach(entry -> files.refer(entry.stored().file()));
-        buckets.postdate(bucket.start(), stranded);
+        buckets.postdate(bucket.start(), stranded, cut + 1);
         files.hide(stranded);
       }
     }

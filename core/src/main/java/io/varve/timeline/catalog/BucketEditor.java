@@ -132,10 +132,10 @@ final class BucketEditor {
   }
 
   /**
-   * Gives some entries this commit, as if they were appended now. That counts as a replace, since
-   * an earlier commit no longer tells which rows a query at it has read.
+   * Gives some entries a later commit, as if they were appended then. That counts as a replace,
+   * since an earlier commit no longer tells which rows a query at it has read.
    */
-  void postdate(long start, List<Entry> entries) {
+  void postdate(long start, List<Entry> entries, long commit) {
     Bucket bucket = open(start);
     List<Entry> later = new ArrayList<>();
     for (Entry entry : entries) {
@@ -146,8 +146,8 @@ final class BucketEditor {
               Entry.Source.MERGE,
               0,
               entry.stored(),
-              state.commit,
-              state.commit));
+              commit,
+              commit));
     }
     putVersion(swapped(bucket, entries, later));
   }

@@ -120,7 +120,7 @@ final class JobRules {
       }
       long cut = backfill.cutIn(table);
       state.jobs = state.jobs.with(job.claimed(session, state.commit, cut));
-      backfills.rescueStranded(backfill, table);
+      backfills.rescueStranded(backfill, table, cut);
       return locks.grantAsOf(cut, job);
     }
     state.jobs =

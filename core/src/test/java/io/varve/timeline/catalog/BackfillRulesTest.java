@@ -14,6 +14,8 @@ import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows 0 to 2 were there when a backfill of rows 10 and 11 was asked for. */
 final class BackfillRulesTest {
@@ -168,6 +170,25 @@ final class BackfillRulesTest {
     finish(claim());
     assertThat(world.rows()).containsExactly(3L, 4L, 5L, 10L, 11L);
     assertThat(world.follower.job(job).figures().before().rows()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSecondBackfillReplacesThoseRowsWhateverBecomesOfTheFirst(boolean firstSucceeds) {
+    long arrival = announce();
+    world.push(H, ids(3, 5));
+    job = submit(THE_HOUR, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT, arrival);
+    long second = submit(THE_HOUR);
+    if (firstSucceeds) {
+      finish(claim());
+    } else {
+      world.done(new Command.AbortReplace(claim(), "a bad row", false));
+    }
+    assertThat(world.follower.job(second).error()).isNull();
+
+    finish(claim(second));
+
+    assertThat(world.rows()).isEqualTo(ids(10, 12));
   }
 
   @Test
