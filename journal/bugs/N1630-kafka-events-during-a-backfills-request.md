@@ -18,7 +18,7 @@ Commits of late rows are stranded as pushes are, so the job's first claim carrie
 | Let the catalog tell a late commit by its offsets | A commit that starts at a transaction's marker, just below the end, would look mixed. |
 | Tasks commit the sides apart, and say which | **Chosen.** |
 
-We had dismissed this at first, because a stream that keeps up passes the ends before it hears of them. That is true, but it lasts milliseconds, and not 25 s.
+We had dismissed this at first, because a stream that keeps up passes the ends before it hears of them. That is true, but it is brief. Beside a producer of 400 events a second on a busy machine, the last event that five backfills replaced was sent up to 0.36 s after the request, and their `positions` were exact.
 
 **Cost.** One more command for each stream and request. While one of a task's partitions is short of its end and another is past it, each fetch with rows in the interval takes two commits. Late entries stay unmerged until the job starts.
 
