@@ -9,3 +9,7 @@
 | A stored row that lacks a column and has an unknown key | Still refused. An export of 0.4.0 looks so once a path has changed. |
 
 The changelog now has a step for each refusal.
+
+**Open.** Two ways to take the second batch were weighed, and both bring back a silent null that `FormatsAgreeTest` forbids.
+One trusts any append that says nothing. The other trusts a row that also has an unread key, as a flattened event may have too.
+`ProvenanceTest.anEventMayHaveAKeyThatIsNamedLikeAColumnWithAPath` and `aSparseStoredRowMayHaveAnUnreadKey` are marked.

@@ -11,3 +11,6 @@
 **Left.** A row whose text takes over 16 MiB as JSON must be exported as CSV or Parquet. Requests keep 4 MiB, since a writer does not count those buffers.
 
 **Test.** `ProvenanceTest.theLongestRowsComeBackFromTheirExport`.
+
+**Open.** The longest row takes 48 MiB as JSON, so each slice in flight would need three times its memory. That was not tried, and neither was a refusal of the export, which other programs can read.
+If it is the first row, its mark is not found, and the error names the limit of 4 MiB. `ProvenanceTest.aRowThatJsonMakesFarLongerComesBackFromItsExport` is marked.

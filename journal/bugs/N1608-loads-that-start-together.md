@@ -17,3 +17,6 @@ A blank line that spells the file's digest therefore claims it in one step, and 
 **Test.** `RotatedLogsTest.ofCommandsThatStartTogetherWithCopiesOfALogOneLoadsIt`.
 
 **Cost.** Five more requests and one remembered producer for each file. A load that is killed in its turn holds up other paths with that first row, until it is run again or they give `--as`.
+
+**Open.** That holds up even a file which shares nothing but that row. A killed load looks like a paused one, and the table keeps only a hash of the turn's owner, so a waiting load can neither fence it nor compare their rows.
+`LoadTurnTest.aFileThatSharesOnlyItsFirstRowIsLoaded` is marked.

@@ -256,7 +256,10 @@ final class FileLoad {
     FirstRows start = first.batch().firstRows();
     var turn =
         new LoadTurn(
-            job.marks(), markerOf("turn " + start.digests().getFirst(), job.label()), ofThisPath);
+            job.marks(),
+            markerOf("turn " + start.digests().getFirst(), job.label()),
+            ofThisPath,
+            LoadTurn.PATIENCE);
     try {
       if (isInTable(0)) {
         pass(first);

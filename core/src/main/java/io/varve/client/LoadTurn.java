@@ -9,20 +9,33 @@ import java.util.concurrent.locks.LockSupport;
  * producer, whose even batches take the turn and whose odd ones give it back.
  *
  * @param owners the names of this file's bytes, and then of those that its path has had
+ * @param patience how long to wait for any one other file
  */
-record LoadTurn(Marks marks, String producer, List<String> owners) {
+record LoadTurn(Producers marks, String producer, List<String> owners, Duration patience) {
   /** A turn lasts a few commits. One that lasts longer may only be paused, so it is not taken. */
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private static final Duration POLL = Duration.ofMillis(200);
 
-  /** False if another file keeps it. */
+  /** See {@link Marks}. */
+  interface Producers {
+    long nextSeq(String producer);
+
+    boolean claim(String producer, long seq, String owner);
+  }
+
+  /** False if one other file keeps it. */
   boolean take() {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    long awaited = -1;
+    long deadline = 0;
     while (true) {
       long next = marks.nextSeq(producer);
       if (next % 2 == 0 ? marks.claim(producer, next, owners.getFirst()) : isOwn(next - 1)) {
         return true;
+      }
+      if (next != awaited) {
+        awaited = next;
+        deadline = System.nanoTime() + patience.toNanos();
       }
       if (System.nanoTime() - deadline > 0) {
         return false;

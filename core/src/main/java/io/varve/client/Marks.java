@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  * What a table remembers of producers for 7 days. A producer with one empty batch is a mark, which
  * a command on any machine can find.
  */
-record Marks(Api api, String table, FileBatches batches) {
+record Marks(Api api, String table, FileBatches batches) implements LoadTurn.Producers {
   private static final Pattern EXPECTED_SEQ = Pattern.compile("expected seq is (\\d+)");
 
   boolean has(String producer) {
@@ -26,7 +26,8 @@ record Marks(Api api, String table, FileBatches batches) {
    * Takes a producer's batch for an owner, and says whether it is that owner's. The table keeps a
    * batch's hash, so a blank line of spaces and tabs can tell owners apart.
    */
-  boolean claim(String producer, long seq, String owner) {
+  @Override
+  public boolean claim(String producer, long seq, String owner) {
     String blank = Long.toBinaryString(Digests.of(owner)).replace('0', ' ').replace('1', '\t');
     try {
       api.postRows(
@@ -48,7 +49,8 @@ record Marks(Api api, String table, FileBatches batches) {
   }
 
   /** A batch that skips ahead is refused with the number that was expected. */
-  long nextSeq(String producer) {
+  @Override
+  public long nextSeq(String producer) {
     try {
       api.postRows(path(producer, Integer.MAX_VALUE), batches.emptyBody());
     } catch (VarveException refusal) {

@@ -34,10 +34,18 @@ public final class ExportedPaths {
   static int unchangedColumns(String mark, TableSchema table) {
     int last = endings(table).lastIndexOf(endingOf(mark));
     if (last < 0) {
-      throw VarveException.badInput(
-          "it was exported from columns that had other paths, and its values are at those. If this table's paths suit it, give --rows events. Otherwise read it with --rows stored into a table that has those paths, and export that as CSV or Parquet, which go by names");
+      throw misfit();
     }
     return last + 1;
+  }
+
+  static boolean fit(String mark, TableSchema table) {
+    return endings(table).contains(endingOf(mark));
+  }
+
+  static VarveException misfit() {
+    return VarveException.badInput(
+        "it was exported from columns that had other paths, and its values are at those. If this table's paths suit it, give --rows events. Otherwise read it with --rows stored into a table that has those paths, and export that as CSV or Parquet, which go by names");
   }
 
   /** For each column, what the mark of a table that ended there would end in. */

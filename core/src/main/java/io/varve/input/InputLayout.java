@@ -76,9 +76,6 @@ record InputLayout(
   /** For NDJSON whose first row has these keys, and this export mark. */
   InputLayout forNdjson(List<String> keys, @Nullable String mark) {
     if (verdict != Verdict.STORED) {
-      if (mark != null && provenance.said() == null && Provenance.namesATable(mark)) {
-        requireValuesInReach(keys, mark);
-      }
       boolean mayBeQueried =
           verdict == Verdict.UNKNOWN
               && keys.stream()
@@ -93,17 +90,6 @@ record InputLayout(
     }
     return new InputLayout(
         table, input, names, provenance, verdict, fileMark, forKeys(keys).paths, mark == null);
-  }
-
-  /** Another table's export may have values where this table does not look for an event's. */
-  private void requireValuesInReach(List<String> keys, String mark) {
-    var _ = ExportedPaths.unchangedColumns(mark, table);
-    if (keys.contains(Transform.DERIVED_KEY)) {
-      throw VarveException.badInput(
-          Provenance.askingWhich(
-              "it is another table's export, whose values under %s would be lost"
-                  .formatted(BadValue.quote(Transform.DERIVED_KEY))));
-    }
   }
 
   /**

@@ -23,6 +23,10 @@ public record Partitions(Map<String, String> values) {
 
   private static final Pattern ESCAPES = Pattern.compile("(%\\p{XDigit}{2})++");
 
+  /** Lakes are cut by these, so {@code hour=10} is no slip for a column {@code hours}. */
+  private static final Set<String> CALENDAR =
+      Set.of("year", "quarter", "month", "week", "day", "date", "dt", "hour", "minute");
+
   /** A value for a column of the table, which is null if {@code text} is. */
   record Value(int column, @Nullable String text) {}
 
@@ -76,7 +80,7 @@ public record Partitions(Map<String, String> values) {
     asHeader(layout)
         .nearlyNamed()
         .forEach((column, written) -> {
-          if (!named.contains(column)) {
+          if (!named.contains(column) && !CALENDAR.contains(ColumnNames.wordsOf(written))) {
             throw VarveException.badInput(
                 "its folder names %s, and its rows have no %s: rename the folder or, if it is another field, give the rows an empty %2$s"
                     .formatted(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import io.varve.base.VarveException;
 import io.varve.input.HeaderColumns.Preference;
 import io.varve.schema.Transform;
 import io.varve.values.BadValue;
@@ -43,7 +44,26 @@ record TextInput(
     List<String> keys = new ArrayList<>();
     String mark = markOfJson(peek(text, rowBytes), rowBytes, keys);
     rewind(text);
-    return new TextInput(request.layOut(mark).forNdjson(keys, mark), null, new int[0], mark);
+    InputLayout layout = request.layOut(mark).forNdjson(keys, mark);
+    if (mark != null
+        && Provenance.namesATable(mark)
+        && !layout.holdsStoredRows()
+        && layout.provenance().said() == null) {
+      // Another table's export may have values where this table does not look for an event's.
+      if (!ExportedPaths.fit(mark, layout.table())) {
+        if (!ExportedRow.suits(layout, peek(text, rowBytes), rowBytes)) {
+          throw ExportedPaths.misfit();
+        }
+        rewind(text);
+      }
+      if (keys.contains(Transform.DERIVED_KEY)) {
+        throw VarveException.badInput(
+            Provenance.askingWhich(
+                "it is another table's export, whose values under %s would be lost"
+                    .formatted(BadValue.quote(Transform.DERIVED_KEY))));
+      }
+    }
+    return new TextInput(layout, null, new int[0], mark);
   }
 
   /** The export mark of a row of at most so many bytes, whose keys are added to the list. */

@@ -43,7 +43,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -195,7 +197,10 @@ final class ProvenanceTest {
 
   private static List<String> spelled(RowBatch rows) {
     return IntStream.range(0, rows.rows())
-        .mapToObj(row -> rows.value(0, row) + " " + rows.value(1, row) + " " + rows.value(2, row))
+        .mapToObj(row ->
+            IntStream.range(0, rows.width())
+                .mapToObj(column -> String.valueOf(rows.value(column, row)))
+                .collect(Collectors.joining(" ")))
         .toList();
   }
 
@@ -422,6 +427,66 @@ final class ProvenanceTest {
     assertThat(read(export(nested, "json"), nested, OTHER)).isEqualTo(ROWS);
     assertThat(read(export(MASKING, "json"), PLAIN, OTHER)).contains(ASKS);
     assertThat(read(export(MASKING, "json"), PLAIN, STORED)).isEqualTo(ROWS);
+  }
+
+  private static TableSchema of(Column... columns) {
+    List<Column> all = Stream.concat(Stream.of(Column.TIME), Stream.of(columns)).toList();
+    return new TableSchema(PLAIN.time(), all, Granularity.HOUR, List.of(), List.of(), null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"$.bid.price", "$.bids[1].price", "$.price"})
+  void anotherTablesJsonSuitsOneWithFewerOrMorePaths(String path) {
+    TableSchema wide = table("$.user.mail", path);
+    Column email = wide.columns().get(1);
+    Column cost = wide.columns().get(2);
+    Column region = REGION.readFrom(new InputField("$.geo.region", false));
+    Path file = export(wide, "json");
+
+    assertThat(read(file, of(cost), OTHER)).isEqualTo("5 7; 6 -1; 7 null");
+    assertThat(read(file, of(email), OTHER)).isEqualTo("5 ann; 6 bob; 7 null");
+    if (!path.contains("[")) {
+      assertThat(read(file, of(email, region, cost), OTHER)).startsWith("5 ann null 7;");
+    }
+    for (String moved : List.of("$.bid.micros", "$.bids[0].price", "$.bids[2].price", "$.spent")) {
+      assertThat(read(file, table("$.user.mail", moved), OTHER)).contains("had other paths");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv", "parquet"})
+  void aFolderOfTheCalendarIsNoSlip(String format) throws SQLException {
+    Path file = write("SELECT 5 ts, 7 AS micros", "a." + format);
+    Map.of("hour=10", "hours", "Month=1", "months", "date=2027-01-05", "dates")
+        .forEach((folder, column) -> {
+          TableSchema table = of(MICROS, new Column(column, ColumnType.LONG));
+          assertThat(read(file, folder, table, OWN, REPLACING)).isEqualTo("5 7 null");
+        });
+    Column nested = new Column("h", ColumnType.LONG).readFrom(new InputField("$.Hour", false));
+    assertThat(read(file, "hour=10", of(MICROS, nested), OWN, REPLACING)).isNotEqualTo("5 7 null");
+  }
+
+  @Test
+  @KnownBug(id = "N1604", failsWith = "which is the path of that column")
+  void anEventMayHaveAKeyThatIsNamedLikeAColumnWithAPath() {
+    assertThat(upload("{\"ts\":5,\"cost\":7}", table("$.bid.cost"), OWN, TimeWindow.ANY))
+        .isEqualTo("5 null null");
+  }
+
+  @Test
+  @KnownBug(id = "N1604", failsWith = "it has 'note' but no")
+  void aSparseStoredRowMayHaveAnUnreadKey() {
+    String row = "{\"ts\":5,\"cost\":7,\"note\":1,\"__varve_export\":true}";
+    assertThat(upload(row, FILTERING, OWN, TimeWindow.ANY)).isEqualTo("5 null 7");
+  }
+
+  @Test
+  @KnownBug(id = "N1605", failsWith = "longer than the limit")
+  void aRowThatJsonMakesFarLongerComesBackFromItsExport() {
+    byte[] csv = ("ts,email\n5,a" + "\1".repeat(3_000_000) + "z").getBytes(UTF_8);
+    RowBatch row = BatchReader.read(csv, InputFormat.CSV, PLAIN, TimeWindow.ANY, _ -> {}).rows();
+    String found = read(export(PLAIN, "json", row), PLAIN, OWN);
+    assertThat(spelled(row).equals(List.of(found))).as("%.200s", found).isTrue();
   }
 
   @Test

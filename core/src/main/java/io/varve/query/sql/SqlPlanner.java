@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -182,9 +183,13 @@ public final class SqlPlanner {
     return TransformBinder.stepsOf(table);
   }
 
-  /** See {@link TransformBinder#check}. */
-  public static void checkTransform(TableSchema table) {
-    TransformBinder.check(table);
+  /**
+   * Checks a new definition's SQL. The result takes the table's present definition, or null, and
+   * refuses the {@link TransformBinder.Slip slips} that it does not have already.
+   */
+  public static Consumer<@Nullable TableSchema> checkTransform(TableSchema table) {
+    List<TransformBinder.Slip> slips = TransformBinder.slipsOf(table);
+    return current -> slips.forEach(slip -> slip.refuseUnlessIn(current));
   }
 
   /** A query that workers run. If it is compound, it is right only if its parts were run. */

@@ -4,7 +4,6 @@ import static io.varve.base.VarveException.badInput;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.varve.query.sql.SqlPlanner;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
@@ -116,7 +115,6 @@ public record TableDefinition(
       }
     }
     FieldPaths.check(input);
-    SqlPlanner.checkTransform(schema);
     return schema;
   }
 

@@ -7,12 +7,14 @@ import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
+import io.varve.query.sql.SqlPlanner;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -60,9 +62,11 @@ record TableRoutes(CatalogLink catalog) {
   private CompletableFuture<HttpResponse> put(HttpRequest request) {
     String name = request.path("table");
     TableSchema schema = request.json(TableDefinition.class).toSchema();
+    Consumer<@Nullable TableSchema> refuseNewSlips = SqlPlanner.checkTransform(schema);
     Function<Timeline, Command> change =
         timeline -> {
           TableView current = timeline.table(name);
+          refuseNewSlips.accept(current == null ? null : current.schema());
           if (current != null) {
             LeftOut.refuse(current.schema(), schema, request.json(JsonNode.class));
           }

@@ -3,6 +3,12 @@ package io.varve.query.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import io.varve.schema.Transform;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -255,6 +261,30 @@ class SlipsTest {
     }
     assertThatThrownBy(() -> tables.write("UPDATE t SET n = 1 WHERE n > 30-5-10"))
         .hasMessageContaining("A date needs quotes");
+  }
+
+  private static TableSchema defined(String where, String expr) {
+    var time = new TimeSpec("ts", TimeSpec.Format.MILLIS);
+    List<Column> columns =
+        List.of(Column.TIME, new Column("n", ColumnType.LONG), new Column("f", ColumnType.BOOLEAN));
+    return new TableSchema(time, columns, Granularity.HOUR, List.of(), List.of(), null)
+        .transformedBy(Transform.of(List.of(), List.of(new Transform.Derived("f", expr)), where));
+  }
+
+  @Test
+  void aDefinitionKeepsTheSlipsThatAnEarlierReleaseTookAndGainsNone() {
+    TableSchema old = defined("0 < n < 5", "__time > 2020");
+    for (TableSchema next :
+        List.of(old, defined("n > 0", "__time > 2020"), defined("0 < n < 5", "n > 0"))) {
+      SqlPlanner.checkTransform(next).accept(old);
+      assertThatThrownBy(() -> SqlPlanner.checkTransform(next).accept(null))
+          .hasMessageContaining("is not valid");
+    }
+    for (TableSchema next :
+        List.of(defined("0 < n < 6", "__time > 2020"), defined("0 < n < 5", "0 < n < 5"))) {
+      assertThatThrownBy(() -> SqlPlanner.checkTransform(next).accept(old))
+          .hasMessageContaining("cannot be chained");
+    }
   }
 
   @Test

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a table's {@code expr} and {@code where} to the columns of {@link Transform#asInput}. */
 public final class TransformBinder {
@@ -61,12 +62,40 @@ public final class TransformBinder {
             _ -> new TransformBinder(transform, table, Coercion.Use.STORED_DEFINITION).bindAll());
   }
 
-  /** The same for a new definition, which must also pass the checks of a write. */
-  public static void check(TableSchema table) {
-    Transform transform = table.transform();
-    if (transform != null) {
-      var _ = new TransformBinder(transform, table, Coercion.Use.WRITE).bindAll();
+  /**
+   * SQL of a definition that runs, but fails the checks of a write.
+   *
+   * @param column the column whose {@code expr} it is, or null for the {@code where}
+   */
+  public record Slip(@Nullable String column, String sql, String complaint) {
+    /** An earlier release may have taken it, and then it must not stop other changes. */
+    public void refuseUnlessIn(@Nullable TableSchema current) {
+      Transform stored = current == null ? null : current.transform();
+      if (stored == null || !sql.equals(column == null ? stored.where() : stored.sqlOf(column))) {
+        throw VarveException.badInput(complaint);
+      }
     }
+  }
+
+  /** For a new definition. It throws as {@link #stepsOf} does. */
+  public static List<Slip> slipsOf(TableSchema table) {
+    Transform transform = table.transform();
+    if (transform == null) {
+      return List.of();
+    }
+    var strict = new TransformBinder(transform, table, Coercion.Use.WRITE);
+    List<Slip> slips = new ArrayList<>();
+    for (TransformStep step : stepsOf(table)) {
+      String name =
+          step.column() == TransformStep.WHERE ? null : strict.columns.get(step.column()).name();
+      String sql = Objects.requireNonNull(name == null ? transform.where() : transform.sqlOf(name));
+      try {
+        var _ = strict.bind(step.column(), sql);
+      } catch (VarveException misfit) {
+        slips.add(new Slip(name, sql, strict.complaint(step.column(), misfit)));
+      }
+    }
+    return slips;
   }
 
   private List<TransformStep> bindAll() {
@@ -78,7 +107,7 @@ public final class TransformBinder {
           "A table's 'expr' and 'where' may have " + MAX_CHARACTERS + " characters in all");
     }
     if (where != null) {
-      add(TransformStep.WHERE, where, "'where'");
+      add(TransformStep.WHERE, where);
     }
     for (int column = 0; column < columns.size(); column++) {
       derive(column);
@@ -98,19 +127,27 @@ public final class TransformBinder {
               .formatted(name));
     }
     begun.set(column);
-    add(column, sql, "The 'expr' of " + name);
+    add(column, sql);
     done.set(column);
   }
 
-  private void add(int column, String sql, String what) {
+  private void add(int column, String sql) {
     TransformStep step;
     try {
       step = bind(column, sql);
     } catch (VarveException misfit) {
-      throw VarveException.badInput(what + " is not valid. " + misfit.getMessage());
+      throw VarveException.badInput(complaint(column, misfit));
     }
     Exprs.columnsOf(step.expr()).stream().forEach(this::derive);
     steps.add(step);
+  }
+
+  private String complaint(int column, VarveException misfit) {
+    return (column == TransformStep.WHERE
+            ? "'where'"
+            : "The 'expr' of " + columns.get(column).name())
+        + " is not valid. "
+        + misfit.getMessage();
   }
 
   private TransformStep bind(int column, String sql) {
