@@ -9,3 +9,5 @@
 **Fix.** They start again whenever the turn moves.
 
 **Test.** `LoadTurnTest.aFileWaitsForAsLongAsTheTurnMovesOn`.
+
+**Cost.** Such files still begin one after another. The 24 took 69 s on a busy machine.
