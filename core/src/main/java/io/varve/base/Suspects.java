@@ -8,17 +8,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows which of a node's running queries, jobs and records have allocated enough to be suspected
- * if its heap runs out, and which are blamed because a node's did. Any thread may call it.
+ * Knows which of a node's running work has allocated enough to be suspected if its heap runs out,
+ * and which is blamed because a node's did. Any thread may call it.
  */
 public final class Suspects {
   public static final Duration BLAMED_FOR = Duration.ofMinutes(10);
@@ -28,17 +30,31 @@ public final class Suspects {
   /**
    * Some running work.
    *
-   * @param name one word, which is the same on every node and holds nothing of users' data
+   * @param name a word for each thing that it works on. They are the same on every node, and hold
+   *     nothing of users' data.
    * @param scan the id that a query's router gave this attempt, or 0
+   * @param routine whether it is a merge, a seal, a rollup or a request's body. Their size is
+   *     bounded, so they are suspected only if no query, job or record is.
    */
-  public record Suspect(String name, long scan) {}
+  public record Suspect(String name, long scan, boolean routine) {
+    public Suspect(String name, long scan) {
+      this(name, scan, false);
+    }
+
+    public List<String> names() {
+      return List.of(name.split(" "));
+    }
+  }
 
   private record Blame(String victim, long untilNanos) {}
+
+  private record Warning(Set<String> names, long untilNanos) {}
 
   private final Clock clock;
   private final long suspiciousBytes;
   private final Set<Watched> running = ConcurrentHashMap.newKeySet();
   private final Map<String, Blame> blamed = new ConcurrentHashMap<>();
+  private final Map<String, Warning> warnings = new ConcurrentHashMap<>();
   private volatile @Nullable Thread idleSampler;
 
   public Suspects(Clock clock, long suspiciousBytes) {
@@ -54,6 +70,10 @@ public final class Suspects {
   /** {@code identity} is asked only once the work is suspect, and until it gives an answer. */
   public Work watch(Supplier<@Nullable Suspect> identity) {
     return add(new Work(identity));
+  }
+
+  public Work watchRoutine(Supplier<Stream<String>> names) {
+    return watch(() -> new Suspect(names.get().collect(Collectors.joining(" ")), 0, true));
   }
 
   /** For items that this thread takes one by one, and that are too many to measure each. */
@@ -101,6 +121,41 @@ public final class Suspects {
     return blame == null ? null : blame.victim;
   }
 
+  /**
+   * Takes another node's word for the routine work under which its heap is filling, in place of its
+   * last. A node that dies cannot take that back, so it tells of a death before the node is back.
+   */
+  public void hear(String node, List<String> names) {
+    if (names.isEmpty()) {
+      warnings.remove(node);
+    } else {
+      warnings.put(node, new Warning(Set.copyOf(names), clock.nanos() + BLAMED_FOR.toNanos()));
+    }
+  }
+
+  /** If not, nobody need work out a name. */
+  public boolean knowsAny() {
+    if (!warnings.isEmpty()) {
+      warnings.values().removeIf(warning -> clock.nanos() - warning.untilNanos >= 0);
+    }
+    return !warnings.isEmpty() || blamesAny();
+  }
+
+  /** The nodes whose last word was that their heaps were filling under some work. */
+  public List<String> warnersOf(String name) {
+    return warnings.entrySet().stream()
+        .filter(each -> each.getValue().names.contains(name))
+        .filter(each -> clock.nanos() - each.getValue().untilNanos < 0)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  /** Whether routine work must not be begun. One warning may be that of a node that was killed. */
+  public boolean bars(String name) {
+    return victimOf(name) != null || warnersOf(name).size() > 1;
+  }
+
   interface Watched {
     @Nullable Suspect sample();
   }
@@ -145,6 +200,20 @@ public final class Suspects {
             task.run();
             return task;
           });
+    }
+
+    /** Closes this once the steps that {@code start} sets off have ended. */
+    public <T> CompletableFuture<T> during(Supplier<CompletableFuture<T>> start) {
+      CompletableFuture<T> ended = null;
+      try {
+        ended = start.get();
+        var _ = ended.whenComplete((_, _) -> close());
+        return ended;
+      } finally {
+        if (ended == null) {
+          close();
+        }
+      }
     }
 
     @Override

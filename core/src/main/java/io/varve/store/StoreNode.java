@@ -32,7 +32,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** A store process. */
 public final class StoreNode implements RoleNode {
@@ -58,7 +58,8 @@ public final class StoreNode implements RoleNode {
   private final SuspectWatch watch;
   private final Runnable stopGuest;
 
-  private StoreNode(NodeContext node, StoredLog log, Function<MetaClient, Runnable> guest) {
+  private StoreNode(
+      NodeContext node, StoredLog log, BiFunction<MetaClient, SuspectWatch, Runnable> guest) {
     NodeConfig config = node.config();
     int lanes = (int) config.setting("store.lanes", Math.max(1, Pools.CORES / 4));
     MemoryLedger memory = node.memory();
@@ -107,7 +108,7 @@ public final class StoreNode implements RoleNode {
     watch.start(meta);
     meta.feed().subscribe(store::accept);
     store.requestRollups(meta);
-    stopGuest = guest.apply(meta);
+    stopGuest = guest.apply(meta, watch);
     new LeftoverSweep(
             loop, this::ready, meta.feed()::current, () -> loaders.execute(copies::removeLeftovers))
         .start();
@@ -166,7 +167,7 @@ public final class StoreNode implements RoleNode {
 
   /** {@code guest} starts other work under the store's session, and gives what stops it. */
   public static RoleNode start(
-      NodeContext node, StoredLog log, Function<MetaClient, Runnable> guest) {
+      NodeContext node, StoredLog log, BiFunction<MetaClient, SuspectWatch, Runnable> guest) {
     return new StoreNode(node, log, guest);
   }
 

@@ -45,17 +45,19 @@ public final class WorkerNode implements RoleNode {
 
   public static RoleNode start(NodeContext node) {
     WorkerNode worker = new WorkerNode(node);
-    worker.wire(worker.resources.context());
+    worker.wire(worker.resources.context(worker.watch.suspects()));
     return worker;
   }
 
   /** Adds a {@link FallbackMerger} to a store's process, and gives what stops it. */
-  public static Runnable standIn(NodeContext store, MetaClient meta) {
+  public static Runnable standIn(NodeContext store, MetaClient meta, SuspectWatch watch) {
     long heap = HeapShares.heapForMerges(store.memory().bytes(Budget.STAND_IN));
     long pages = store.memory().bytes(Budget.STAND_IN_PAGES);
     WorkerResources resources =
         new WorkerResources(store, meta, heap, pages, Math.ceilDiv(Pools.CORES, 4));
-    FallbackMerger standIn = new FallbackMerger(resources.loop, store.rpc(), resources::context);
+    FallbackMerger standIn =
+        new FallbackMerger(
+            resources.loop, store.rpc(), () -> resources.context(watch.suspectsOfAStandIn()));
     meta.feed().subscribe(timeline -> resources.loop.execute(() -> standIn.onTimeline(timeline)));
     return resources::close;
   }
@@ -75,8 +77,7 @@ public final class WorkerNode implements RoleNode {
             seals.prober(),
             node.config().lake(),
             new UnreadRecords(meta, node.rpc())::awaitAll,
-            resources.readerLane(),
-            watch.suspects());
+            resources.readerLane());
     node.rpcServer().serve(WorkerApi.PIECE, jobs::help);
     long quiet =
         node.config().setting("worker.rollupQuietSeconds", RollupScheduler.USUAL_QUIET.toSeconds());

@@ -1,6 +1,7 @@
 package io.varve.worker;
 
 import io.varve.base.Pools;
+import io.varve.base.Suspects;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.link.MetaClient;
@@ -52,7 +53,7 @@ final class WorkerResources {
     room = new Semaphore(shares.heavyThreads(), true);
   }
 
-  WorkerContext context() {
+  WorkerContext context(Suspects suspects) {
     int tiers = Math.min(shares.heavyThreads(), cores);
     int jobs = shares.heavyThreads() - 1;
     Path scratch = emptyFolder(node.config().dataDir().resolve("scratch"));
@@ -69,7 +70,8 @@ final class WorkerResources {
         newPool(Pools::fixed, "fetch", FETCH_THREADS),
         new ScratchFolder(scratch, scratch.toFile()::getUsableSpace, pageBytes),
         shares.capacity(),
-        WorkerMetrics.in(node.metrics()));
+        WorkerMetrics.in(node.metrics()),
+        suspects);
   }
 
   ReaderLane readerLane() {

@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import io.varve.base.Suspects;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.objects.ObjectStore;
@@ -108,6 +109,7 @@ final class WorkerMember extends Member {
         new WorkerPool(host.blockingPool(), 2),
         new ScratchFolder(SCRATCH, () -> 0, 0),
         new Capacity(cluster.outputCells, 200, ROOMY_BYTES, ROOMY_BYTES),
-        WorkerMetrics.in(member.metrics));
+        WorkerMetrics.in(member.metrics),
+        Suspects.none());
   }
 }

@@ -3,6 +3,7 @@ package io.varve.store;
 import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Suspects;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -444,6 +445,30 @@ final class StoredRollupsTest {
   @SafeVarargs
   private <T> T oneOf(T... choices) {
     return choices[random.nextInt(choices.length)];
+  }
+
+  @Test
+  void aRollupThatIsBlamedForAWorkersDeathWaits() {
+    rig.define(SampleRows.schema(List.of("key"), PROJECTIONS[2]));
+    rig.append(20_000, 0);
+    Rig.Worker worker = rig.startWorker();
+    rig.loop.run(60_000);
+    worker.buildRollups();
+    List<String> names = rig.awaitSuspects();
+    assertThat(names).singleElement().asString().startsWith("rollup:");
+    worker.context.suspects().blame(names, "worker-9", Suspects.BLAMED_FOR);
+    rig.loop.run(60_000);
+
+    rig.define(SampleRows.schema(List.of("key"), PROJECTIONS[1]));
+    long begun = buildsBegun();
+    rig.loop.run(60_000);
+    assertThat(buildsBegun()).isEqualTo(begun);
+    rig.loop.run((int) Suspects.BLAMED_FOR.toMillis());
+    assertThat(buildsBegun()).isGreaterThan(begun);
+  }
+
+  private long buildsBegun() {
+    return rig.log.stream().filter(each -> each.toString().contains("BeginRollup")).count();
   }
 
   private List<StoredRollup> built() {

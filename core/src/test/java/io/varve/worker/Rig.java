@@ -157,6 +157,22 @@ public final class Rig {
     return workers.stream().map(worker -> worker.suspects);
   }
 
+  /** Runs a millisecond at a time until some work is suspect, and gives its names. */
+  public List<String> awaitSuspects() {
+    for (int millis = 0; millis < 60_000; millis++) {
+      loop.run(1);
+      List<String> names =
+          suspects()
+              .flatMap(each -> each.sample().stream())
+              .flatMap(each -> each.names().stream())
+              .toList();
+      if (!names.isEmpty()) {
+        return names;
+      }
+    }
+    throw new AssertionError("No work was suspect");
+  }
+
   public Worker startWorker() {
     Worker worker = new Worker("worker-" + workers.size(), Node.WORKER);
     workers.add(worker);
@@ -332,7 +348,8 @@ public final class Rig {
               new WorkerPool(task -> loop.schedule(readTime, task), 32),
               new ScratchFolder(own, () -> diskBytes - bytesIn(own), pageBytes),
               CAPACITY.within(Long.MAX_VALUE, Long.MAX_VALUE, queryBytes),
-              WorkerMetrics.in(new SimpleMeterRegistry()));
+              WorkerMetrics.in(new SimpleMeterRegistry()),
+              suspects);
       merges = new MergeScheduler(context);
       jobs =
           new JobScheduler(
@@ -343,8 +360,7 @@ public final class Rig {
               JobScheduler.Streams.NONE,
               new ReaderLane(
                   new WorkerPool(task -> loop.schedule(readerStep, task), 1),
-                  ReaderLane.USUAL_TIME_LIMIT),
-              suspects);
+                  ReaderLane.USUAL_TIME_LIMIT));
       rollups = new RollupScheduler(context, heavy, Duration.ofSeconds(1));
     }
 

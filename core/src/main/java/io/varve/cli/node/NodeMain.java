@@ -73,7 +73,8 @@ public final class NodeMain {
     return switch (context.config().role()) {
       case META -> MetaNode.start(context);
       case WRITER -> WriterNode.start(context);
-      case STORE -> StoreNode.start(context, log, meta -> WorkerNode.standIn(context, meta));
+      case STORE ->
+          StoreNode.start(context, log, (meta, watch) -> WorkerNode.standIn(context, meta, watch));
       case ROUTER -> RouterNode.start(context, log);
       case WORKER -> WorkerNode.start(context);
     };

@@ -69,6 +69,11 @@ final class HeapGrowth {
     return leastKept.sequencedKeySet().reversed().stream().filter(alarmed::contains).findFirst();
   }
 
+  /** All of the running suspects that have been alarming. */
+  Set<Suspect> alarmed() {
+    return Set.copyOf(alarmed);
+  }
+
   /** What the latest collection left in this process's heap. */
   static final class AfterCollections implements LongSupplier {
     private long collections;

@@ -3,6 +3,7 @@ package io.varve.cluster.link;
 import io.varve.base.Clock;
 import io.varve.base.Suspects;
 import io.varve.base.Suspects.Suspect;
+import io.varve.base.Texts;
 import io.varve.cluster.api.SuspectApi;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.Role;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +34,9 @@ public final class SuspectWatch implements AutoCloseable {
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A merge may have thousands of inputs. */
+  private static final int MAX_LOGGED_CHARS = 2_000;
+
   private final NodeContext node;
   private final Suspects suspects;
   private final DeathNote note;
@@ -41,10 +46,15 @@ public final class SuspectWatch implements AutoCloseable {
   private final Thread sampler =
       Thread.ofPlatform().name("suspects").daemon().unstarted(this::sample);
   private volatile List<Node> nodes = List.of();
+  private volatile List<String> filling = List.of();
+
+  /** Stores are many, and have no other reason to connect to each other. */
+  private volatile boolean hasRoutineWork;
 
   /** It must exist before the node registers, and so is given work. */
   public SuspectWatch(NodeContext node) {
     this.node = node;
+    hasRoutineWork = node.config().role() != Role.STORE;
     suspects = new Suspects(Clock.SYSTEM, node.memory().limits().heap() / HEAP_PARTS);
     note = new DeathNote(node.config().dataDir());
     blamed = note.take();
@@ -52,7 +62,7 @@ public final class SuspectWatch implements AutoCloseable {
     if (!blamed.isEmpty()) {
       LOG.warn(
           "This node last ran out of memory while it worked on {}, which all nodes now refuse for {} minutes",
-          String.join(" and ", blamed),
+          Texts.abbreviate(String.join(" and ", blamed), MAX_LOGGED_CHARS),
           Suspects.BLAMED_FOR.toMinutes());
     }
     node.rpcServer()
@@ -62,9 +72,23 @@ public final class SuspectWatch implements AutoCloseable {
               suspects.blame(told.names(), told.victim(), Duration.ofMillis(told.forMillis()));
               return CompletableFuture.completedFuture(Empty.INSTANCE);
             });
+    node.rpcServer()
+        .serve(
+            SuspectApi.FILLING,
+            told -> {
+              suspects.hear(told.node(), told.names());
+              return CompletableFuture.completedFuture(Empty.INSTANCE);
+            });
   }
 
   public Suspects suspects() {
+    return suspects;
+  }
+
+  /** For a store, as it begins to merge and seal. */
+  public Suspects suspectsOfAStandIn() {
+    hasRoutineWork = true;
+    heirs().forEach(this::tellOrGreetAgain);
     return suspects;
   }
 
@@ -86,45 +110,77 @@ public final class SuspectWatch implements AutoCloseable {
         warn(router, 0);
       }
     }
-    long millis = Suspects.BLAMED_FOR.minusNanos(Clock.SYSTEM.nanos() - startedAtNanos).toMillis();
-    if (blamed.isEmpty() || millis <= 0) {
-      return;
-    }
-    var blame = new SuspectApi.Blamed(blamed, node.config().name(), millis);
-    for (Node peer : listeners(node.config().role().label())) {
-      if (toldSessions.add(peer.session())) {
+    for (Node heir : heirs()) {
+      if (toldSessions.add(heir.session())) {
         var _ =
-            node.rpc()
-                .call(peer.rpc(), SuspectApi.BLAME, blame, CALL_TIMEOUT)
-                .handle((_, failure) -> failure != null && toldSessions.remove(peer.session()));
+            greet(heir)
+                .handle((_, failure) -> failure != null && toldSessions.remove(heir.session()));
       }
     }
   }
 
+  /** The blame goes first, since the other call takes back what the last run warned of. */
+  private CompletableFuture<?> greet(Node heir) {
+    long millis = Suspects.BLAMED_FOR.minusNanos(Clock.SYSTEM.nanos() - startedAtNanos).toMillis();
+    var blame = new SuspectApi.Blamed(blamed, node.config().name(), millis);
+    CompletableFuture<?> told =
+        blamed.isEmpty() || millis <= 0
+            ? CompletableFuture.completedFuture(null)
+            : node.rpc().call(heir.rpc(), SuspectApi.BLAME, blame, CALL_TIMEOUT);
+    return told.thenCompose(
+        _ -> hasRoutineWork ? tellFilling(heir) : CompletableFuture.completedFuture(null));
+  }
+
   private void sample() {
+    long heap = node.memory().limits().heap();
+    var kept = new HeapGrowth.AfterCollections();
     // No innocent record allocates enough to be suspect.
-    var growth =
-        new HeapGrowth(
-            node.memory().limits().heap(),
-            node.config().role() == Role.WRITER ? () -> 0 : new HeapGrowth.AfterCollections());
+    var underOthers = new HeapGrowth(heap, node.config().role() == Role.WRITER ? () -> 0 : kept);
+    var underRoutine = new HeapGrowth(heap, kept);
     try {
-      for (Set<Suspect> known = Set.of(); ; ) {
-        if (known.isEmpty()) {
+      for (Suspicion known = Suspicion.NONE; ; ) {
+        if (known.toBlame().isEmpty()) {
           suspects.awaitWork();
         }
         Thread.sleep(SAMPLE_EVERY);
-        Set<Suspect> now = suspects.sample();
+        Suspicion now = Suspicion.of(suspects.sample(), underOthers, underRoutine);
 
-        for (Suspect alarming : growth.alarming(now)) {
+        for (Suspect alarming : now.alarming()) {
           routersToWarn().forEach(router -> warn(router, alarming.scan()));
         }
-        Set<Suspect> toBlame = growth.likeliest().map(Set::of).orElse(now);
-        note.write(toBlame.stream().map(Suspect::name).distinct().sorted().toList());
+        if (!now.filling().equals(known.filling())) {
+          filling = Suspicion.namesOf(now.filling());
+          heirs().forEach(this::tellOrGreetAgain);
+        }
+        if (!now.toBlame().equals(known.toBlame())) {
+          note.write(Suspicion.namesOf(now.toBlame()));
+        }
         known = now;
       }
     } catch (InterruptedException _) {
       // The node is stopping.
     }
+  }
+
+  private void tellOrGreetAgain(Node heir) {
+    var _ =
+        tellFilling(heir)
+            .handle((_, failure) -> failure != null && toldSessions.remove(heir.session()));
+  }
+
+  private CompletableFuture<?> tellFilling(Node heir) {
+    var warning = new SuspectApi.Filling(node.config().name(), filling);
+    return node.rpc().call(heir.rpc(), SuspectApi.FILLING, warning, CALL_TIMEOUT);
+  }
+
+  /** The nodes that may be given this one's work. Stores merge and seal if no worker is left. */
+  private List<Node> heirs() {
+    Role role = node.config().role();
+    return Stream.concat(
+            listeners(role.label()).stream(),
+            role == Role.WORKER ? listeners(Node.STORE).stream() : Stream.empty())
+        .filter(each -> !each.name().equals(node.config().name()))
+        .toList();
   }
 
   private void warn(Node router, long scan) {

@@ -2,15 +2,21 @@ package io.varve.worker.env;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
+import io.varve.base.Suspects;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Session;
 import io.varve.objects.ObjectStore;
+import io.varve.timeline.Entry;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Everything outside itself that a worker uses, so that a simulation can stand in for all of it.
@@ -34,7 +40,8 @@ public record WorkerContext(
     WorkerPool fetches,
     ScratchFolder scratch,
     Capacity capacity,
-    WorkerMetrics metrics) {
+    WorkerMetrics metrics,
+    Suspects suspects) {
   private static final Duration RESUBMIT_AFTER = Duration.ofMillis(200);
 
   /** Tells stores of segments that queries will soon need. */
@@ -45,7 +52,30 @@ public record WorkerContext(
   public WorkerContext withJobsOn(WorkerPool pool, Capacity within) {
     return new WorkerContext(
         loop, random, metadata, session, objects, stores, prompt, tiers, pool, fetches, scratch,
-        within, metrics);
+        within, metrics, suspects);
+  }
+
+  /** Has {@code task} do routine work on a pool, among the worker's {@link Suspects}. */
+  public <T> CompletableFuture<T> watching(
+      WorkerPool pool,
+      Supplier<Stream<String>> names,
+      Function<WorkerPool, CompletableFuture<T>> task) {
+    Suspects.Work work = suspects.watchRoutine(names);
+    return work.during(() -> task.apply(pool.countingTowards(work)));
+  }
+
+  /** As {@link #watching}, for a merge. Its segments are named singly, so that no others wait. */
+  public <T> CompletableFuture<T> merging(
+      WorkerPool pool, List<Entry> inputs, Function<WorkerPool, CompletableFuture<T>> task) {
+    return watching(pool, () -> inputs.stream().map(WorkerContext::suspectName), task);
+  }
+
+  public boolean mustNotMerge(Entry entry) {
+    return suspects.knowsAny() && suspects.bars(suspectName(entry));
+  }
+
+  private static String suspectName(Entry entry) {
+    return "merge:segment=" + entry.origin();
   }
 
   /** Submits a command again and again until its outcome is known. */

@@ -2,6 +2,7 @@ package io.varve.worker.env;
 
 import io.micrometer.core.instrument.Counter;
 import io.varve.base.Futures;
+import io.varve.base.Suspects;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Collections;
@@ -23,6 +24,11 @@ public record WorkerPool(Executor executor, int width) {
   /** The same threads, with the CPU time of all that is run through it added to a counter. */
   public WorkerPool charging(Counter seconds) {
     return new WorkerPool(task -> executor.execute(() -> runCharged(task, seconds)), width);
+  }
+
+  /** The same threads, with all that is run through it as steps of some work. */
+  public WorkerPool countingTowards(Suspects.Work work) {
+    return new WorkerPool(task -> executor.execute(work.asStep(task)), width);
   }
 
   /** The same threads, which each wait for a permit before they run anything. */

@@ -82,7 +82,6 @@ public final class JobScheduler {
   /** The thread that names suspects reads it too. */
   private volatile Timeline timeline = Timeline.EMPTY;
 
-  /** For a worker that has no heap of its own. */
   public JobScheduler(
       WorkerContext context,
       Peers peers,
@@ -90,18 +89,7 @@ public final class JobScheduler {
       Lake lake,
       Streams streams,
       ReaderLane readers) {
-    this(context, peers, prober, lake, streams, readers, Suspects.none());
-  }
-
-  public JobScheduler(
-      WorkerContext context,
-      Peers peers,
-      Prober prober,
-      Lake lake,
-      Streams streams,
-      ReaderLane readers,
-      Suspects suspects) {
-    this.suspects = suspects;
+    suspects = context.suspects();
     this.prober = prober;
     this.streams = streams;
     this.lake = lake;
@@ -168,9 +156,7 @@ public final class JobScheduler {
           ReplaceLock held = timeline.lock(lock);
           return held == null ? null : new Suspects.Suspect(suspectName(held.job()), 0);
         });
-    WorkerPool threads =
-        new WorkerPool(
-            task -> own.jobs().executor().execute(watched.asStep(task)), own.jobs().width());
+    WorkerPool threads = own.jobs().countingTowards(watched);
     return new JobWork(own.withJobsOn(threads, own.capacity()), lake, team(), spec, lock, watched);
   }
 

@@ -2,6 +2,7 @@ package io.varve.worker.job;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
+import io.varve.base.SuspectBody;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WorkerApi;
@@ -11,6 +12,7 @@ import io.varve.input.Provenance;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -52,7 +54,7 @@ public final class PartStager {
     }
     return context
         .jobs()
-        .supply(() -> upload(part, lock, timeline.requireTable(lock.table()).schema()))
+        .supply(() -> upload(part, lock, timeline.requireTable(lock.table())))
         .whenComplete((_, _) -> queuedBytes.addAndGet(-bytes))
         .thenCompose(staging ->
             context
@@ -61,6 +63,11 @@ public final class PartStager {
                     // Not retried here: the client hears of an unknown outcome, and sends the part
                     // again.
                     context.metadata().submit(staging, Outcome.Staged.class)));
+  }
+
+  private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock, TableView table) {
+    return new SuspectBody("part", table.id(), Long.toString(part.part()), part.body())
+        .read(context.suspects(), () -> upload(part, lock, table.schema()));
   }
 
   private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock, TableSchema schema) {

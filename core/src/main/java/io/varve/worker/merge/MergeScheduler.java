@@ -178,7 +178,7 @@ public final class MergeScheduler {
   }
 
   private boolean isBusy(Entry entry) {
-    return busyOrigins.contains(entry.origin());
+    return busyOrigins.contains(entry.origin()) || context.mustNotMerge(entry);
   }
 
   private void release(List<Entry> entries) {
@@ -285,18 +285,13 @@ public final class MergeScheduler {
       inputs.forEach(entry -> busyOrigins.add(entry.origin()));
       long thin = task.plans().stream().filter(MergeScheduler::isThin).count();
       thinDueAt = Math.max(thinDueAt, lastSweep) + thin * GAP_PER_THIN_MERGE.toNanos();
-      MergeTask merge = new MergeTask(context, pool, warmWait, task.table(), task.plans());
+      MergeTask merge = new MergeTask(context, warmWait, task.table(), task.plans());
       running.add(merge);
       if (task.thin()) {
         thinTasks.put(merge, task.plans().size());
       }
       loop.await(
-          merge.run(() -> {
-            if (merge.takesNewRows()) {
-              written.add(merge);
-              pump();
-            }
-          }),
+          context.merging(pool, inputs, threads -> merge.run(threads, () -> onWritten(merge))),
           result -> {
             result
                 .contested()
@@ -323,6 +318,13 @@ public final class MergeScheduler {
                     failure.getMessage());
             finish(merge, inputs, passing ? RETRY_AFTER : RETRY_FAULTY_AFTER);
           });
+    }
+
+    private void onWritten(MergeTask merge) {
+      if (merge.takesNewRows()) {
+        written.add(merge);
+        pump();
+      }
     }
 
     private void finish(MergeTask merge, List<Entry> failed, Duration retryAfter) {

@@ -63,7 +63,6 @@ final class MergeTask {
   record Result(long commit, List<Entry> faulty, List<Long> contested) {}
 
   private final WorkerContext context;
-  private final WorkerPool pool;
   private final Duration warmWait;
   private final String table;
   private final TableSchema schema;
@@ -76,14 +75,8 @@ final class MergeTask {
   private volatile boolean overtaken;
 
   /** Takes plans for different buckets. */
-  MergeTask(
-      WorkerContext context,
-      WorkerPool pool,
-      Duration warmWait,
-      TableView table,
-      List<Plan> plans) {
+  MergeTask(WorkerContext context, Duration warmWait, TableView table, List<Plan> plans) {
     this.context = context;
-    this.pool = pool;
     this.warmWait = warmWait;
     this.table = table.name();
     schema = table.schema();
@@ -93,7 +86,7 @@ final class MergeTask {
   }
 
   /** {@code whenWritten} runs on the loop, once the task only waits for stores and its commit. */
-  CompletableFuture<Result> run(Runnable whenWritten) {
+  CompletableFuture<Result> run(WorkerPool pool, Runnable whenWritten) {
     Rewriter rewriter = Rewriter.merging(context, pool, schema);
     WorkerPool fetches = context.fetches().charging(context.metrics().mergeCpu());
     return new Passes(context, pool, fetches, schema.keyColumn(), takesNewRows())

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,7 +107,7 @@ public final class RollupScheduler {
     tables = followed;
     due.sort(Comparator.comparingLong((Due each) -> each.span.start()).reversed());
     for (Due each : due) {
-      if (hasRoom() && isFree(each.table, each.span, team)) {
+      if (hasRoom() && isFree(each.table, each.span, team) && !isBarred(each.table, each.span)) {
         build(each.table, each.spans, each.span);
       }
     }
@@ -118,6 +119,14 @@ public final class RollupScheduler {
         && timeline.lockOver(table.name(), span) == null
         && underWay.stream().noneMatch(job -> job.table == table.id() && job.span.overlaps(span))
         && table.rollups().builds().stream().noneMatch(build -> build.span().overlaps(span));
+  }
+
+  private boolean isBarred(TableView table, Interval span) {
+    return context.suspects().knowsAny() && context.suspects().bars(suspectName(table, span));
+  }
+
+  private static String suspectName(TableView table, Interval span) {
+    return "rollup:table=%d,from=%d,to=%d".formatted(table.id(), span.start(), span.end());
   }
 
   private void build(TableView table, TableRollups spans, Interval span) {
@@ -164,9 +173,14 @@ public final class RollupScheduler {
         || build.plan() != RollupPlan.of(table, span).fingerprint()) {
       throw new VarveException(ErrorCode.CANCELLED, "The rows or the projections have changed");
     }
-    RollupBuild work = new RollupBuild(context, pool, table, build);
-    running.put(job, work);
-    return work.run();
+    return context.watching(
+        pool,
+        () -> Stream.of(suspectName(table, span)),
+        threads -> {
+          RollupBuild work = new RollupBuild(context, threads, table, build);
+          running.put(job, work);
+          return work.run();
+        });
   }
 
   /** Tells how long the span should rest. */

@@ -103,14 +103,25 @@ public final class SealScheduler {
       return;
     }
     int outputRows = context.capacity().outputRows(table.schema());
-    var plan = new SealPlan(table, progress.lostFiles, outputRows);
+    var suspects = new SuspectSeals(context.suspects(), table.id());
+    var usual = new SealPlan(table, progress.lostFiles, outputRows);
+    boolean alone = suspects.includeAny(usual.appends);
+    SealPlan plan = alone ? new SealPlan(table, progress.lostFiles, 1) : usual;
     if ((plan.appends.isEmpty() && plan.refusals.isEmpty()) || plan.isHeld()) {
       progress.busy = false;
       return;
     }
+    String barred = alone ? suspects.whyNotAlone(plan.appends) : null;
+    if (barred != null) {
+      fail(table, progress, new VarveException(ErrorCode.TOO_LARGE, barred));
+      return;
+    }
     long start = loop.nanos();
     loop.await(
-        new SealTask(context, pool, prober, timeline, table, plan).run(),
+        context.watching(
+            pool,
+            () -> suspects.namesOf(plan.appends, alone),
+            threads -> new SealTask(context, threads, prober, timeline, table, plan).run()),
         outcome -> {
           if (outcome instanceof Outcome.Refused refused
               && refused.reason() != Outcome.Reason.CONFLICT) {

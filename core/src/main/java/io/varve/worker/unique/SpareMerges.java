@@ -62,7 +62,7 @@ final class SpareMerges {
       }
       Map<Tier, List<Entry>> tiers = new LinkedHashMap<>();
       for (Entry spare : spares.committed()) {
-        if (Run.rowsOf(spare) < large) {
+        if (Run.rowsOf(spare) < large && !context.mustNotMerge(spare)) {
           int size = (int) (Math.log((double) Run.rowsOf(spare)) / Math.log(FAN_IN));
           var tier = new Tier(table.id(), spares.start(), spare.firstVersion(), size);
           tiers.computeIfAbsent(tier, _ -> new ArrayList<>()).add(spare);
@@ -78,22 +78,15 @@ final class SpareMerges {
   private void merge(TableView table, Tier tier, List<Entry> inputs) {
     busy = true;
     resting.add(tier);
-    WorkerPool pool = context.tiers().charging(context.metrics().sealCpu());
-    Rewriter rewriter = Rewriter.merging(context, pool, table.schema());
     List<StoredSegment> outputs = Collections.synchronizedList(new ArrayList<>());
-    Rewriter.Sink sink = segments -> CompletableFuture.completedFuture(outputs.addAll(segments));
     var swap = new Command.Swap(tier.bucket, inputs.stream().map(Entry::key).toList(), outputs);
     var command = new Command.MergeSpares(context.random().nextLong(), table.name(), swap);
-    Passes.Step rewrite =
-        (_, fetched, buffers) -> {
-          var all = new Rewriter.Input(inputs.stream().map(fetched::get).toList(), Division.WHOLE);
-          return rewriter.rewrite(List.of(all), buffers, sink);
-        };
+    WorkerPool pool = context.tiers().charging(context.metrics().sealCpu());
     context
         .loop()
         .await(
-            new Passes(context, pool, context.fetches(), -1, false)
-                .runInOne(new InputSplit(List.of(inputs), Slots.ALL), rewrite)
+            context
+                .merging(pool, inputs, threads -> rewrite(threads, table, inputs, outputs))
                 .thenCompose(_ -> context.settle(command, Outcome.Done.class)),
             _ -> finish(tier, Duration.ofSeconds(1)),
             failure -> {
@@ -105,6 +98,19 @@ final class SpareMerges {
               var _ = context.metadata().submit(new Command.CondemnOrphans(keys));
               finish(tier, RETRY_AFTER);
             });
+  }
+
+  private CompletableFuture<?> rewrite(
+      WorkerPool pool, TableView table, List<Entry> inputs, List<StoredSegment> outputs) {
+    Rewriter rewriter = Rewriter.merging(context, pool, table.schema());
+    Rewriter.Sink sink = segments -> CompletableFuture.completedFuture(outputs.addAll(segments));
+    Passes.Step rewrite =
+        (_, fetched, buffers) -> {
+          var all = new Rewriter.Input(inputs.stream().map(fetched::get).toList(), Division.WHOLE);
+          return rewriter.rewrite(List.of(all), buffers, sink);
+        };
+    return new Passes(context, pool, context.fetches(), -1, false)
+        .runInOne(new InputSplit(List.of(inputs), Slots.ALL), rewrite);
   }
 
   private void finish(Tier tier, Duration rest) {

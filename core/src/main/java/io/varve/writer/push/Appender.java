@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
+import io.varve.base.SuspectBody;
 import io.varve.base.VarveException;
 import io.varve.cluster.AppendWindows;
 import io.varve.cluster.api.LiveApi;
@@ -205,20 +206,33 @@ public final class Appender {
         .thenComposeAsync(
             window -> {
               undecoded.remove();
-              int groups = table.schema().hasIdentity() ? 1 : table.width().stored();
-              ParsedBatch batch =
-                  new BatchIntake(table.schema(), groups, share, memory.capacity())
-                      .read(append, timeline.commit(), window);
-              if (!batch.scattered(scatteredBuckets) || table.schema().hasIdentity()) {
-                return commitAlone(batch, table, share);
-              }
-              return other
-                  .offer(append.meantFor(table.id()), table.id(), timeline)
-                  .thenCompose(done ->
-                      done.map(CompletableFuture::completedFuture)
-                          .orElseGet(() -> commitShared(batch, table, share)));
+              String place =
+                  append.producer() == null ? null : append.seq() + " " + append.producer();
+              return new SuspectBody("batch", table.id(), place, append.body())
+                  .read(env.suspects(), () -> take(append, timeline, window, share, other));
             },
             decoders);
+  }
+
+  private CompletableFuture<Appended> take(
+      Append append,
+      Timeline timeline,
+      TimeWindow window,
+      MemoryBudget.Share share,
+      Elsewhere other) {
+    TableView table = timeline.requireTable(append.table());
+    int groups = table.schema().hasIdentity() ? 1 : table.width().stored();
+    ParsedBatch batch =
+        new BatchIntake(table.schema(), groups, share, memory.capacity())
+            .read(append, timeline.commit(), window);
+    if (!batch.scattered(scatteredBuckets) || table.schema().hasIdentity()) {
+      return commitAlone(batch, table, share);
+    }
+    return other
+        .offer(append.meantFor(table.id()), table.id(), timeline)
+        .thenCompose(done ->
+            done.map(CompletableFuture::completedFuture)
+                .orElseGet(() -> commitShared(batch, table, share)));
   }
 
   /** It encodes on this thread. */

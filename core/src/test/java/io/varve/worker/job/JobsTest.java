@@ -378,7 +378,8 @@ class JobsTest {
         direct,
         slow.scratch(),
         slow.capacity(),
-        slow.metrics());
+        slow.metrics(),
+        slow.suspects());
   }
 
   private static PlanRunner runnerOver(RowBatch table) {

@@ -3,6 +3,8 @@ package io.varve.worker.job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.SuspectBodies;
+import io.varve.base.Suspects;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.InputFormat;
 import io.varve.timeline.command.Command;
@@ -43,6 +45,17 @@ class PartStagerTest {
     CompletableFuture<Outcome.Staged> staged = offer(part, rows);
     rig.loop.run(100);
     return staged;
+  }
+
+  @Test
+  void aPartThatIsBlamedForAWorkersDeathIsRefused() {
+    long table = rig.timeline().requireTable(Rig.TABLE).id();
+    var names = SuspectBodies.namesOf("part", table, "0", "ts,key\n5,1\n");
+    rig.suspects().forEach(each -> each.blame(names, "worker-9", Suspects.BLAMED_FOR));
+
+    assertThat(send(0, "5,1\n")).isCompletedExceptionally();
+    assertThat(send(0, "5,1\n").exceptionNow()).hasMessageContaining("worker-9 ran out of memory");
+    assertThat(send(0, "5,2\n")).isCompletedWithValue(new Outcome.Staged(1, false));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.varve.worker.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Suspects;
 import io.varve.known.KnownBug;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.segment.SampleRows;
@@ -25,6 +26,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MergesTest {
   @TempDir Path scratch;
@@ -51,19 +54,33 @@ class MergesTest {
     expectOneSegmentWithin(3_000, false);
   }
 
-  @Test
-  @KnownBug(id = "N1480", failsWith = "suspects while it merged")
-  void aMergeCanBeBlamedForItsWorkersDeath() {
-    rig.startWorker();
+  @ParameterizedTest
+  @CsvSource({"true, 0, 3", "false, 2, 3", "false, 1, 1"})
+  void onlyTheSegmentsOfADeadlyMergeWait(boolean blamed, int warners, int entries) {
     rig.append(20, 0);
     rig.append(20, 0);
-    long suspects = 0;
-    for (int millis = 0; millis < 3_000; millis++) {
-      rig.loop.run(1);
-      suspects += rig.suspects().mapToLong(each -> each.sample().size()).sum();
-    }
+    Rig.Worker first = rig.startWorker();
+    rig.storesAnswer = false;
+    List<String> names = rig.awaitSuspects();
+    // Its commit never arrives.
+    rig.isTooLarge = Command.Merge.class::isInstance;
+    rig.done(new Command.CloseSession(first.id()));
+    rig.loop.run(3_000);
+    rig.isTooLarge = _ -> false;
+    rig.storesAnswer = true;
+
+    Suspects heir = rig.startWorker().context.suspects();
+    heir.blame(blamed ? names : List.of(), "worker-0", Suspects.BLAMED_FOR);
+    IntStream.range(0, warners).forEach(node -> heir.hear("worker-" + node, names));
+    rig.append(20, 0);
+    rig.append(20, 0);
+    rig.loop.run(5_000);
+    assertThat(rig.entries()).hasSize(entries);
+
+    rig.loop.run((int) Suspects.BLAMED_FOR.toMillis() + 60_000);
     assertThat(rig.entries()).hasSize(1);
-    assertThat(suspects).as("suspects while it merged").isPositive();
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+    assertThat(rig.suspects()).allSatisfy(each -> assertThat(each.sample()).isEmpty());
   }
 
   private void expectOneSegmentWithin(int millis, boolean storesAnswer) {

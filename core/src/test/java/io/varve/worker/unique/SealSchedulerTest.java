@@ -2,6 +2,7 @@ package io.varve.worker.unique;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Suspects;
 import io.varve.cluster.api.Probe;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
@@ -9,8 +10,10 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
+import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.worker.Rig;
+import io.varve.worker.env.WorkerContext;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +36,7 @@ final class SealSchedulerTest {
 
   private final Rig rig;
   private final SealScheduler seals;
+  private final Suspects suspects;
   private long nextKey;
 
   SealSchedulerTest(@TempDir Path scratch) {
@@ -40,7 +44,9 @@ final class SealSchedulerTest {
     rig.done(new Command.DropTable(1, Rig.TABLE));
     rig.define(SCHEMA);
     rig.addStores(1);
-    seals = new SealScheduler(rig.startWorker().context, new SlowStore());
+    WorkerContext context = rig.startWorker().context;
+    suspects = context.suspects();
+    seals = new SealScheduler(context, new SlowStore());
   }
 
   @Test
@@ -64,6 +70,45 @@ final class SealSchedulerTest {
     runFor(Duration.ofSeconds(35));
 
     assertThat(rig.visible().rows()).isEqualTo(11 * Rig.OUTPUT_ROWS);
+  }
+
+  @Test
+  void aDeadlySealIsTriedInPiecesAndTheDeadlyPieceWaitsAndIsReported() {
+    rig.append(List.of(rows(5, 0)));
+    long first = rig.timeline().commit();
+    rig.append(List.of(rows(7, 0)));
+    String second = "seal:table=%d,commit=%d".formatted(table().id(), rig.timeline().commit());
+    suspects.blame(List.of(second, second + ",alone"), "worker-9", Suspects.BLAMED_FOR);
+
+    rig.readTime = Duration.ofMillis(10);
+    seals.onTimeline(rig.timeline());
+    assertThat(rig.awaitSuspects())
+        .containsExactly("seal:table=%d,commit=%d,alone".formatted(table().id(), first));
+    runFor(Duration.ofSeconds(10));
+    assertThat(rig.visible().rows()).isEqualTo(5);
+    assertThat(table().inbox().problem()).contains("The heap of worker-9 filled");
+
+    runFor(Suspects.BLAMED_FOR);
+    assertThat(rig.visible().rows()).isEqualTo(12);
+    assertThat(table().inbox().problem()).isNull();
+  }
+
+  @Test
+  void oneLostWorkersWarningStopsNoSeal() {
+    rig.append(List.of(rows(5, 0)));
+    rig.append(List.of(rows(7, 0)));
+    suspects.hear(
+        "worker-9",
+        List.of("seal:table=%d,commit=%d".formatted(table().id(), rig.timeline().commit())));
+
+    runFor(Duration.ofSeconds(4));
+
+    assertThat(rig.visible().rows()).isEqualTo(12);
+    assertThat(rig.logged(Command.Seal.class)).hasSize(2);
+  }
+
+  private TableView table() {
+    return rig.timeline().requireTable(Rig.TABLE);
   }
 
   private void runFor(Duration time) {

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.SuspectBodies;
+import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi.Append;
 import io.varve.cluster.api.WriterApi.Appended;
@@ -78,6 +80,36 @@ class AppenderTest {
     assertThat(refused(appender.gather(batch.meantFor(old)))).isEqualTo(ErrorCode.NOT_FOUND);
     acknowledged(send("p", 0, row(0, 2)));
     assertThat(rig.committed()).containsExactly(2L);
+  }
+
+  @Test
+  void aBatchThatIsBlamedForAWritersDeathIsRefusedUnlessItWasStored() {
+    acknowledged(send("p", 0, row(0, 1)));
+    rig.env().suspects().blame(namesOf("0 p", row(0, 1)), "writer-9", Suspects.BLAMED_FOR);
+    rig.env().suspects().blame(namesOf("1 p", row(0, 2)), "writer-9", Suspects.BLAMED_FOR);
+
+    assertThat(acknowledged(send("p", 0, row(0, 1))).duplicate()).isTrue();
+    assertThat(refused(send("p", 1, row(0, 2)))).isEqualTo(ErrorCode.TOO_LARGE);
+    acknowledged(send("p", 1, row(0, 3)));
+    assertThat(rig.committed()).containsExactly(1L, 3L);
+    assertThat(appender.isIdle()).isTrue();
+  }
+
+  @Test
+  void aBatchThatIsFillingTwoHeapsGoesToNoThird() {
+    Suspects suspects = rig.env().suspects();
+    suspects.hear("writer-8", namesOf("0 p", row(0, 1)));
+    suspects.hear("writer-9", namesOf("0 p", row(0, 1)));
+    assertThat(refused(send("p", 0, row(0, 1)))).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    suspects.hear("writer-9", List.of());
+    acknowledged(send("p", 0, row(0, 1)));
+    assertThat(rig.committed()).containsExactly(1L);
+  }
+
+  private List<String> namesOf(String place, String rows) {
+    long table = rig.meta.timeline().requireTable(TABLE).id();
+    return SuspectBodies.namesOf("batch", table, place, rows);
   }
 
   @Test
