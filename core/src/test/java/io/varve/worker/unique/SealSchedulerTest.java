@@ -16,7 +16,9 @@ import io.varve.worker.Rig;
 import io.varve.worker.env.WorkerContext;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,11 +82,16 @@ final class SealSchedulerTest {
     String second = "seal:table=%d,commit=%d".formatted(table().id(), rig.timeline().commit());
     suspects.blame(List.of(second, second + ",alone"), "worker-9", Suspects.BLAMED_FOR);
 
-    rig.readTime = Duration.ofMillis(10);
-    seals.onTimeline(rig.timeline());
-    assertThat(rig.awaitSuspects())
-        .containsExactly("seal:table=%d,commit=%d,alone".formatted(table().id(), first));
+    Set<String> seen = new HashSet<>();
+    rig.losesReply =
+        _ -> {
+          suspects.sample().forEach(each -> seen.addAll(each.names()));
+          return false;
+        };
     runFor(Duration.ofSeconds(10));
+    assertThat(seen)
+        .filteredOn(name -> name.startsWith("seal:"))
+        .containsExactly("seal:table=%d,commit=%d,alone".formatted(table().id(), first));
     assertThat(rig.visible().rows()).isEqualTo(5);
     assertThat(table().inbox().problem()).contains("The heap of worker-9 filled");
 
