@@ -206,7 +206,7 @@ public final class Suspects {
     public <T> CompletableFuture<T> during(Supplier<CompletableFuture<T>> start) {
       CompletableFuture<T> ended = null;
       try {
-        ended = start.get();
+        ended = step(start);
         var _ = ended.whenComplete((_, _) -> close());
         return ended;
       } finally {

@@ -13,7 +13,6 @@ import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -49,6 +48,11 @@ public record WorkerContext(
     CompletableFuture<?> warm(StoreApi.Warm segments);
   }
 
+  /** Work that is watched as far as it keeps to this pool, and to this context's fetches. */
+  public interface Routine<T> {
+    CompletableFuture<T> start(WorkerContext own, WorkerPool threads);
+  }
+
   public WorkerContext withJobsOn(WorkerPool pool, Capacity within) {
     return new WorkerContext(
         loop, random, metadata, session, objects, stores, prompt, tiers, pool, fetches, scratch,
@@ -57,16 +61,29 @@ public record WorkerContext(
 
   /** Has {@code task} do routine work on a pool, among the worker's {@link Suspects}. */
   public <T> CompletableFuture<T> watching(
-      WorkerPool pool,
-      Supplier<Stream<String>> names,
-      Function<WorkerPool, CompletableFuture<T>> task) {
+      WorkerPool pool, Supplier<Stream<String>> names, Routine<T> task) {
     Suspects.Work work = suspects.watchRoutine(names);
-    return work.during(() -> task.apply(pool.countingTowards(work)));
+    var own =
+        new WorkerContext(
+            loop,
+            random,
+            metadata,
+            session,
+            objects,
+            stores,
+            prompt,
+            tiers,
+            jobs,
+            fetches.countingTowards(work),
+            scratch,
+            capacity,
+            metrics,
+            suspects);
+    return work.during(() -> task.start(own, pool.countingTowards(work)));
   }
 
   /** As {@link #watching}, for a merge. Its segments are named singly, so that no others wait. */
-  public <T> CompletableFuture<T> merging(
-      WorkerPool pool, List<Entry> inputs, Function<WorkerPool, CompletableFuture<T>> task) {
+  public <T> CompletableFuture<T> merging(WorkerPool pool, List<Entry> inputs, Routine<T> task) {
     return watching(pool, () -> inputs.stream().map(WorkerContext::suspectName), task);
   }
 

@@ -291,7 +291,10 @@ public final class MergeScheduler {
         thinTasks.put(merge, task.plans().size());
       }
       loop.await(
-          context.merging(pool, inputs, threads -> merge.run(threads, () -> onWritten(merge))),
+          context.merging(
+              pool,
+              inputs,
+              (own, threads) -> merge.run(threads, own.fetches(), () -> onWritten(merge))),
           result -> {
             result
                 .contested()

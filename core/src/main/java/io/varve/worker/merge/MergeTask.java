@@ -86,9 +86,9 @@ final class MergeTask {
   }
 
   /** {@code whenWritten} runs on the loop, once the task only waits for stores and its commit. */
-  CompletableFuture<Result> run(WorkerPool pool, Runnable whenWritten) {
+  CompletableFuture<Result> run(WorkerPool pool, WorkerPool readers, Runnable whenWritten) {
     Rewriter rewriter = Rewriter.merging(context, pool, schema);
-    WorkerPool fetches = context.fetches().charging(context.metrics().mergeCpu());
+    WorkerPool fetches = readers.charging(context.metrics().mergeCpu());
     return new Passes(context, pool, fetches, schema.keyColumn(), takesNewRows())
         .run(
             new InputSplit(List.copyOf(inputs.values()), Slots.ALL),

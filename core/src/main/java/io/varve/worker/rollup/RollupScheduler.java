@@ -176,8 +176,8 @@ public final class RollupScheduler {
     return context.watching(
         pool,
         () -> Stream.of(suspectName(table, span)),
-        threads -> {
-          RollupBuild work = new RollupBuild(context, threads, table, build);
+        (own, threads) -> {
+          RollupBuild work = new RollupBuild(own, threads, table, build);
           running.put(job, work);
           return work.run();
         });

@@ -121,7 +121,7 @@ public final class SealScheduler {
         context.watching(
             pool,
             () -> suspects.namesOf(plan.appends, alone),
-            threads -> new SealTask(context, threads, prober, timeline, table, plan).run()),
+            (own, threads) -> new SealTask(own, threads, prober, timeline, table, plan).run()),
         outcome -> {
           if (outcome instanceof Outcome.Refused refused
               && refused.reason() != Outcome.Reason.CONFLICT) {

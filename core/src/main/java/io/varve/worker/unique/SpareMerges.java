@@ -86,7 +86,8 @@ final class SpareMerges {
         .loop()
         .await(
             context
-                .merging(pool, inputs, threads -> rewrite(threads, table, inputs, outputs))
+                .merging(
+                    pool, inputs, (own, threads) -> rewrite(own, threads, table, inputs, outputs))
                 .thenCompose(_ -> context.settle(command, Outcome.Done.class)),
             _ -> finish(tier, Duration.ofSeconds(1)),
             failure -> {
@@ -100,8 +101,12 @@ final class SpareMerges {
             });
   }
 
-  private CompletableFuture<?> rewrite(
-      WorkerPool pool, TableView table, List<Entry> inputs, List<StoredSegment> outputs) {
+  private static CompletableFuture<?> rewrite(
+      WorkerContext context,
+      WorkerPool pool,
+      TableView table,
+      List<Entry> inputs,
+      List<StoredSegment> outputs) {
     Rewriter rewriter = Rewriter.merging(context, pool, table.schema());
     Rewriter.Sink sink = segments -> CompletableFuture.completedFuture(outputs.addAll(segments));
     Passes.Step rewrite =
