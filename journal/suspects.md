@@ -40,10 +40,39 @@ A build without the charges of C26 and C27 ran with heaps of 512 MiB, once. A sc
 | An export | 3 | 2 | Failed, with the worker's name |
 | A record, and its replay | 3 | 1 | Rejected. The records around it were stored. |
 
+## Merges, seals, rollups, batches and parts
+
+The cluster hands these on too: a router gives a batch or a part to three nodes within milliseconds, and merges and seals pass from worker to worker and then to the stores. The code calls them *routine* work.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who is blamed if a merge ran beside a job? | The youngest, as among jobs. But merges begin every second, so one would always take a guilty job's blame. | Routine work counts only while no query, job or record is suspect. So those are treated exactly as before. |
+| What is a merge called? | Its bucket: one false blame would stop the newest hour's merges for 10 minutes. Its task: the next attempt has more inputs. | Each input has a name, and only those wait. |
+| Who stops it before the first node is back? | The router, as for queries. That would serve batches and parts, but no merge. | A node tells those that may take over under which work its heap is filling, and takes that back when the work ends. The dead cannot. Two such warnings bar the work. |
+| What does a blamed seal do? | Wait: an inbox is sealed in order, so one false blame would stop a table. | Its commits are sealed one at a time. Only a commit that fills a heap alone waits. |
+| What does a barred batch get? | 413 would say that it is not stored, while a node that warned may yet store it. | 503 after warnings, and 413 after a death. A stored batch is still answered as a duplicate. |
+
+A build with an endless allocation in each place ran with heaps of 512 MiB on a very busy machine, once each.
+
+| Work | Nodes of its role | Restarted | Deaths | End |
+| --- | --- | --- | --- | --- |
+| A batch, sent twice a second | 4 | No | 2 | 503 |
+| The same | 4 | Yes | 2 | 503, and then 413 |
+| A merge | 4 | No | 2 | 24 segments, after about 100 appends |
+| The same | 1 | Yes | 2, of which one was a store that stood in | 26 segments |
+| A seal | 4 | No | 2 | The seal waited. |
+| The same | 1 | Yes | 2 | The same |
+
+**The first trial of a merge failed,** and killed three workers of three. Only the merge's own pool was watched, but inputs are opened on the threads that fetch them. The unit tests had passed.
+
 ## Costs and gaps
 
 - Each step of a scan or job reads its thread's counter twice, and each record takes one more store to memory. A busy node wakes one more thread 100 times a second. None of this was timed.
 - Nothing tells who kept the memory. An innocent job or query that began just after the guilty one is blamed in its place, and the guilty one at the next death. If no growth was seen, all suspects are blamed.
 - A job that is submitted again has a new id, and is not blamed.
 - Jobs and records are blamed only when the node is back on its folder. A writer skips its warm-up for that.
-- One huge allocation can come before any look. Merges, seals, commits, HTTP batches and a router's own work are not watched.
+- One huge allocation can come before any look.
+- Blame lasts 10 minutes. A merge or a seal that still fills a heap then costs one or two more deaths each time.
+- Each worker keeps a connection to every worker and store, and each writer to every writer, so that a warning need not open one.
+- Routers are not watched: no node takes over their work, and much of it runs on virtual threads, whose allocations the JVM does not count.
+- Nor are a stream's commit, a writer's joining of scattered batches, or a store's loading of segments and layouts. Those are handed on.

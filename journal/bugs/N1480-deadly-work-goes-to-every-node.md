@@ -8,4 +8,7 @@
 
 **Tests.** `SuspectsTest`, `DeathNoteTest`, `SuspectQueriesTest`, `SuspectRecordsTest` and `LakeJobsTest.norOneThatIsBlamedForAWorkersDeath`.
 The whole path needs an uncharged allocation, so it was tried only on a patched build.
-Merges are not watched, and `MergesTest.aMergeCanBeBlamedForItsWorkersDeath` is marked.
+For routine work: `SuspicionTest`, `MergesTest.onlyTheSegmentsOfADeadlyMergeWait`, and the tests of blame in `SealSchedulerTest`, `StoredRollupsTest`, `AppenderTest` and `PartStagerTest`.
+The first of `MergesTest`'s, which was marked as a known bug, could never have passed: its merges took no time, so no look could find them.
+
+**Still open.** A stream's commit and a store's loading are not watched, and `SuspectRecordsTest.aCommitCanBeBlamedForItsWritersDeath` is marked.

@@ -3,9 +3,12 @@ package io.varve.writer.stream;
 import static io.varve.writer.stream.WriterRig.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Suspects;
 import io.varve.cluster.api.RejectedRecord;
+import io.varve.known.KnownBug;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +57,23 @@ final class SuspectRecordsTest {
     rig.loop.run(5_000);
 
     assertThat(rig.committed()).hasSize(9);
+  }
+
+  @Test
+  @KnownBug(id = "N1480", failsWith = "suspects while it committed")
+  void aCommitCanBeBlamedForItsWritersDeath() {
+    List<Suspects.Suspect> seen = new ArrayList<>();
+    Runnable usual = rig.meta.afterEach;
+    rig.meta.afterEach =
+        () -> {
+          seen.addAll(rig.suspects.sample());
+          usual.run();
+        };
+    rig.produce(0, 0, 10);
+    rig.loop.run(3_000);
+
+    assertThat(rig.committed()).hasSize(10);
+    assertThat(seen).as("suspects while it committed").isNotEmpty();
   }
 
   private void blame(long offset) {
