@@ -463,7 +463,7 @@ final class StoredRollupsTest {
     long begun = buildsBegun();
     rig.loop.run(60_000);
     assertThat(buildsBegun()).isEqualTo(begun);
-    rig.loop.run((int) Suspects.BLAMED_FOR.toMillis());
+    rig.loop.run(Suspects.BLAMED_FOR.toMillis());
     assertThat(buildsBegun()).isGreaterThan(begun);
   }
 

@@ -77,7 +77,7 @@ class MergesTest {
     rig.loop.run(5_000);
     assertThat(rig.entries()).hasSize(entries);
 
-    rig.loop.run((int) Suspects.BLAMED_FOR.toMillis() + 60_000);
+    rig.loop.run(Suspects.BLAMED_FOR.toMillis() + 60_000);
     assertThat(rig.entries()).hasSize(1);
     assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
     assertThat(rig.suspects()).allSatisfy(each -> assertThat(each.sample()).isEmpty());
