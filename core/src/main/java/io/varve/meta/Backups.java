@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,9 @@ final class Backups {
   private static final Duration CHECK_EVERY = Duration.ofSeconds(1);
   private static final Duration HOLDS_EVERY = Duration.ofSeconds(5);
 
+  /** They share most of their memory with the catalog, and less as they age. */
+  private static final int STATES_REMEMBERED = 4;
+
   private final Leader leader;
   private final StoredImages stored;
   private final Archive archive;
@@ -36,6 +40,7 @@ final class Backups {
   private final Duration every;
   private final long kept;
   private final Loop loop;
+  private volatile List<CatalogImage> states = List.of();
   private volatile long takenNanos;
   private volatile boolean knowsLatest;
 
@@ -61,6 +66,19 @@ final class Backups {
     scratch.toFile().delete(); // An earlier release may have been killed while it wrote one.
     loop.execute(() -> leader.repeat(loop, CHECK_EVERY, "back metadata up", this::takeIfDue));
     loop.execute(() -> leader.repeat(loop, HOLDS_EVERY, "keep a copy's files", this::pinHeld));
+    loop.execute(this::forgetUnlessLeading);
+  }
+
+  /** Those of the latest backups that this replica has taken since it leads, newest first. */
+  List<CatalogImage> states() {
+    return states;
+  }
+
+  private void forgetUnlessLeading() {
+    if (!leader.leads()) {
+      states = List.of();
+    }
+    loop.schedule(CHECK_EVERY, this::forgetUnlessLeading);
   }
 
   CompletableFuture<Long> takeNow() {
@@ -99,6 +117,10 @@ final class Backups {
     long request = ThreadLocalRandom.current().nextLong();
     prune(commit); // A run of failed uploads must not pile up pins.
     leader.submit(new Command.KeepBackup(request, commit, image.timeline().nextOrigin()));
+    // The rules before version 5 let go of a backed-up job's input.
+    if (image.protocol() >= 5) {
+      states = Stream.concat(Stream.of(image), states.stream()).limit(STATES_REMEMBERED).toList();
+    }
     stored.write(commit, image, scratch);
     takenNanos = loop.nanos();
     knowsLatest = true;
@@ -137,9 +159,9 @@ final class Backups {
       all.stream().filter(goes).filter(n -> !tryTo(() -> stored.delete(n))).forEach(undeleted::add);
       tryTo(() -> archive.deleteThrough(newest.getLast()));
     }
-    pinned.stream()
-        .filter(goes.and(n -> !undeleted.contains(n)))
-        .forEach(commit -> leader.submit(new Command.DropBackup(commit)));
+    List<Long> dropped = pinned.stream().filter(goes.and(n -> !undeleted.contains(n))).toList();
+    states = states.stream().filter(each -> !dropped.contains(each.timeline().commit())).toList();
+    dropped.forEach(commit -> leader.submit(new Command.DropBackup(commit)));
   }
 
   /** What cannot be deleted waits for the next backup, and must not prevent it. */

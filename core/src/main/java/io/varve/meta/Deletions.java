@@ -1,17 +1,20 @@
 package io.varve.meta;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.objects.ObjectStore;
 import io.varve.timeline.Condemned;
+import io.varve.timeline.catalog.NeededFile;
 import io.varve.timeline.command.Command;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the objects that the catalog has condemned. The catalog takes confirmations in order, so
+ * Deletes the objects that the catalog has condemned, and that have their {@link Clearance}. The catalog takes confirmations in order, so
  * one object that cannot be deleted stays unconfirmed with all later ones. Those are deleted all
  * the same, but erasures wait, since nobody knows whose rows it holds.
  */
@@ -24,10 +27,12 @@ final class Deletions {
 
   private final Leader leader;
   private final ObjectStore objects;
+  private final Clearance clearance;
   private final AtomicLong deleted = new AtomicLong();
   private volatile @Nullable Stuck stuck;
 
-  Deletions(Leader leader, ObjectStore objects) {
+  Deletions(Leader leader, ObjectStore objects, Clearance clearance) {
+    this.clearance = clearance;
     this.leader = leader;
     this.objects = objects;
   }
@@ -41,8 +46,15 @@ final class Deletions {
     Stuck now = stuck;
     return now == null || !now.alone() || !isOldest(now.file())
         ? null
-        : "An object that nothing needs cannot be deleted, so erasures do not complete. "
+        : "An object that the catalog has let go of cannot be deleted, so erasures do not complete. "
             + now.why().getMessage();
+  }
+
+  /** As {@link #run}, unless a large catalog was checked only just now. */
+  void runIfRested() {
+    if (clearance.hasRested()) {
+      run();
+    }
   }
 
   /** Fails unless everything that is condemned has gone. It blocks. */
@@ -108,10 +120,21 @@ final class Deletions {
   }
 
   private List<Optional<VarveException>> delete(List<Condemned> files) {
-    return files.stream().gather(Gatherers.mapConcurrent(PARALLEL_DELETES, this::delete)).toList();
+    Map<String, NeededFile> needed = clearance.neededOf(files);
+    return files.stream()
+        .gather(
+            Gatherers.mapConcurrent(PARALLEL_DELETES, file -> delete(file, needed.get(file.key()))))
+        .toList();
   }
 
-  private Optional<VarveException> delete(Condemned file) {
+  private Optional<VarveException> delete(Condemned file, @Nullable NeededFile need) {
+    if (need != null) {
+      return Optional.of(
+          new VarveException(
+              ErrorCode.INTERNAL,
+              "Object %s is kept, because it is still needed for %s. That is a bug: please report it"
+                  .formatted(file.key(), need.what())));
+    }
     try {
       objects.delete(file.key());
       deleted.incrementAndGet();

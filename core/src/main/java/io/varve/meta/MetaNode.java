@@ -91,7 +91,7 @@ public final class MetaNode implements RoleNode {
             positive(config, "meta.backupsKept", 2),
             backing);
     var disks = new NodeDisks(replicas.names(), replicas::call, node.rpc()::call);
-    Reaper reaper = new Reaper(leader, node.objects(), disks, reaping);
+    Reaper reaper = new Reaper(leader, node.objects(), backups, disks, reaping);
     node.rpcServer()
         .serve(
             ErasureApi.CLEAR,

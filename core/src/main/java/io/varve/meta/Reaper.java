@@ -55,12 +55,12 @@ final class Reaper {
   private long listAfterNanos;
   private boolean warnedOfUploads;
 
-  Reaper(Leader leader, ObjectStore objects, NodeDisks disks, Loop loop) {
+  Reaper(Leader leader, ObjectStore objects, Backups backups, NodeDisks disks, Loop loop) {
     this.disks = disks;
     this.leader = leader;
     this.objects = objects;
     this.loop = loop;
-    this.deletions = new Deletions(leader, objects);
+    this.deletions = new Deletions(leader, objects, new Clearance(leader::image, backups::states, loop));
     this.unfinished = new UnfinishedUploads(objects, loop);
     this.unaccounted = new Unaccounted(objects, leader::image);
     this.listAfterNanos = loop.nanos();
@@ -87,7 +87,7 @@ final class Reaper {
       condemnOrphans(unaccounted.inTurn(turn++), ORPHAN_AGE);
       abortAbandonedUploads();
     }
-    deletions.run();
+    deletions.runIfRested();
     finishErasures();
   }
 
@@ -100,7 +100,6 @@ final class Reaper {
       awaitedDisks = null;
     }
     if (sweep != null && sweep.advance()) {
-      deletions.run();
       for (Job erasure : due) {
         if (sweep.serves(erasure)
             && clearDisks(erasure)
@@ -121,6 +120,7 @@ final class Reaper {
     private final Set<String> uploads = new HashSet<>(unfinished.abortSeenFor(PATIENCE_OF_ERASURE));
     private @Nullable List<String> orphans;
     private long listedNanos;
+    private boolean done;
 
     Sweep(List<Job> due) {
       erasures = due.stream().map(Job::id).toList();
@@ -132,6 +132,14 @@ final class Reaper {
 
     /** True once nothing is left. */
     boolean advance() {
+      if (!done && hasSettledAll()) {
+        deletions.run();
+        done = true;
+      }
+      return done;
+    }
+
+    private boolean hasSettledAll() {
       if (!uploads.isEmpty()) {
         uploads.retainAll(unfinished.abortSeenFor(PATIENCE_OF_ERASURE));
         return false;

@@ -16,6 +16,7 @@ import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.catalog.FileAudit;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.nio.channels.FileChannel;
@@ -156,6 +157,28 @@ final class ReaperTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void aNeededObjectStaysThoughTheCountsHaveMissedIt(boolean onlyABackupNeedsIt) {
+    long job = submitErasure();
+    String request = ObjectKeys.of(session, 0);
+    String orphan = ObjectKeys.of(session, 1);
+    objects.put(orphan, new byte[1]);
+    leader = new StoredLeader(objects, time, FileAudit.uncounted(leader.kill(), request), dir, 2);
+    if (onlyABackupNeedsIt) {
+      leader.backUp();
+      done(new Command.CancelJob(job));
+    }
+    done(new Command.CondemnOrphans(List.of(request, orphan)));
+    time.run(20_000);
+
+    assertThat(objects.list(ObjectKeys.PREFIX)).extracting("key").containsExactly(request);
+    assertThat(leader.reaper.problem()).contains(request, "the request of job " + job);
+
+    leader.submit(new Command.CancelJob(job));
+    runUntil(() -> !objects.has(request) && leader.reaper.problem() == null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void anErasureOutlastsWhatTheStoredLogQuotes(boolean marksComeAgain) {
     String value = "zed@example.org";
     var quoting = new JobSpec("t", Interval.ALL, value, null);
@@ -216,6 +239,12 @@ final class ReaperTest {
   }
 
   private long erase() {
+    long job = submitErasure();
+    leader.submit(new Command.CommitReplace(done(new Command.ClaimJob(4, job, session)), null));
+    return job;
+  }
+
+  private long submitErasure() {
     var request = new FileRef(ObjectKeys.of(session, 0), 0, 1);
     objects.put(request.key(), new byte[1]);
     var spec =
@@ -230,9 +259,7 @@ final class ReaperTest {
             "DELETE FROM t",
             null,
             null);
-    long job = done(new Command.SubmitJob(3, spec));
-    leader.submit(new Command.CommitReplace(done(new Command.ClaimJob(4, job, session)), null));
-    return job;
+    return done(new Command.SubmitJob(3, spec));
   }
 
   private boolean isComplete(long erasure) {

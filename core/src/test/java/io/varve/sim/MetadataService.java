@@ -17,6 +17,7 @@ import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.FileAudit;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.io.ByteArrayInputStream;
@@ -40,6 +41,9 @@ final class MetadataService {
   static final String NAME = "meta";
 
   private static final int TICK_MILLIS = 250;
+
+  /** One seed in so many has a {@link FileAudit}, which doubles the catalog's work. */
+  private static final int AUDITED_SHARE = Integer.getInteger("sim.auditedShare", 7);
 
   /** The table has few rows, but stands for a large one. Only scripts and seeds narrow it. */
   private static final int NEVER_NARROWED = Integer.MAX_VALUE;
@@ -78,6 +82,7 @@ final class MetadataService {
   private final LogChecks checks;
   private final boolean serializes;
   private final CutKeeper cuts;
+  private final FileAudit files;
   private final List<Proposal> waiting = new ArrayList<>();
   private final List<Poll> polls = new ArrayList<>();
   private final List<Delta> history = new ArrayList<>();
@@ -95,6 +100,7 @@ final class MetadataService {
     this.objects = objects;
     this.checks = checks;
     this.serializes = serializes;
+    files = new FileAudit(what -> host.world.broken(Promise.NEEDED_FILES_ARE_KEPT, what));
     host.afterMillis(TICK_MILLIS, this::tick);
     CommandSink sink =
         command -> quorum() ? submit(command) : CompletableFuture.failedFuture(noQuorum());
@@ -238,8 +244,12 @@ final class MetadataService {
   /** Appends one entry to the log, at once. */
   List<Outcome> apply(List<Command> commands) {
     host.skewMillis += racingMillis;
-    Catalog.Applied applied = catalog.apply(host.wallMillis(), commands);
+    long wallMillis = host.wallMillis();
+    Catalog.Applied applied = catalog.apply(wallMillis, commands);
     checks.applied(commands.stream().map(Command::bare).toList(), applied, host.wallMillis());
+    if (world.seed % AUDITED_SHARE == 0) {
+      files.applied(wallMillis, commands, catalog.image());
+    }
     history.add(recoded(applied.delta(), Delta.class));
     Timeline next = applied.timeline().outline();
     if (!Delta.between(outline, next).changesNothing()) {

@@ -15,10 +15,16 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,43 +42,51 @@ public record NeededFile(
 
   /** What queries on a timeline read. */
   public static List<NeededFile> in(Timeline timeline) {
-    return in("", timeline);
+    return listOf(walk -> walk.timeline("", timeline));
   }
 
   /** All that outlives a restore: tables, snapshots, history, rejected records and jobs. */
   public static List<NeededFile> in(CatalogImage image) {
-    State state = image.thaw();
-    List<NeededFile> files = new ArrayList<>(in(image.timeline()));
-    state.snapshots.forEach(snapshot ->
-        files.addAll(
-            in(
-                "snapshot " + snapshot.name() + " of ",
-                Objects.requireNonNull(state.named.find(snapshot.commit())))));
-    state.histories.forEach(
-        history -> history.revisions().forEach(revision -> files.addAll(in(history, revision))));
-    state.tables.forEach(table -> files.addAll(inInboxOf(table)));
-    for (TableHistory history : state.histories) {
-      if (history.dropped() != null) {
-        files.addAll(inInboxOf(history.dropped().table()));
-      }
+    return listOf(walk -> walk.state(image));
+  }
+
+  /** What running replaces read, and have staged. */
+  public static List<NeededFile> byLocksIn(CatalogImage image) {
+    return listOf(walk -> walk.locks(image));
+  }
+
+  /** What undoing a commit of a table would bring back. Empty if there is no such commit. */
+  public static List<NeededFile> byUndoIn(CatalogImage image, String table, long commit) {
+    return listOf(walk -> walk.undo(image, table, commit));
+  }
+
+  /**
+   * Those of some objects that a running cluster or one of its backups needs, by their keys. It
+   * holds no list of all files, and goes only once through a bucket that several states share.
+   */
+  public static Map<String, NeededFile> among(
+      Set<String> keys, CatalogImage running, List<CatalogImage> backups) {
+    Map<String, NeededFile> found = new TreeMap<>();
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    Consumer<NeededFile> note =
+        each -> {
+          if (keys.contains(each.file.key())) {
+            found.putIfAbsent(each.file.key(), each);
+          }
+        };
+    Walk walk = new Walk(note, seen::add);
+    walk.state(running);
+    walk.locks(running);
+    for (CatalogImage backup : backups) {
+      String whole = "the backup of commit " + backup.timeline().commit();
+      new Walk(each -> note.accept(each.within(whole)), seen::add).state(backup);
     }
-    for (RejectBook book : state.rejectBooks) {
-      String what = "rejected records of stream " + book.stream() + " of " + book.table();
-      book.files().forEach(kept -> files.add(new NeededFile(what, kept.file(), null)));
-    }
-    for (Job job : state.jobs) {
-      FileRef request = job.spec().request();
-      if (request != null && !job.finished()) {
-        files.add(new NeededFile("the request of job " + job.id(), request, null));
-      }
-    }
-    for (ReplaceLock lock : state.locks) {
-      Job job = state.jobs.find(lock.job());
-      if (job != null && rereadsItsInput(job.spec())) {
-        files.addAll(readAgainBy(job, image.input(lock.id())));
-      }
-    }
-    return files;
+    return found;
+  }
+
+  /** The same file, as part of something else. */
+  public NeededFile within(String whole) {
+    return new NeededFile(whole + ": " + what, file, segment, derived);
   }
 
   /**
@@ -89,105 +103,136 @@ public record NeededFile(
     return job.keepsCut() && !readsOnlyItsHours;
   }
 
-  private static List<NeededFile> readAgainBy(Job job, Timeline input) {
+  private static List<NeededFile> listOf(Consumer<Walk> part) {
     List<NeededFile> files = new ArrayList<>();
-    for (TableView table : input.tables()) {
-      if (job.spec().mayRead(table.name())) {
-        Interval renewed =
-            table.name().equals(job.spec().table()) ? job.spec().locked() : Interval.NONE;
-        List<Bucket> read =
-            table.buckets().stream().filter(each -> !renewed.contains(each.start())).toList();
-        files.addAll(in("the input of job " + job.id() + " in " + table.name(), read));
-      }
-    }
+    part.accept(new Walk(files::add, _ -> true));
     return files;
   }
 
-  /** What running replaces read, and have staged. */
-  public static List<NeededFile> byLocksIn(CatalogImage image) {
-    List<NeededFile> files = new ArrayList<>();
-    image
-        .timeline()
-        .locks()
-        .forEach(lock -> {
-          String whose = "replace " + lock.id() + " of ";
-          files.addAll(in(whose, image.input(lock.id())));
-          files.addAll(in(whose + lock.table(), lock.staged()));
-        });
-    return files;
-  }
-
-  /** What undoing a commit of a table would bring back. Empty if there is no such commit. */
-  public static List<NeededFile> byUndoIn(CatalogImage image, String table, long commit) {
-    for (TableHistory history : image.thaw().histories) {
-      TableHistory.Revision revision = history.revisionIndex().find(commit);
-      if (revision != null && history.name().equals(table)) {
-        Inbox inbox =
-            Optional.ofNullable(image.timeline().table(table))
-                .filter(now -> now.id() == history.table())
-                .map(TableView::inbox)
-                .orElse(Inbox.NONE);
-        List<Bucket> spares =
-            revision.before().stream()
-                .map(bucket -> inbox.sparesOf(bucket.start()))
-                .map(all -> all.withEntries(all.committedAfter(revision.cut()), List.of()))
-                .toList();
-        return Stream.concat(
-                in(history, revision).stream(), in("spare rows of " + table, spares).stream())
-            .toList();
+  /**
+   * The one place that says which files a state needs.
+   *
+   * @param enters whether to go through a bucket's entries, or a rollup
+   */
+  private record Walk(Consumer<NeededFile> each, Predicate<Object> enters) {
+    void state(CatalogImage image) {
+      State state = image.thaw();
+      timeline("", image.timeline());
+      state.snapshots.forEach(snapshot ->
+          timeline(
+              "snapshot " + snapshot.name() + " of ",
+              Objects.requireNonNull(state.named.find(snapshot.commit()))));
+      state.histories.forEach(
+          history -> history.revisions().forEach(revision -> revision(history, revision)));
+      state.tables.forEach(this::inbox);
+      for (TableHistory history : state.histories) {
+        if (history.dropped() != null) {
+          inbox(history.dropped().table());
+        }
+      }
+      for (RejectBook book : state.rejectBooks) {
+        String what = "rejected records of stream " + book.stream() + " of " + book.table();
+        book.files().forEach(kept -> each.accept(new NeededFile(what, kept.file(), null)));
+      }
+      for (Job job : state.jobs) {
+        FileRef request = job.spec().request();
+        if (request != null && !job.finished()) {
+          each.accept(new NeededFile("the request of job " + job.id(), request, null));
+        }
+      }
+      for (ReplaceLock lock : state.locks) {
+        Job job = state.jobs.find(lock.job());
+        if (job != null && rereadsItsInput(job.spec())) {
+          readAgainBy(job, image.input(lock.id()));
+        }
       }
     }
-    return List.of();
-  }
 
-  private static List<NeededFile> inInboxOf(TableView table) {
-    String what = "unsealed or spare rows of " + table.name();
-    List<NeededFile> files = new ArrayList<>();
-    for (Entry entry : table.inbox().entries()) {
-      files.add(new NeededFile(what, entry.stored().file(), entry.stored().summary()));
-    }
-    for (Inbox.Append append : table.inbox().appends()) {
-      RejectFile rest = append.replay() == null ? null : append.replay().rest();
-      if (rest != null) {
-        files.add(
-            new NeededFile("records that a replay leaves to " + table.name(), rest.file(), null));
+    private void readAgainBy(Job job, Timeline input) {
+      for (TableView table : input.tables()) {
+        if (job.spec().mayRead(table.name())) {
+          Interval renewed =
+              table.name().equals(job.spec().table()) ? job.spec().locked() : Interval.NONE;
+          List<Bucket> read =
+              table.buckets().stream().filter(bucket -> !renewed.contains(bucket.start())).toList();
+          buckets("the input of job " + job.id() + " in " + table.name(), read);
+        }
       }
     }
-    return files;
-  }
 
-  /** The same file, as part of something else. */
-  public NeededFile within(String whole) {
-    return new NeededFile(whole + ": " + what, file, segment, derived);
-  }
-
-  private static List<NeededFile> in(TableHistory history, TableHistory.Revision revision) {
-    return in(
-        "the undo of commit " + revision.commit() + " of " + history.name(), revision.before());
-  }
-
-  private static List<NeededFile> in(String whose, Timeline timeline) {
-    return timeline.tables().stream()
-        .flatMap(table ->
-            Stream.concat(
-                in(whose + table.name(), table.buckets()).stream(),
-                table.rollups().built().stream().flatMap(each -> in(whose + table.name(), each))))
-        .toList();
-  }
-
-  private static Stream<NeededFile> in(String whose, StoredRollup rollup) {
-    String what = "the rollup of " + whose + " in " + rollup.span();
-    return rollup.files().map(each -> new NeededFile(what, each.file(), each.summary(), true));
-  }
-
-  private static List<NeededFile> in(String whose, List<Bucket> buckets) {
-    List<NeededFile> files = new ArrayList<>();
-    for (Bucket bucket : buckets) {
-      String what = whose + " at " + Instant.ofEpochMilli(bucket.start());
-      for (Entry entry : bucket.committed()) {
-        files.add(new NeededFile(what, entry.stored().file(), entry.stored().summary()));
+    void locks(CatalogImage image) {
+      for (ReplaceLock lock : image.timeline().locks()) {
+        String whose = "replace " + lock.id() + " of ";
+        timeline(whose, image.input(lock.id()));
+        buckets(whose + lock.table(), lock.staged());
       }
     }
-    return files;
+
+    void undo(CatalogImage image, String table, long commit) {
+      for (TableHistory history : image.thaw().histories) {
+        TableHistory.Revision revision = history.revisionIndex().find(commit);
+        if (revision != null && history.name().equals(table)) {
+          Inbox inbox =
+              Optional.ofNullable(image.timeline().table(table))
+                  .filter(now -> now.id() == history.table())
+                  .map(TableView::inbox)
+                  .orElse(Inbox.NONE);
+          List<Bucket> spares =
+              revision.before().stream()
+                  .map(bucket -> inbox.sparesOf(bucket.start()))
+                  .map(all -> all.withEntries(all.committedAfter(revision.cut()), List.of()))
+                  .toList();
+          revision(history, revision);
+          buckets("spare rows of " + table, spares);
+          return;
+        }
+      }
+    }
+
+    private void inbox(TableView table) {
+      entries("unsealed or spare rows of " + table.name(), table.inbox().entries());
+      for (Inbox.Append append : table.inbox().appends()) {
+        RejectFile rest = append.replay() == null ? null : append.replay().rest();
+        if (rest != null) {
+          each.accept(
+              new NeededFile("records that a replay leaves to " + table.name(), rest.file(), null));
+        }
+      }
+    }
+
+    private void revision(TableHistory history, TableHistory.Revision revision) {
+      buckets(
+          "the undo of commit " + revision.commit() + " of " + history.name(), revision.before());
+    }
+
+    void timeline(String whose, Timeline timeline) {
+      for (TableView table : timeline.tables()) {
+        buckets(whose + table.name(), table.buckets());
+        table.rollups().built().forEach(rollup -> rollup(whose + table.name(), rollup));
+      }
+    }
+
+    private void rollup(String whose, StoredRollup rollup) {
+      if (enters.test(rollup)) {
+        String what = "the rollup of " + whose + " in " + rollup.span();
+        rollup
+            .files()
+            .forEach(file -> each.accept(new NeededFile(what, file.file(), file.summary(), true)));
+      }
+    }
+
+    private void buckets(String whose, List<Bucket> buckets) {
+      for (Bucket bucket : buckets) {
+        if (enters.test(bucket.committed())) {
+          entries(whose + " at " + Instant.ofEpochMilli(bucket.start()), bucket.committed());
+        }
+      }
+    }
+
+    private void entries(String what, List<Entry> entries) {
+      for (Entry entry : entries) {
+        each.accept(new NeededFile(what, entry.stored().file(), entry.stored().summary()));
+      }
+    }
   }
 }

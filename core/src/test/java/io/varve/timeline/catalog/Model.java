@@ -34,6 +34,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 
 /**
  * Random commands against a catalog, beside a model that knows only rows, and the bucket of each.
@@ -75,7 +76,12 @@ final class Model {
     world.startStream(PARTITIONS);
     IntStream.range(0, PARTITIONS).forEach(partition -> offsets.put(partition, 0L));
     twin = new Catalog(world.catalog.image());
-    world.observer = this::observe;
+    FileAudit files = new FileAudit(Assertions::fail);
+    world.observer =
+        (command, applied) -> {
+          observe(command, applied);
+          files.applied(world.wall, List.of(command), world.catalog.image());
+        };
     followTasks();
   }
 
