@@ -50,7 +50,7 @@ public record NeededFile(
     return listOf(walk -> walk.state(image));
   }
 
-  /** What running replaces read, and have staged. */
+  /** What running replaces read, and what they and the builds of rollups have staged. */
   public static List<NeededFile> byLocksIn(CatalogImage image) {
     return listOf(walk -> walk.locks(image));
   }
@@ -166,6 +166,13 @@ public record NeededFile(
         timeline(whose, image.input(lock.id()));
         buckets(whose + lock.table(), lock.staged());
       }
+      State state = image.thaw();
+      for (CarryBook book : state.carryBooks) {
+        entries(
+            "rows that replace " + book.lock() + " has checked for repeats",
+            book.changes().stream().flatMap(CarryBook.Change::held).toList());
+      }
+      state.stagedRollups.forEach(rollup -> rollup("the build of commit " + rollup.cut(), rollup));
     }
 
     void undo(CatalogImage image, String table, long commit) {

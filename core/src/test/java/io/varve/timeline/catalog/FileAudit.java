@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import io.varve.timeline.ObjectKeys;
-import io.varve.timeline.StoredRollup;
 import io.varve.timeline.command.Command;
 import java.util.HashSet;
 import java.util.List;
@@ -75,11 +74,6 @@ public final class FileAudit {
     state.files.hidden.stream()
         .flatMap(hidden -> hidden.uses().stream())
         .forEach(use -> unexplained.remove(ObjectKeys.of(use.session(), use.number())));
-    // What a worker has staged goes with its session, so no restore needs it.
-    state.tables.stream()
-        .flatMap(table -> table.rollups().builds().stream())
-        .flatMap(StoredRollup::files)
-        .forEach(each -> unexplained.remove(each.file().key()));
     if (!unexplained.isEmpty()) {
       broken.accept(unexplained + " are counted at commit " + state.commit + ", but not needed");
     }
