@@ -27,8 +27,16 @@ At first, rows that were set aside and then lost were taken back like any append
 We had foreseen the first, and wrongly accepted it as a double fault. Now the bucket stays closed until the file is back, or a user resets every partition.
 The same tester lost 60 hours' files, which were found one at a time and stopped the table for 34 s. Once a second loss shows, the worker now asks storage for each of the seal's files, and the stop was 3 s.
 
-**Cost.** While rows are set aside, an external replace of a bucket with newer rows is refused. Streams still wait once 4 million rows are set aside, and `InboxRulesTest.aStreamGoesOnHoweverManyRowsAreSetAside` is marked. Repeats among such rows count for one of the table's streams, whichever read them.
+**The second fix.** At first a bucket's rows were one append, which one seal had to take, so streams waited once 4 million were set aside. For a busy hour that took seconds.
+They now lie in parts that each fit a seal. Each part keeps the offsets at which it began, so the positions are true again after each.
+Sealing only the first entries of one append was simpler. But the bucket would then have had rows beyond the positions, and after a second loss no replace could have mended it.
+A seal names its part by an id, or a rival sealer could have taken the next part unchecked. Parts take turns with new rows, or catching up would stop the table in its turn.
+
+Rejected records were a second way to stop: their files were not merged while they were held back, and 6,000 stall a stream. Writers now merge those too, apart from the listed ones.
+
+**Cost.** The catalog keeps at most 10,000 parts, which is 15 to 30 billion rows of eight columns. A pushed batch with rows of a bucket that is catching up waits for it, with all behind it.
+While rows are set aside, an external replace of a bucket with newer rows is refused. Repeats among such rows count for one of the table's streams, whichever read them.
 All of this needs the upgrade to be finalized.
 
-**Tests.** `UniqueTablesTest.aLostFileHoldsUpOnlyItsOwnHour` and `aStreamSetsAsideTheRowsOfAnHourThatHasLostAFile`, and three in `InboxRulesTest`. The simulation's seeds from 15 × 2^47 hide sealed files from seals,
+**Tests.** `UniqueTablesTest.aLostFileHoldsUpOnlyItsOwnHour` and `aStreamSetsAsideTheRowsOfAnHourThatHasLostAFile`, `SetAsideTest`, and six in `InboxRulesTest`. The simulation's seeds from 15 × 2^47 hide sealed files from seals,
 beside resets, lost inbox files and locks. Its queries and jobs still see those files, and it no longer loses files that are set aside, since its ledger cannot tell which rows each holds. `BrokenWorkerRulesTest` takes out the holding back of offsets and the refusal of locks, and a seed fails for each.

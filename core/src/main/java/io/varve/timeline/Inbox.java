@@ -45,7 +45,7 @@ public record Inbox(
       new Inbox(List.of(), List.of(), List.of(), 0, Map.of(), null, null, null, 0);
 
   /**
-   * One batch, one commit of a stream's task, or a bucket's rows that are set aside. It has at
+   * One batch, one commit of a stream's task, or a part of the rows that a bucket has set aside. It has at
    * least one entry.
    */
   public record Append(
@@ -71,6 +71,11 @@ public record Inbox(
     /** Its key in the inbox. */
     public long place() {
       return aside == null ? firstOrigin() : Long.MIN_VALUE + aside.id;
+    }
+
+    /** Call it only on rows that are set aside. */
+    public Aside mark() {
+      return Objects.requireNonNull(aside);
     }
 
     public long firstOrigin() {
@@ -122,11 +127,9 @@ public record Inbox(
     return appends.stream().takeWhile(append -> append.aside != null).toList();
   }
 
-  public @Nullable Append asideOf(long bucket) {
-    return asides().stream()
-        .filter(append -> Objects.requireNonNull(append.aside).bucket == bucket)
-        .findFirst()
-        .orElse(null);
+  /** The parts that a bucket has set aside. Seals take the first, and add only to the last. */
+  public List<Append> asidesOf(long bucket) {
+    return asides().stream().filter(append -> append.mark().bucket == bucket).toList();
   }
 
   /** The appends that are not set aside. */

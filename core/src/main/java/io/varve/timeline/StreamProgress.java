@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeated how many of its rows lost to others in a unique table
  * @param formerSources those of the rejected records, oldest first
  * @param commit at which all this held, or 0 from release 0.4.0
+ * @param heldFiles of rejected records that are not listed only because earlier rows are set aside
  */
 public record StreamProgress(
     Map<Integer, Long> committed,
@@ -26,9 +27,11 @@ public record StreamProgress(
     List<Refill> refills,
     long repeated,
     List<FormerSource> formerSources,
-    long commit) {
+    long commit,
+    List<RejectFile> heldFiles) {
   public StreamProgress {
     formerSources = Objects.requireNonNullElse(formerSources, List.of());
+    heldFiles = Objects.requireNonNullElse(heldFiles, List.of());
   }
 
   /** Whether some partition is to go on from an end of its log that no writer has found yet. */
@@ -57,6 +60,6 @@ public record StreamProgress(
     Map<Integer, Long> shown = new TreeMap<>(committed);
     shown.replaceAll((partition, offset) -> Math.min(offset, sealed.getOrDefault(partition, 0L)));
     return new StreamProgress(
-        shown, rejected, filtered, rejectedFiles, refills, repeated, formerSources, commit);
+        shown, rejected, filtered, rejectedFiles, refills, repeated, formerSources, commit, heldFiles);
   }
 }

@@ -12,11 +12,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -78,8 +76,8 @@ final class Repeats {
   private final List<Copy> copies = new ArrayList<>();
   private final Deque<Copy> inbox = new ArrayDeque<>();
 
-  /** By bucket, in the order in which they were closed. */
-  private final SequencedMap<Long, List<Copy>> asides = new LinkedHashMap<>();
+  /** Each bucket's parts, oldest first. */
+  private final Map<Long, Deque<List<Copy>>> asides = new HashMap<>();
 
   /** From each commit on, whether any rows were set aside. */
   private final NavigableMap<Long, Boolean> anyAside = new TreeMap<>(Map.of(0L, false));
@@ -141,21 +139,25 @@ final class Repeats {
 
   void seal(long commit, Command.Seal seal) {
     world.count("seals");
-    for (long bucket : requireNonNullElse(seal.reopened(), List.<Long>of())) {
-      world.count("buckets that opened again");
-      requireNonNull(asides.remove(bucket)).forEach(copy -> seal(commit, copy));
+    for (var reopened : requireNonNullElse(seal.reopened(), List.<Command.Reopened>of())) {
+      Deque<List<Copy>> parts = requireNonNull(asides.get(reopened.bucket()));
+      parts.removeFirst().forEach(copy -> seal(commit, copy));
+      world.count(parts.isEmpty() ? "buckets that opened again" : "parts sealed before others");
+      asides.values().removeIf(Deque::isEmpty);
     }
     for (Command.Closed closed : requireNonNullElse(seal.closed(), List.<Command.Closed>of())) {
       world.count(closed.merged() > 0 ? "merges of rows set aside" : "seals that set rows aside");
-      asides.putIfAbsent(closed.bucket(), new ArrayList<>());
+      if (closed.part() == 0) {
+        asides.computeIfAbsent(closed.bucket(), _ -> new ArrayDeque<>()).add(new ArrayList<>());
+      }
     }
     while (seal.reopened() == null
         && !inbox.isEmpty()
         && inbox.getFirst().pushedAt <= seal.through()) {
       Copy copy = inbox.removeFirst();
-      List<Copy> aside = asides.get(Math.floorDiv(copy.row.time, Table.HOUR) * Table.HOUR);
+      Deque<List<Copy>> aside = asides.get(Math.floorDiv(copy.row.time, Table.HOUR) * Table.HOUR);
       if (aside != null) {
-        aside.add(copy);
+        aside.getLast().add(copy);
       } else {
         seal(commit, copy);
         if (!asides.isEmpty()) {

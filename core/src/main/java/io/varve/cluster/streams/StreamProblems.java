@@ -93,8 +93,8 @@ public final class StreamProblems {
     }
     Inbox.Aside first = Objects.requireNonNull(asides.getFirst().aside());
     return ("New rows of %s can't be checked for repeats, because object %s is missing or damaged."
-            + " Put that back, or replace the bucket with \"caughtUp\": false. Until then the"
-            + " committed offsets stand still, and rows are set aside: %d so far.")
+            + " Put that back, or replace the bucket with \"caughtUp\": false. The committed"
+            + " offsets wait for the rows that are set aside: %d so far.")
         .formatted(
             Instant.ofEpochMilli(first.bucket()),
             first.object(),

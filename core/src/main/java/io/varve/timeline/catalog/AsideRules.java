@@ -11,25 +11,21 @@ import io.varve.timeline.command.Command;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Streams' rows of a bucket that has lost a file stay in the inbox, while seals go on without them.
- * They count as unread, so users get the offsets from before the first of them.
+ * They count as unread, so users get the offsets from before the first of them. They lie in parts
+ * that each fit a seal, and the offsets move on as each part is sealed.
  */
 record AsideRules(State state, FileRules files) {
   private static final Rewind NOTHING = new Rewind(Long.MAX_VALUE, List.of(), List.of());
 
-  /** A bucket's rows that are set aside, which must be as a seal has read them. */
-  static Inbox.Append unchanged(TableView table, long bucket, long since) {
-    Inbox.Append aside = table.inbox().asideOf(bucket);
-    if (aside == null || Objects.requireNonNull(aside.aside()).changedIn() > since) {
-      throw Refusal.conflict("Other rows are set aside than at commit " + since);
-    }
-    return aside;
+  /** The part that a seal takes, which must be as the seal has read it. */
+  static Inbox.Append reopened(TableView table, Command.Reopened reopened, long probedAt) {
+    return firstOf(table.inbox().asidesOf(reopened.bucket()), reopened.part(), probedAt);
   }
 
   /** The entries that a seal has merged with a closed bucket's new rows. */
@@ -37,8 +33,21 @@ record AsideRules(State state, FileRules files) {
     if (closed.merged() == 0) {
       return List.of();
     }
-    List<Entry> all = unchanged(table, closed.bucket(), probedAt).entries();
+    List<Entry> all = extended(table, closed, probedAt).entries();
     return all.subList(all.size() - closed.merged(), all.size());
+  }
+
+  private static Inbox.Append extended(TableView table, Command.Closed closed, long readAt) {
+    return firstOf(table.inbox().asidesOf(closed.bucket()).reversed(), closed.part(), readAt);
+  }
+
+  private static Inbox.Append firstOf(List<Inbox.Append> parts, long id, long readAt) {
+    if (parts.isEmpty()
+        || parts.getFirst().mark().id() != id
+        || parts.getFirst().mark().changedIn() > readAt) {
+      throw Refusal.conflict("Other rows are set aside than the seal has read");
+    }
+    return parts.getFirst();
   }
 
   /** Keeps the rows that some appends, which are being sealed, have in a closed bucket. */
@@ -52,8 +61,10 @@ record AsideRules(State state, FileRules files) {
             each -> BucketEditor.bucketOf(table.schema(), each.stored()) == closed.bucket())) {
       throw Refusal.invalid("Only streams' rows can be set aside");
     }
-    Inbox.Append old = table.inbox().asideOf(closed.bucket());
-    if (old == null) {
+    Inbox.Append old;
+    if (closed.part() != 0) {
+      old = extended(table, closed, state.commit);
+    } else {
       Inbox.Append first =
           appends.stream().filter(append -> append.read() != null).findFirst().orElseThrow();
       var aside = new Inbox.Aside(state.nextId++, closed.bucket(), state.commit, "", 0, null);
@@ -64,7 +75,7 @@ record AsideRules(State state, FileRules files) {
     files.hideUnseen(merged);
     merged.clear();
     rows.forEach(segment -> entries.add(new InboxRules(state, files).take(segment, 0)));
-    Inbox.Aside mark = Objects.requireNonNull(old.aside());
+    Inbox.Aside mark = old.mark();
     Inbox.Loss loss = mark.loss();
     boolean stillLost =
         loss != null && entries.stream().map(Entry::origin).anyMatch(loss.origins()::contains);
@@ -79,7 +90,7 @@ record AsideRules(State state, FileRules files) {
    * from other buckets meanwhile, so a user must ask for that.
    */
   void noteLoss(String name, Inbox.Append aside, Entry lost) {
-    Inbox.Aside mark = Objects.requireNonNull(aside.aside());
+    Inbox.Aside mark = aside.mark();
     Set<Long> origins = new TreeSet<>(mark.loss() == null ? List.of() : mark.loss().origins());
     if (origins.add(lost.origin())) {
       List<String> partitions =
@@ -102,7 +113,7 @@ record AsideRules(State state, FileRules files) {
   void noteReset(String name, String topicId, Set<Integer> partitions) {
     TableView table = state.table(name);
     for (Inbox.Append each : table.inbox().asides()) {
-      Inbox.Aside mark = Objects.requireNonNull(each.aside());
+      Inbox.Aside mark = each.mark();
       Inbox.Loss loss = mark.loss();
       if (loss == null) {
         continue;
@@ -132,7 +143,7 @@ record AsideRules(State state, FileRules files) {
     }
     files.hideUnseen(
         aside.entries().stream().filter(each -> origins.contains(each.origin())).toList());
-    Inbox.Aside mark = Objects.requireNonNull(aside.aside());
+    Inbox.Aside mark = aside.mark();
     put(name, aside.settingAside(kept, mark.with(mark.object(), state.commit, null)));
   }
 
@@ -160,11 +171,11 @@ record AsideRules(State state, FileRules files) {
     if (asides.isEmpty()) {
       return null;
     }
-    Inbox.Aside first = Objects.requireNonNull(asides.getFirst().aside());
+    Inbox.Aside first = asides.getFirst().mark();
     for (Bucket bucket : table.buckets(interval)) {
-      Inbox.Append own = table.inbox().asideOf(bucket.start());
+      List<Inbox.Append> own = table.inbox().asidesOf(bucket.start());
       boolean closedSince =
-          own != null && Objects.requireNonNull(own.aside()).since() == first.since();
+          !own.isEmpty() && own.getFirst().mark().since() == first.since();
       if (!closedSince && !bucket.committedAfter(first.since() - 1).isEmpty()) {
         return "The streams' positions are held back by the rows that are set aside in %s, and %s has newer rows. Mend the first of these buckets by itself, and then take this lock"
             .formatted(Instant.ofEpochMilli(first.bucket()), Instant.ofEpochMilli(bucket.start()));

@@ -208,7 +208,8 @@ public final class CatalogImage {
         RejectRules.refills(state, rejects),
         state.table(table).inbox().repeatedOf(name),
         new FormerSourceRules(state).of(rejects),
-        timeline.commit());
+        timeline.commit(),
+        TakeBackRules.heldFiles(state, rejects));
   }
 
   /**

@@ -40,6 +40,9 @@ record InboxRules(State state, FileRules files) {
 
   private static final int MAX_ENTRIES = 30_000;
 
+  /** Each keeps the streams' offsets, which every seal goes through. Only streams add to them. */
+  private static final int MAX_PARTS_ASIDE = 10_000;
+
   /** Less than an append waits, so that the status has the cause by the time that it fails. */
   private static final long STALL_MILLIS = 20_000;
 
@@ -79,10 +82,10 @@ record InboxRules(State state, FileRules files) {
       Inbox.@Nullable Read read,
       Inbox.@Nullable Sent sent) {
     TableView table = state.table(name);
-    // Only streams add to the rows that are set aside, so only they wait for those.
-    List<Inbox.Append> waiting = read == null ? table.inbox().waiting() : table.inbox().appends();
+    List<Inbox.Append> waiting = table.inbox().waiting();
     if (waiting.stream().mapToLong(Inbox.Append::rows).sum() >= MAX_ROWS
-        || waiting.stream().mapToInt(append -> append.entries().size()).sum() >= MAX_ENTRIES) {
+        || waiting.stream().mapToInt(append -> append.entries().size()).sum() >= MAX_ENTRIES
+        || (read != null && table.inbox().asides().size() >= MAX_PARTS_ASIDE)) {
       throw new Refusal(
           read == null ? Outcome.Reason.LIMIT : Outcome.Reason.NOT_READY,
           "Too many rows of table " + name + " wait to be checked for repeats: retry shortly");
@@ -140,7 +143,7 @@ record InboxRules(State state, FileRules files) {
       inputs.forEach(entry -> starts.add(BucketEditor.bucketOf(table.schema(), entry.stored())));
       starts.removeAll(closed.keySet());
       for (long start : starts) {
-        if (command.reopened() == null && table.inbox().asideOf(start) != null) {
+        if (command.reopened() == null && !table.inbox().asidesOf(start).isEmpty()) {
           throw Refusal.conflict(
               "Earlier rows of " + Instant.ofEpochMilli(start) + " are set aside");
         }
@@ -167,13 +170,13 @@ record InboxRules(State state, FileRules files) {
   }
 
   private static List<Inbox.Append> takenBy(Command.Seal command, TableView table) {
-    List<Long> reopened = command.reopened();
+    List<Command.Reopened> reopened = command.reopened();
     return reopened == null
         ? table.inbox().waiting().stream()
             .takeWhile(append -> append.commit() <= command.through())
             .toList()
         : reopened.stream()
-            .map(bucket -> AsideRules.unchanged(table, bucket, command.probedAt()))
+            .map(part -> AsideRules.reopened(table, part, command.probedAt()))
             .toList();
   }
 

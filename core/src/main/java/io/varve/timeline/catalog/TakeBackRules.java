@@ -239,10 +239,19 @@ record TakeBackRules(State state, FileRules files) {
             new TableBook.Offset(now.partition(), now.next(), start.offset(), null, null, null));
   }
 
-  /** The files that users are told of. So no merge or replay takes the others. */
+  /** The files that users are told of. So no replay takes the others. */
   static List<RejectFile> sealedFiles(State state, RejectBook book) {
     long unsealed = unsealedSince(state, book.table());
     return book.files().stream().takeWhile(file -> file.commit() < unsealed).toList();
+  }
+
+  /** The next files, which only wait for rows that are set aside. Nothing takes these back. */
+  static List<RejectFile> heldFiles(State state, RejectBook book) {
+    long unsealed = unsealedSince(state, book.table());
+    long waiting = firstCommitOf(state.table(book.table()).inbox().waiting());
+    return book.files().stream()
+        .filter(file -> file.commit() >= unsealed && file.commit() < waiting)
+        .toList();
   }
 
   /** The first commit of the table's streams that users are not told of. */

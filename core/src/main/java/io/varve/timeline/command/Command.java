@@ -395,7 +395,7 @@ public sealed interface Command {
    * @param repeated how many rows of each append lost
    * @param rewritten in any other bucket, the appends' own files are taken
    * @param closed the buckets whose winners are set aside, and were compared only with each other
-   * @param reopened if given, it seals no appends but the rows that these buckets have set aside
+   * @param reopened if given, it seals no appends but these parts of the rows set aside
    */
   record Seal(
       long request,
@@ -405,7 +405,7 @@ public sealed interface Command {
       List<Long> repeated,
       List<Sifted> rewritten,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Closed> closed,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> reopened)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reopened> reopened)
       implements Identified {
     public Seal(
         long request,
@@ -421,10 +421,15 @@ public sealed interface Command {
   /**
    * A bucket that has lost an object.
    *
-   * @param merged how many of the last entries that it has set aside are among the seal's input
+   * @param part the id of the last part that it has set aside, or 0 if the rows begin a new one
+   * @param merged how many of that part's last entries are among the seal's input
    */
   @Since(5)
-  record Closed(long bucket, String object, int merged) {}
+  record Closed(long bucket, String object, long part, int merged) {}
+
+  /** The first part that a bucket has set aside, by its id. */
+  @Since(5)
+  record Reopened(long bucket, long part) {}
 
   /**
    * What becomes of some rows of a bucket.

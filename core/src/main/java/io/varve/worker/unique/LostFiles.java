@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which of one table's files are lost. It reads each itself, since a store may fail for
@@ -87,17 +88,26 @@ final class LostFiles {
     for (Entry entry : List.copyOf(lost.values())) {
       long start = Run.bucketOf(table.schema(), List.of(entry));
       Bucket bucket = table.bucket(start);
-      Inbox.Append aside = table.inbox().asideOf(start);
-      if ((bucket == null || bucket.findCommitted(entry.key()) == null)
-          && (aside == null
-              || aside.entries().stream().noneMatch(each -> each.origin() == entry.origin()))) {
+      boolean sealed = bucket != null && bucket.findCommitted(entry.key()) != null;
+      List<Inbox.Append> parts = table.inbox().asidesOf(start);
+      if (!sealed
+          && parts.stream()
+              .flatMap(part -> part.entries().stream())
+              .noneMatch(each -> each.origin() == entry.origin())) {
         lost.remove(entry.origin());
-      } else {
-        closed.putIfAbsent(start, entry.stored().file().key());
-        read(entry);
+        continue;
       }
+      if (sealed || isOnRecord(entry, parts.getFirst().mark().loss())) {
+        closed.putIfAbsent(start, entry.stored().file().key());
+      }
+      read(entry);
     }
     return closed;
+  }
+
+  /** Until then a seal must try the part, or no reset could give the entry up. */
+  private static boolean isOnRecord(Entry entry, Inbox.@Nullable Loss loss) {
+    return loss != null && loss.origins().contains(entry.origin());
   }
 
   private void read(Entry entry) {

@@ -7,9 +7,11 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.worker.env.Run;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,6 +27,9 @@ final class SealPlan {
    * Rows that are set aside are merged up to this share of an output, which delays seals little.
    */
   private static final int MERGED_SHARE = 16;
+
+  /** Two parts in a row have more than an output, so a bucket that adds this share catches up. */
+  private static final int PASSING_SHARE = 4;
 
   final List<Inbox.Append> appends = new ArrayList<>();
 
@@ -44,25 +49,50 @@ final class SealPlan {
   private final List<Entry> entries = new ArrayList<>();
   private final SortedSet<Long> buckets = new TreeSet<>();
 
-  SealPlan(TableView table, LostFiles lostFiles, int outputRows) {
+  /**
+   * @param newRowsFirst whether the last seal took rows from aside, so that the others have a turn
+   */
+  SealPlan(TableView table, LostFiles lostFiles, int outputRows, boolean newRowsFirst) {
     this.lostFiles = lostFiles;
-    Map<Long, String> lost = lostFiles.closedBuckets(table);
     this.table = table;
     this.outputRows = outputRows;
+    Map<Long, String> lost = lostFiles.closedBuckets(table);
     List<Inbox.Append> mended = mended(table, lost);
-    take(mended.isEmpty() ? beforeAnyRefusal(lost) : mended);
-    lost.forEach((bucket, object) -> {
-      if (buckets.remove(bucket)) {
-        closed.put(bucket, new Command.Closed(bucket, object, mergeLastOf(bucket)));
-      }
-    });
+    Map<Long, String> behind = new TreeMap<>();
+    mended.forEach(part -> behind.put(part.mark().bucket(), part.mark().object()));
+    if (mended.isEmpty() || newRowsFirst) {
+      take(thatMayPass(behind.keySet(), beforeAnyRefusal(lost)));
+    }
+    if (appends.isEmpty()) {
+      take(mended);
+    } else {
+      lost.forEach(this::close);
+      behind.forEach(this::close);
+    }
   }
 
-  /** The rows that were set aside, and can now be checked. They go before all others. */
+  /** The first part of the rows that were set aside, for each bucket that can now check them. */
   static List<Inbox.Append> mended(TableView table, Map<Long, String> lost) {
-    return table.inbox().asides().stream()
-        .filter(each -> !lost.containsKey(Objects.requireNonNull(each.aside()).bucket()))
-        .toList();
+    Set<Long> passed = new HashSet<>(lost.keySet());
+    return table.inbox().asides().stream().filter(each -> passed.add(each.mark().bucket())).toList();
+  }
+
+  /**
+   * The appends that need not wait for some mended buckets to catch up. Their rows of those are set
+   * aside too, so they must be streams' rows, and fewer than a seal takes from there.
+   */
+  private List<Inbox.Append> thatMayPass(Set<Long> behind, List<Inbox.Append> waiting) {
+    long rows = 0;
+    for (Inbox.Append append : behind.isEmpty() ? List.<Inbox.Append>of() : waiting) {
+      long own =
+          Run.rowsOf(
+              append.entries().stream().filter(each -> behind.contains(bucketOf(each))).toList());
+      rows += own;
+      if (rows > outputRows / PASSING_SHARE || (own > 0 && append.read() == null)) {
+        return waiting.stream().takeWhile(each -> each.commit() < append.commit()).toList();
+      }
+    }
+    return waiting;
   }
 
   private List<Inbox.Append> beforeAnyRefusal(Map<Long, String> lost) {
@@ -101,11 +131,25 @@ final class SealPlan {
     }
   }
 
-  /** Each entry that stays has over twice the rows of the next, so that few pile up. */
-  private int mergeLastOf(long bucket) {
-    Inbox.Append aside = table.inbox().asideOf(bucket);
-    List<Entry> old = aside == null ? List.of() : aside.entries();
+  /** Its rows of a bucket go into the last part that is set aside, if that still fits a seal. */
+  private void close(long bucket, String object) {
+    if (!buckets.remove(bucket)) {
+      return;
+    }
+    List<Inbox.Append> parts = table.inbox().asidesOf(bucket);
     long rows = Run.rowsOf(entries.stream().filter(each -> bucketOf(each) == bucket).toList());
+    if (parts.isEmpty() || parts.getLast().rows() + rows > outputRows) {
+      closed.put(bucket, new Command.Closed(bucket, object, 0, 0));
+    } else {
+      Inbox.Append last = parts.getLast();
+      int count = mergeLastOf(last.entries(), rows);
+      closed.put(bucket, new Command.Closed(bucket, object, last.mark().id(), count));
+    }
+  }
+
+  /** Each entry that stays has over twice the rows of the next, so that few pile up. */
+  private int mergeLastOf(List<Entry> old, long newRows) {
+    long rows = newRows;
     int count = 0;
     for (Entry entry : old.reversed()) {
       long own = entry.stored().summary().rows();
@@ -126,12 +170,12 @@ final class SealPlan {
     return all;
   }
 
-  /** The buckets whose rows it takes from aside. */
-  List<Long> reopened() {
+  /** The parts that it takes from aside. */
+  List<Command.Reopened> reopened() {
     return appends.stream()
         .map(Inbox.Append::aside)
         .filter(Objects::nonNull)
-        .map(Inbox.Aside::bucket)
+        .map(mark -> new Command.Reopened(mark.bucket(), mark.id()))
         .toList();
   }
 

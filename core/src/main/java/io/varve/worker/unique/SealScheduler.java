@@ -47,6 +47,9 @@ public final class SealScheduler {
     long sealedAt;
 
     int failures;
+
+    /** Whether the last seal took rows that had been set aside. */
+    boolean reopened;
   }
 
   private final WorkerContext context;
@@ -104,9 +107,9 @@ public final class SealScheduler {
     }
     int outputRows = context.capacity().outputRows(table.schema());
     var suspects = new SuspectSeals(context.suspects(), table.id());
-    var usual = new SealPlan(table, progress.lostFiles, outputRows);
+    var usual = new SealPlan(table, progress.lostFiles, outputRows, progress.reopened);
     boolean alone = suspects.includeAny(usual.appends);
-    SealPlan plan = alone ? new SealPlan(table, progress.lostFiles, 1) : usual;
+    SealPlan plan = alone ? new SealPlan(table, progress.lostFiles, 1, progress.reopened) : usual;
     if ((plan.appends.isEmpty() && plan.refusals.isEmpty()) || plan.isHeld()) {
       progress.busy = false;
       return;
@@ -129,6 +132,9 @@ public final class SealScheduler {
             return;
           }
           progress.failures = 0;
+          if (outcome instanceof Outcome.Done) {
+            progress.reopened = !plan.reopened().isEmpty();
+          }
           progress.sealedAt = outcome instanceof Outcome.Done done ? done.commit() : 0;
           goOnAfter(MIN_GAP.minusNanos(loop.nanos() - start), progress);
         },

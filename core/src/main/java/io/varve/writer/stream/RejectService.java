@@ -56,7 +56,9 @@ public final class RejectService implements AutoCloseable {
 
   private void merge(String table, String stream) {
     try {
-      rewriter.merge(table, stream, meta.progress(table, stream).join().rejectedFiles());
+      StreamProgress kept = meta.progress(table, stream).join();
+      rewriter.merge(table, stream, kept.rejectedFiles());
+      rewriter.merge(table, stream, kept.heldFiles());
     } catch (RuntimeException failure) {
       LOG.info(
           "The rejected records of stream {} of table {} will be merged later: {}",

@@ -9,12 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
-import io.varve.known.KnownBug;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SegmentSummary;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.Inbox;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
@@ -582,7 +582,6 @@ final class InboxRulesTest {
   }
 
   @Test
-  @KnownBug(id = "N1382", failsWith = "Too many rows of table")
   void aStreamGoesOnHoweverManyRowsAreSetAside() {
     startStream(1);
     FakeWriter writer = new FakeWriter(world, 0);
@@ -610,16 +609,78 @@ final class InboxRulesTest {
     assertThat(world.submit(writer.prepare())).isNotInstanceOf(Outcome.Refused.class);
   }
 
+  @Test
+  void partsAreSealedOnceAndInOrderAndTheOffsetsFollowThem() {
+    startStream(1);
+    commitRowsAndABadRecord();
+    world.done(sealThatClosesTheHour());
+    commitRowsAndABadRecord();
+    Command.Seal intoTheFirst = sealThatClosesTheHour();
+    world.done(sealInto(0));
+    commitRowsAndABadRecord();
+    world.refuses(sealInto(requireNonNull(intoTheFirst.closed()).getFirst().part()), Reason.CONFLICT);
+    world.done(sealThatClosesTheHour());
+    world.refuses(sealOf(world.table().inbox().asides().getLast()), Reason.CONFLICT);
+
+    Command.Seal rival = sealThatOpensTheHour();
+    world.done(sealThatOpensTheHour());
+    world.refuses(rival, Reason.CONFLICT);
+    assertThat(world.rows()).hasSize(10);
+    assertThat(world.offsets()).containsEntry(0, 13L);
+    assertThat(AsideRules.whyNoPositions(world.table(), World.hours(0, 1))).isNull();
+
+    world.restart();
+    world.done(sealThatOpensTheHour());
+    assertThat(world.rows()).hasSize(30);
+    assertThat(world.offsets()).containsEntry(0, 39L);
+    assertOnlyNeededFilesStay();
+  }
+
+  @Test
+  void rejectedRecordsBehindRowsThatAreSetAsideCanBeMerged() {
+    startStream(1);
+    for (int commit = 0; commit < 2; commit++) {
+      commitRowsAndABadRecord();
+      world.done(sealThatClosesTheHour());
+    }
+    commitRowsAndABadRecord();
+    List<RejectFile> held = progress().heldFiles();
+    assertThat(held).hasSize(2);
+
+    FileRef merged = newFile();
+    world.done(
+        new Command.RewriteRejects(
+            world.request(), TABLE, World.STREAM, held, merged, 2, List.of(), null));
+    world.done(
+        new Command.DiscardAppend(TABLE, world.table().inbox().waiting().getFirst().firstOrigin()));
+    assertThat(progress().rejectedFiles()).isEmpty();
+
+    world.done(sealThatOpensTheHour());
+    assertThat(progress().rejected()).isEqualTo(2);
+    assertThat(progress().rejectedFiles()).map(RejectFile::file).containsExactly(merged);
+    assertOnlyNeededFilesStay();
+  }
+
   private Command.Seal sealThatClosesTheHour() {
+    List<Inbox.Append> parts = world.table().inbox().asides();
+    return sealInto(parts.isEmpty() ? 0 : parts.getLast().mark().id());
+  }
+
+  private Command.Seal sealInto(long part) {
     long now = world.follower.commit();
-    var closed = List.of(new Command.Closed(H, "data/1-1", 0));
+    var closed = List.of(new Command.Closed(H, "data/1-1", part, 0));
     return new Command.Seal(world.request(), TABLE, now, now, List.of(0L), List.of(), closed, null);
   }
 
   private Command.Seal sealThatOpensTheHour() {
+    return sealOf(world.table().inbox().asides().getFirst());
+  }
+
+  private Command.Seal sealOf(Inbox.Append part) {
     long now = world.follower.commit();
+    var reopened = List.of(new Command.Reopened(H, part.mark().id()));
     return new Command.Seal(
-        world.request(), TABLE, now, now, List.of(0L), List.of(), null, List.of(H));
+        world.request(), TABLE, now, now, List.of(0L), List.of(), null, reopened);
   }
 
   private long submit(JobSpec.Kind kind, Interval hours) {
