@@ -113,10 +113,14 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
   public void requireNoneFiltered(LongSupplier doubtedRows) {
     OptionalLong rows = ifReadable(doubtedRows);
     if (!rows.equals(NONE)) {
+      String why =
+          rows.isPresent()
+              ? "as it has %s like them in %s".formatted(described(rows), interval)
+              : "and its rows in %s cannot be read to check that".formatted(interval);
       throw VarveException.badInput(
           Provenance.askingWhich(
-              "Nothing was replaced: 'where' would drop rows of the files, which may come from the table, as it has %s like them in %s"
-                  .formatted(described(rows), interval)));
+              "Nothing was replaced: 'where' would drop rows of the files, which may come from the table, "
+                  + why));
     }
   }
 

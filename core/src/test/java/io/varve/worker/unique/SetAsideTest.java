@@ -94,10 +94,10 @@ final class SetAsideTest {
 
   @Test
   void aLossThatAMergeHasFoundIsGivenUpByAReset() {
-    read(100, 0);
+    read(50, 0);
     runFor(5);
     rig.objects.delete(inbox().entries().getFirst().stored().file().key());
-    read(100, 0);
+    read(50, 0);
     runFor(5);
     rig.objects.put(lostKey, lostBytes);
     runFor(5);
@@ -106,7 +106,7 @@ final class SetAsideTest {
     runFor(5);
 
     assertThat(inbox().appends()).isEmpty();
-    assertThat(rig.visible().rows()).isEqualTo(Rig.OUTPUT_ROWS + 100);
+    assertThat(rig.visible().rows()).isEqualTo(Rig.OUTPUT_ROWS + 50);
   }
 
   private void read(int count, int hour) {
