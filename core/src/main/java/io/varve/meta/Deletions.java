@@ -14,9 +14,10 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the objects that the catalog has condemned, and that have their {@link Clearance}. The catalog takes confirmations in order, so
- * one object that cannot be deleted stays unconfirmed with all later ones. Those are deleted all
- * the same, but erasures wait, since nobody knows whose rows it holds.
+ * Deletes the objects that the catalog has condemned, and that have their {@link Clearance}. The
+ * catalog takes confirmations in order, so one object that cannot be deleted stays unconfirmed with
+ * all later ones. Those are deleted all the same, but erasures wait, since nobody knows whose rows
+ * it holds.
  */
 final class Deletions {
   private static final int KEYS_A_COMMAND = 1000;

@@ -60,7 +60,8 @@ final class Reaper {
     this.leader = leader;
     this.objects = objects;
     this.loop = loop;
-    this.deletions = new Deletions(leader, objects, new Clearance(leader::image, backups::states, loop));
+    this.deletions =
+        new Deletions(leader, objects, new Clearance(leader::image, backups::states, loop));
     this.unfinished = new UnfinishedUploads(objects, loop);
     this.unaccounted = new Unaccounted(objects, leader::image);
     this.listAfterNanos = loop.nanos();

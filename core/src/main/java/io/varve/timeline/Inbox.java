@@ -45,8 +45,8 @@ public record Inbox(
       new Inbox(List.of(), List.of(), List.of(), 0, Map.of(), null, null, null, 0);
 
   /**
-   * One batch, one commit of a stream's task, or a part of the rows that a bucket has set aside. It has at
-   * least one entry.
+   * One batch, one commit of a stream's task, or a part of the rows that a bucket has set aside. It
+   * has at least one entry.
    */
   public record Append(
       long commit,

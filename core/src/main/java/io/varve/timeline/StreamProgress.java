@@ -60,6 +60,14 @@ public record StreamProgress(
     Map<Integer, Long> shown = new TreeMap<>(committed);
     shown.replaceAll((partition, offset) -> Math.min(offset, sealed.getOrDefault(partition, 0L)));
     return new StreamProgress(
-        shown, rejected, filtered, rejectedFiles, refills, repeated, formerSources, commit, heldFiles);
+        shown,
+        rejected,
+        filtered,
+        rejectedFiles,
+        refills,
+        repeated,
+        formerSources,
+        commit,
+        heldFiles);
   }
 }

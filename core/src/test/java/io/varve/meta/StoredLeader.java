@@ -95,7 +95,8 @@ final class StoredLeader implements Log {
             return CompletableFuture.completedFuture((R) (Boolean) !unclearDisks.contains(name));
           }
         };
-    reaper = new Reaper(leader, objects, backups, new NodeDisks(List.of("meta"), nodes, nodes), chores);
+    reaper =
+        new Reaper(leader, objects, backups, new NodeDisks(List.of("meta"), nodes, nodes), chores);
     reaper.start();
     chores.execute(() ->
         leader.repeat(

@@ -174,8 +174,7 @@ record AsideRules(State state, FileRules files) {
     Inbox.Aside first = asides.getFirst().mark();
     for (Bucket bucket : table.buckets(interval)) {
       List<Inbox.Append> own = table.inbox().asidesOf(bucket.start());
-      boolean closedSince =
-          !own.isEmpty() && own.getFirst().mark().since() == first.since();
+      boolean closedSince = !own.isEmpty() && own.getFirst().mark().since() == first.since();
       if (!closedSince && !bucket.committedAfter(first.since() - 1).isEmpty()) {
         return "The streams' positions are held back by the rows that are set aside in %s, and %s has newer rows. Mend the first of these buckets by itself, and then take this lock"
             .formatted(Instant.ofEpochMilli(first.bucket()), Instant.ofEpochMilli(bucket.start()));

@@ -74,7 +74,9 @@ final class SealPlan {
   /** The first part of the rows that were set aside, for each bucket that can now check them. */
   static List<Inbox.Append> mended(TableView table, Map<Long, String> lost) {
     Set<Long> passed = new HashSet<>(lost.keySet());
-    return table.inbox().asides().stream().filter(each -> passed.add(each.mark().bucket())).toList();
+    return table.inbox().asides().stream()
+        .filter(each -> passed.add(each.mark().bucket()))
+        .toList();
   }
 
   /**

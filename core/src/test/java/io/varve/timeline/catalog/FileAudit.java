@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the catalog's counts of references with {@link NeededFile}, in both directions. A twin of
- * the catalog takes the same entries, but keeps a backup, so the original's run does not change.
+ * Compares the catalog's counts of references with {@link NeededFile}, in both directions. A twin
+ * of the catalog takes the same entries, but keeps a backup, so the original's run does not change.
  */
 public final class FileAudit {
   private static final int ENTRIES_A_BACKUP = 40;
@@ -41,7 +41,8 @@ public final class FileAudit {
 
   /** Call it after each entry of the log. */
   public void applied(long wallMillis, List<? extends Command> commands, CatalogImage image) {
-    if (twin != null && commands.contains(new Command.DropBackup(twin.backup.timeline().commit()))) {
+    if (twin != null
+        && commands.contains(new Command.DropBackup(twin.backup.timeline().commit()))) {
       twin = null; // The original had a backup of the same commit.
     }
     if (twin != null) {

@@ -618,7 +618,8 @@ final class InboxRulesTest {
     Command.Seal intoTheFirst = sealThatClosesTheHour();
     world.done(sealInto(0));
     commitRowsAndABadRecord();
-    world.refuses(sealInto(requireNonNull(intoTheFirst.closed()).getFirst().part()), Reason.CONFLICT);
+    world.refuses(
+        sealInto(requireNonNull(intoTheFirst.closed()).getFirst().part()), Reason.CONFLICT);
     world.done(sealThatClosesTheHour());
     world.refuses(sealOf(world.table().inbox().asides().getLast()), Reason.CONFLICT);
 

@@ -86,7 +86,9 @@ final class SetAsideTest {
     read(7, 1);
     runFor(4);
     assertThat(Run.rowsOf(rig.bucket(1).committed())).isEqualTo(7);
-    assertThat(committed()).isEqualTo(Run.rowsOf(rig.bucket(0).committed())).isBetween(3_000L, 20_000L);
+    assertThat(committed())
+        .isEqualTo(Run.rowsOf(rig.bucket(0).committed()))
+        .isBetween(3_000L, 20_000L);
 
     runFor(30);
     assertThat(rig.visible().rows()).isEqualTo(offset).isEqualTo(committed());
