@@ -12,6 +12,7 @@ import io.varve.segment.column.Identities;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowRange;
 import io.varve.segment.column.RowSorter;
+import io.varve.segment.column.TextHash;
 import io.varve.segment.column.Vector;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,6 +32,7 @@ public final class IdentitySearch {
 
   private final Identities sought;
   private final int[] columns;
+  private final TextHash hashing;
 
   // The identities are sorted by cell, key, time and the hash of their other columns.
   private final long[] cells;
@@ -59,15 +61,31 @@ public final class IdentitySearch {
     times = Vector.take(identities.column(TIME).values(), order);
     long[] keys = Vector.take(identities.column(KEY).values(), order);
     hashedRows = new long[order.length];
-    Arrays.setAll(hashedRows, i -> sought.hashFrom(REST, order[i]) << Integer.SIZE | order[i]);
     keyEnds = new int[order.length];
     for (int first = 0; first < order.length; first = keyEnds[first]) {
       keyEnds[first] = Chunk.endOfRun(keys, first, keys.length);
+    }
+    hashing = sortBy(TextHash.PLAIN, order) ? TextHash.KEYED : TextHash.PLAIN;
+    if (hashing == TextHash.KEYED) {
+      var _ = sortBy(hashing, order);
+    }
+  }
+
+  /** Fills {@link #hashedRows}, and tells whether very many of one key and time have one hash. */
+  private boolean sortBy(TextHash hash, int[] order) {
+    Arrays.setAll(
+        hashedRows, i -> sought.hashFrom(REST, order[i], hash) << Integer.SIZE | order[i]);
+    boolean crowded = false;
+    for (int first = 0; first < order.length; first = keyEnds[first]) {
       for (int from = first, to; from < keyEnds[first]; from = to) {
         to = Chunk.endOfRun(times, from, keyEnds[first]);
         Arrays.sort(hashedRows, from, to);
+        for (int at = from + TextHash.LONG_CHAIN; at < to; at++) {
+          crowded |= (hashedRows[at] ^ hashedRows[at - TextHash.LONG_CHAIN]) >>> Integer.SIZE == 0;
+        }
       }
     }
+    return crowded;
   }
 
   /**
@@ -110,7 +128,7 @@ public final class IdentitySearch {
 
   /** Compares one row with the identities that have its key and time. */
   private boolean match(Identities held, int row, int from, int to, BitSet found) {
-    long hash = held.hashFrom(REST, row) << Integer.SIZE;
+    long hash = held.hashFrom(REST, row, hashing) << Integer.SIZE;
     boolean any = false;
     for (int at = firstAtLeast(hashedRows, from, to, hash);
         at < to && (hashedRows[at] ^ hash) >>> Integer.SIZE == 0;

@@ -5,6 +5,7 @@ import io.varve.segment.column.Block;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.Identities;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.TextHash;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -120,7 +121,7 @@ public final class IdentitySlices {
           // The time is quickest to read. But a whole second may be all that many rows have.
           long hash =
               times[i] % MILLIS_A_SECOND == 0
-                  ? all.hashFrom(Identities.TIME, first + i)
+                  ? all.hashFrom(Identities.TIME, first + i, TextHash.PLAIN)
                   : HashCommon.mix(times[i]);
           if (Math.unsignedMultiplyHigh(hash, slice.shares) == slice.share) {
             numbers.add(first + i);

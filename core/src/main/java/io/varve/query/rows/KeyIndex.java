@@ -3,9 +3,9 @@ package io.varve.query.rows;
 import io.varve.query.exec.kernel.Doubles;
 import io.varve.query.exec.kernel.StringPool;
 import io.varve.schema.ColumnType;
+import io.varve.segment.column.DictionaryBuilder;
 import io.varve.segment.column.RowBatch;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -35,13 +35,12 @@ public final class KeyIndex {
   private static final class Level {
     final ColumnType type;
     final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
-    final Object2IntOpenHashMap<String> texts = new Object2IntOpenHashMap<>();
+    final DictionaryBuilder texts = new DictionaryBuilder();
     final Long2IntOpenHashMap pairs = new Long2IntOpenHashMap();
 
     Level(ColumnType type) {
       this.type = type;
       numbers.defaultReturnValue(NONE);
-      texts.defaultReturnValue(NONE);
       pairs.defaultReturnValue(NONE);
     }
 
@@ -49,10 +48,8 @@ public final class KeyIndex {
       int own;
       if (type == ColumnType.STRING) {
         String text = keys.text(key);
-        if (adding) {
-          texts.putIfAbsent(text, texts.size());
-        }
-        own = texts.getInt(text);
+        int known = texts.find(text);
+        own = known >= 0 ? known : adding ? texts.append(text) : NONE;
       } else {
         long bits = keys.bits(key);
         own = number(numbers, type == ColumnType.DOUBLE ? Doubles.canonical(bits) : bits, adding);
@@ -64,7 +61,10 @@ public final class KeyIndex {
 
     long heapBytes() {
       return (long) ENTRY_BYTES * (numbers.size() + texts.size() + pairs.size())
-          + texts.keySet().stream().mapToLong(StringPool::bytesOf).sum();
+          + IntStream.range(0, texts.size())
+              .mapToObj(texts::get)
+              .mapToLong(StringPool::bytesOf)
+              .sum();
     }
 
     private static int number(Long2IntOpenHashMap known, long value, boolean adding) {

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
 /** Numbers strings as they come. It can look up a parser's characters without making a string. */
-final class DictionaryBuilder {
+public final class DictionaryBuilder {
   /** What a string costs on the heap, apart from its characters. */
   static final int STRING_OVERHEAD_BYTES = 56;
 
@@ -14,11 +14,13 @@ final class DictionaryBuilder {
   /** Open addressing, at most half full. An entry is a code plus one, and 0 is free. */
   private int[] table = new int[8];
 
+  private TextHash hashing = TextHash.PLAIN;
   private int size;
   private long heapBytes;
 
-  int find(String value) {
-    for (int at = home(value.hashCode()); table[at] != 0; at = next(at)) {
+  /** A string's code, or -1. */
+  public int find(String value) {
+    for (int at = home(hashing.of(value)); table[at] != 0; at = next(at)) {
       if (values[table[at] - 1].equals(value)) {
         return table[at] - 1;
       }
@@ -26,7 +28,11 @@ final class DictionaryBuilder {
     return -1;
   }
 
-  String get(int code) {
+  public int size() {
+    return size;
+  }
+
+  public String get(int code) {
     return values[code];
   }
 
@@ -41,6 +47,9 @@ final class DictionaryBuilder {
   }
 
   int add(char[] text, int offset, int length) {
+    if (hashing != TextHash.PLAIN) {
+      return add(new String(text, offset, length));
+    }
     int hash = 0;
     boolean mayHaveSurrogates = false;
     for (int i = 0; i < length; i++) {
@@ -58,18 +67,25 @@ final class DictionaryBuilder {
   }
 
   /** Adds a string that is known to be new. */
-  int append(String value) {
+  public int append(String value) {
     if (size == values.length) {
       values = Arrays.copyOf(values, 2 * size);
-      table = new int[4 * size];
-      for (int code = 0; code < size; code++) {
-        index(code);
-      }
+      reindex();
     }
     values[size] = value;
     heapBytes += STRING_OVERHEAD_BYTES + value.length();
-    index(size);
-    return size++;
+    if (index(size++) > TextHash.LONG_CHAIN && hashing == TextHash.PLAIN) {
+      hashing = TextHash.KEYED;
+      reindex();
+    }
+    return size - 1;
+  }
+
+  private void reindex() {
+    table = new int[2 * values.length];
+    for (int code = 0; code < size; code++) {
+      index(code);
+    }
   }
 
   /** Keeps tables of the size that was needed, since the next batch is likely to be the same. */
@@ -77,6 +93,7 @@ final class DictionaryBuilder {
     int capacity = Math.max(4, 2 * Integer.highestOneBit(size));
     values = new String[capacity];
     table = new int[2 * capacity];
+    hashing = TextHash.PLAIN;
     size = 0;
     heapBytes = 0;
   }
@@ -101,12 +118,15 @@ final class DictionaryBuilder {
     return true;
   }
 
-  private void index(int code) {
-    int at = home(values[code].hashCode());
+  /** Tells how many entries it had to pass. */
+  private int index(int code) {
+    int home = home(hashing.of(values[code]));
+    int at = home;
     while (table[at] != 0) {
       at = next(at);
     }
     table[at] = code + 1;
+    return (at - home) & (table.length - 1);
   }
 
   private int home(int hash) {

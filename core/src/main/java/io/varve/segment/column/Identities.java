@@ -22,11 +22,12 @@ public record Identities(Block block, int[] columns) {
   }
 
   /** A hash of the columns from a position on, which no dictionary affects. */
-  public long hashFrom(int position, int row) {
+  public long hashFrom(int position, int row, TextHash hashing) {
     long hash = 0;
     for (int i = position; i < columns.length; i++) {
       hash =
-          HashCommon.murmurHash3(31 * hash + (isText(i) ? text(i, row).hashCode() : value(i, row)));
+          HashCommon.murmurHash3(
+              31 * hash + (isText(i) ? hashing.of(text(i, row)) : value(i, row)));
     }
     return hash;
   }
@@ -45,16 +46,25 @@ public record Identities(Block block, int[] columns) {
 
   /** The rows whose identity an earlier row has. */
   public BitSet repeats() {
+    return repeats(TextHash.PLAIN);
+  }
+
+  private BitSet repeats(TextHash hashing) {
     BitSet repeats = new BitSet();
     // Each holds half of a row's hash above its number plus one, or 0 if it is free.
     long[] table = new long[HashCommon.arraySize(block.rows(), Hash.DEFAULT_LOAD_FACTOR)];
     for (int row = 0; row < block.rows(); row++) {
-      long hash = hashFrom(KEY, row);
+      long hash = hashFrom(KEY, row, hashing);
       int at = (int) hash & (table.length - 1);
-      while (table[at] != 0
-          && !((table[at] ^ hash) >>> Integer.SIZE == 0
-              && sameFrom(KEY, row, this, (int) table[at] - 1))) {
-        at = (at + 1) & (table.length - 1);
+      for (int alike = 0; table[at] != 0; at = (at + 1) & (table.length - 1)) {
+        if ((table[at] ^ hash) >>> Integer.SIZE == 0) {
+          if (sameFrom(KEY, row, this, (int) table[at] - 1)) {
+            break;
+          }
+          if (++alike > TextHash.LONG_CHAIN && hashing == TextHash.PLAIN) {
+            return repeats(TextHash.KEYED);
+          }
+        }
       }
       if (table[at] == 0) {
         table[at] = (hash >>> Integer.SIZE << Integer.SIZE) | (row + 1);

@@ -7,7 +7,10 @@ import io.varve.segment.bytes.ByteSink;
 import io.varve.segment.bytes.SegmentBytes;
 import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.Dictionary;
+import io.varve.segment.column.TextHash;
 import io.varve.segment.column.Utf8List;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -57,14 +60,10 @@ public final class StoredDictionary implements Dictionary {
   public static int write(Utf8List strings, int[] order, ByteSink body) {
     int size = order.length;
     int offset = body.reserve((size + 1L) * Integer.BYTES);
-    boolean[] taken = new boolean[capacity(size)];
-    long index = body.reserveBits((long) taken.length * Bits.needed(size));
+    var entries = new FreeEntries(capacity(size));
+    long index = body.reserveBits((long) capacity(size) * Bits.needed(size));
     for (int code = 0; code < size; code++) {
-      int entry = Bits.home(strings.stringHashCode(order[code]), taken.length);
-      while (taken[entry]) {
-        entry = (entry + 1) % taken.length;
-      }
-      taken[entry] = true;
+      int entry = entries.takeFrom(Bits.home(strings.stringHashCode(order[code]), capacity(size)));
       body.setBits(index + (long) entry * Bits.needed(size), code + 1L);
       body.setInt(offset + code * Integer.BYTES, body.size());
       strings.write(order[code], body);
@@ -175,12 +174,34 @@ public final class StoredDictionary implements Dictionary {
   @Override
   public int codeOf(String value) {
     int capacity = capacity(size);
-    for (int entry = Bits.home(value.hashCode(), capacity); ; entry = (entry + 1) % capacity) {
+    int entry = Bits.home(value.hashCode(), capacity);
+    for (int passed = 0; passed < TextHash.LONG_CHAIN; passed++) {
       int code = codeAt(entry);
       if (code < 0 || holds(code, value)) {
         return code;
       }
+      entry = (entry + 1) % capacity;
     }
+    return searchFor(value);
+  }
+
+  /** The index's hash is part of the format, but the order serves too. */
+  private int searchFor(String value) {
+    int low = 0;
+    int high = size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order = decode(middle).compareTo(value);
+      if (order == 0) {
+        return middle;
+      }
+      if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return -1;
   }
 
   @Override
@@ -226,5 +247,31 @@ public final class StoredDictionary implements Dictionary {
 
   private int start(int code) {
     return file.getInt(offset + (long) code * Integer.BYTES);
+  }
+
+  /** Finds what linear probing would, but walks no long chain twice from the same home. */
+  private static final class FreeEntries {
+    private final boolean[] taken;
+    private final Int2IntMap endsOfLongChains = new Int2IntOpenHashMap(0);
+
+    FreeEntries(int capacity) {
+      taken = new boolean[capacity];
+    }
+
+    int takeFrom(int home) {
+      int entry = home;
+      int passed = 0;
+      while (taken[entry]) {
+        entry = (entry + 1) % taken.length;
+        if (++passed == TextHash.LONG_CHAIN) {
+          entry = endsOfLongChains.getOrDefault(home, entry);
+        }
+      }
+      if (passed >= TextHash.LONG_CHAIN) {
+        endsOfLongChains.put(home, entry);
+      }
+      taken[entry] = true;
+      return entry;
+    }
   }
 }

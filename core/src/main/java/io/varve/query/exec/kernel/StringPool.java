@@ -2,6 +2,7 @@ package io.varve.query.exec.kernel;
 
 import io.varve.base.Texts;
 import io.varve.segment.column.Dictionary;
+import io.varve.segment.column.TextHash;
 import io.varve.segment.column.Utf8List;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -38,6 +39,7 @@ public final class StringPool implements StringIds {
    */
   private int[] places = {};
 
+  private TextHash hashing = TextHash.PLAIN;
   private int size;
   private int pinned;
   private long pinnedBytes;
@@ -49,7 +51,7 @@ public final class StringPool implements StringIds {
 
   @Override
   public int idOf(String text) {
-    int hash = HashCommon.mix(text.hashCode());
+    int hash = HashCommon.mix(hashing.of(text));
     int mask = table.length - 1;
     int slot = hash & mask;
     for (long entry = table[slot]; entry != 0; entry = table[slot]) {
@@ -61,10 +63,24 @@ public final class StringPool implements StringIds {
     texts[size++] = text;
     table[slot] = (long) hash << Integer.SIZE | size;
     bytes += bytesOf(text);
+    if (((slot - hash) & mask) > TextHash.LONG_CHAIN && hashing == TextHash.PLAIN) {
+      hashAnew();
+    }
     if (size == texts.length) {
       grow();
     }
     return size - 1;
+  }
+
+  private void hashAnew() {
+    hashing = TextHash.KEYED;
+    for (int slot = 0; slot < table.length; slot++) {
+      int number = (int) table[slot];
+      if (number != 0) {
+        table[slot] = (long) HashCommon.mix(hashing.of(text(number - 1))) << Integer.SIZE | number;
+      }
+    }
+    rebuild(texts.length);
   }
 
   @Override
