@@ -1,6 +1,7 @@
 package io.varve.timeline;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -65,6 +66,8 @@ public record StreamSpec(
   public long rejectedBytesBound() {
     return maxRejectedBytes == null ? DEFAULT_REJECTED_BYTES : maxRejectedBytes;
   }
+
+  public static final List<String> FORMATS = List.of("json", "avro", "protobuf");
 
   /** Where the schemas of Avro or Protobuf records are, and the login if it needs one. */
   public record Registry(String url, @Nullable String username, @Nullable String password) {

@@ -16,9 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** The two requests of a schema registry's documented REST API that a consumer makes. */
-final class MockRegistry implements AutoCloseable {
-  static final String USERNAME = "reader";
-  static final String PASSWORD = "hunter2";
+public final class MockRegistry implements AutoCloseable {
+  public static final String USERNAME = "reader";
+  public static final String PASSWORD = "hunter2";
 
   volatile boolean failing;
 
@@ -27,17 +27,17 @@ final class MockRegistry implements AutoCloseable {
   private final Map<String, Map<String, Object>> answers = new ConcurrentHashMap<>();
   private int lastId;
 
-  MockRegistry() throws IOException {
+  public MockRegistry() throws IOException {
     server.createContext("/", this::answer);
     server.start();
   }
 
-  String url() {
+  public String url() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
   /** Makes version 1 of a subject, whose references are named as their subjects are. */
-  int register(String subject, String type, String schema, String... references) {
+  public int register(String subject, String type, String schema, String... references) {
     Map<String, Object> answer = new HashMap<>(Map.of("schema", schema));
     if (!type.equals("AVRO")) {
       answer.put("schemaType", type);

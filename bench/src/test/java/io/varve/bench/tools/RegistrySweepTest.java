@@ -1,6 +1,8 @@
 package io.varve.bench.tools;
 
 import static io.varve.bench.tools.SweepCase.joined;
+import static io.varve.bench.tools.SweepRecords.NAMES;
+import static io.varve.bench.tools.SweepRecords.TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,9 +12,12 @@ import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
+import io.varve.bench.tools.SweepRecords.Row;
+import io.varve.bench.tools.SweepRecords.Written;
 import io.varve.cli.launch.Profile;
 import io.varve.input.InputFormat;
 import io.varve.query.function.Functions;
+import io.varve.timeline.StreamSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,12 +25,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -38,6 +45,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
@@ -46,28 +54,33 @@ import tools.jackson.databind.JsonNode;
  * dies, and a light query is answered meanwhile.
  *
  * <p>It takes a sample of some thousands of trials. {@code -Dsweep.trials} sets its size, {@code
- * -Dsweep.seed} its order, and {@code -Dsweep.only} a pattern for the trials' names.
+ * -Dsweep.streams} that of the samples through Kafka, {@code -Dsweep.seed} its order, and {@code
+ * -Dsweep.only} a pattern for the trials' names.
  */
 @Timeout(600)
 final class RegistrySweepTest {
-  private static final long TIME = 1_767_225_600_000L;
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   /** A query or a job is cancelled after this long. */
   private static final Duration ENOUGH = Duration.ofSeconds(Long.getLong("sweep.seconds", 4));
 
+  /** For each format. */
+  private static final long STREAMS = Long.getLong("sweep.streams", 1);
+
   private static final int MAX_EXPR_CHARS = 16_384;
   private static final int MAX_NEW_COLUMNS = 992;
-  private static final List<String> NAMES = List.of("id", "x", "flag", "s", "tags", "ids", "doc");
   private static final List<String> TYPES =
       List.of("long", "double", "boolean", "string", "string[]", "long[]", "json", "timestamp");
 
   private static LocalCluster cluster;
   private static VarveClient client;
   private static Path lake;
+  private static SweepTopics topics;
   private static int serial;
 
-  /** The last five are derived columns, by how their rows come. */
+  private static final Map<String, List<Row>> ROWS = new HashMap<>();
+
+  /** All but the first three are derived columns, by how their rows come. */
   enum Way {
     QUERY,
     JOB,
@@ -76,7 +89,18 @@ final class RegistrySweepTest {
     PUSHED_CSV,
     NDJSON_FILE,
     CSV_FILE,
-    PARQUET_FILE;
+    PARQUET_FILE,
+    JSON_RECORD,
+    AVRO_RECORD,
+    PROTOBUF_RECORD;
+
+    static Way of(SweepRecords format) {
+      return valueOf(format + "_RECORD");
+    }
+
+    boolean streams() {
+      return compareTo(PARQUET_FILE) > 0;
+    }
 
     boolean derives() {
       return compareTo(EXPORT) > 0;
@@ -102,6 +126,7 @@ final class RegistrySweepTest {
               environment.putAll(MemorySweepTest.LEAST_HEAPS);
             });
     client = cluster.client();
+    topics = new SweepTopics(dir.resolve("kafka"));
     List<String> tags = IntStream.range(0, 10_000).mapToObj(i -> "я".repeat(90) + i).toList();
     List<Long> ids = IntStream.range(0, 10_000).mapToObj(i -> Long.MAX_VALUE - i).toList();
     fill("large_row", 1, _ -> List.of(65_536, 1e308, true, "[я]".repeat(20_000), tags, ids, tags));
@@ -111,7 +136,9 @@ final class RegistrySweepTest {
 
   @AfterAll
   static void down() {
-    cluster.close();
+    try (SweepTopics _ = topics) {
+      cluster.close();
+    }
   }
 
   /** The dead are started again, so that a long sweep goes on. */
@@ -132,27 +159,77 @@ final class RegistrySweepTest {
         .containsExactlyInAnyOrderElementsOf(SweepCase.SYNTAX.keySet());
   }
 
+  @Test
+  void everyFormatOfAStreamHasRecords() {
+    assertThat(List.of(SweepRecords.values()))
+        .map(format -> format.name().toLowerCase(Locale.ROOT))
+        .containsExactlyElementsOf(StreamSpec.FORMATS);
+  }
+
   static Stream<Trial> trials() {
+    return Stream.concat(
+        sample(way -> !way.streams(), Long.getLong("sweep.trials", 15)),
+        Stream.of(SweepRecords.values())
+            .flatMap(format -> sample(Way.of(format)::equals, STREAMS)));
+  }
+
+  private static Stream<Trial> sample(Predicate<Way> ways, long size) {
     List<Trial> all = new ArrayList<>();
     for (SweepCase each : SweepCase.all()) {
       Stream.of(Way.values())
+          .filter(ways)
           .filter(way -> !way.derives() || !each.aggregates())
           .forEach(way -> all.add(new Trial(way, each)));
     }
     Collections.shuffle(all, new Random(Long.getLong("sweep.seed", 1)));
     Pattern only = Pattern.compile(System.getProperty("sweep.only", ""));
-    return all.stream()
-        .filter(trial -> only.matcher(trial.toString()).find())
-        .limit(Long.getLong("sweep.trials", 15));
+    return all.stream().filter(trial -> only.matcher(trial.toString()).find()).limit(size);
   }
 
   @ParameterizedTest
   @MethodSource("trials")
   void itIsAnsweredOrRefusedBesideALightQuery(Trial trial) {
+    var _ = besideALightQuery(trial.toString(), () -> run(trial));
+  }
+
+  /** By the type of the column that reads them. Only "json" takes values of every shape. */
+  static Stream<Arguments> extremes() {
+    return Stream.of(SweepRecords.values())
+        .flatMap(format ->
+            Stream.concat(Stream.of("json", "unread"), TYPES.stream())
+                .distinct()
+                .limit(STREAMS)
+                .map(type -> Arguments.of(format, type)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("extremes")
+  void aFormatsLargestRecordsAreStoredOrRejected(SweepRecords format, String type) {
+    String table = "t" + ++serial;
+    define(
+            table,
+            Stream.of(
+                type.equals("unread")
+                    ? Map.of("name", "other", "type", "long")
+                    : Map.of("name", "v", "type", type)))
+        .orThrow();
+    var stream = topics.streamOf(format, "extremes", () -> format.extremes().stream());
+
+    String outcome = besideALightQuery(format + " as " + type, () -> read(table, stream, PATIENCE));
+
+    JsonNode read = client.stream(table, "s");
+    long end = read.at("/partitions/0/end").asLong();
+    assertThat(read.at("/partitions/0/committed").asLong()).as(outcome).isPositive().isEqualTo(end);
+    JsonNode stored = client.sql("SELECT COUNT(*) AS n FROM " + table, Map.of()).orThrow().json();
+    assertThat(stored.at("/0/n").asLong() + read.path("rejected").asLong()).isEqualTo(end);
+    var _ = client.send("DELETE", "/v1/tables/" + table, "");
+  }
+
+  private static String besideALightQuery(String trial, Supplier<String> work) {
     long start = System.nanoTime();
     System.out.print(trial + ": ");
     CompletableFuture<String> outcome =
-        CompletableFuture.supplyAsync(() -> run(trial), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
     Processes.await(
         "the end of " + trial,
         PATIENCE.multipliedBy(3),
@@ -169,6 +246,7 @@ final class RegistrySweepTest {
     assertThat(outcome.join())
         .as("%s", trial)
         .doesNotContain("INTERNAL", "UNAVAILABLE", "java.lang.", "ran out of memory");
+    return outcome.join();
   }
 
   private static String run(Trial trial) {
@@ -189,6 +267,9 @@ final class RegistrySweepTest {
               derive(table, of, () -> load(table, fileOf(of.from(), InputFormat.NDJSON)));
           case CSV_FILE -> derive(table, of, () -> load(table, fileOf(of.from(), InputFormat.CSV)));
           case PARQUET_FILE -> derive(table, of, () -> load(table, lake.resolve(of.from())));
+          case JSON_RECORD -> stream(table, of, SweepRecords.JSON);
+          case AVRO_RECORD -> stream(table, of, SweepRecords.AVRO);
+          case PROTOBUF_RECORD -> stream(table, of, SweepRecords.PROTOBUF);
         };
     var _ = client.send("DELETE", "/v1/tables/" + table, "");
     return outcome;
@@ -228,6 +309,38 @@ final class RegistrySweepTest {
       refusal = outcomeOf(defined);
     }
     return refusal;
+  }
+
+  private static String stream(String table, SweepCase of, SweepRecords format) {
+    Supplier<Stream<Written>> records = () -> ROWS.get(of.from()).stream().map(format::of);
+    return derive(
+        table, of, () -> read(table, topics.streamOf(format, of.from(), records), ENOUGH));
+  }
+
+  /** Waits for the topic's end, or for some of its records once {@code enough} time has passed. */
+  private static String read(String table, Map<String, Object> stream, Duration enough) {
+    String path = "/v1/tables/" + table + "/streams/s";
+    client.send("PUT", path, json(stream)).orThrow();
+    long deadline = System.nanoTime() + enough.toNanos();
+    Processes.await(
+        "the records of " + table,
+        PATIENCE.multipliedBy(2),
+        () -> {
+          JsonNode partition = client.stream(table, "s").at("/partitions/0");
+          long committed = partition.path("committed").asLong(0);
+          return committed > 0
+              && (committed == partition.path("end").asLong(0) || System.nanoTime() > deadline);
+        });
+    return "rejected "
+        + client.stream(table, "s").path("rejected")
+        + " "
+        + client
+            .get(path + "/rejected")
+            .path("records")
+            .valueStream()
+            .map(each -> each.path("reason").asString())
+            .distinct()
+            .toList();
   }
 
   private static String load(String table, Path files) {
@@ -279,6 +392,7 @@ final class RegistrySweepTest {
   /** Makes a table, and files of its rows in each format. */
   private static void fill(String table, int rows, IntFunction<List<Object>> row)
       throws IOException {
+    ROWS.put(table, IntStream.range(0, rows).mapToObj(row).map(Row::new).toList());
     for (InputFormat format : InputFormat.values()) {
       Files.writeString(
           fileOf(table, format),

@@ -13,7 +13,6 @@ import java.net.URISyntaxException;
 import java.net.URL;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ final class StreamRequests {
         throw VarveException.badInput("'topic' must be a Kafka topic's name");
       }
       String kind = requireNonNullElse(format, "json");
-      if (!Set.of("json", "avro", "protobuf").contains(kind)) {
+      if (!StreamSpec.FORMATS.contains(kind)) {
         throw VarveException.badInput(
             "'format' must be json, avro or protobuf, not '" + kind + "'");
       }
