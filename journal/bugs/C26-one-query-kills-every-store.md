@@ -21,6 +21,7 @@ what a writer had seen before.
 
 **Test.** `ManyCallsTest` runs fixed queries in a JVM with a small heap. `RegistrySweepTest` takes a seeded sample of cases made from the registries of functions,
 aggregates and types. It began in that JVM, and now tries them on a cluster, as queries, jobs, exports and derived columns.
+Its rows also come through Kafka as JSON, Avro and Protobuf, and so do 34 records of about 4 MiB or with false counts, whose shapes make the most of their bytes.
 
 **What the first attempt missed.** The sweep ran out of memory in `KeptStrings`, where each text column of a result had a table as long as the scan's whole pool
 (N1400), and then in `RowCollector`, where 800 computed text columns grew unchecked for several batches (N1401).
@@ -28,5 +29,5 @@ aggregates and types. It began in that JVM, and now tries them on a cluster, as 
 **Cost.** A group with a default quantile sketch counts 2,000 bytes instead of 400, so such queries are refused sooner. Calls without room for a cache are slower.
 The time was not measured.
 
-**Not covered.** The whole sweep would take hours on four cores. 380 of its trials have run, and killed no node. Many jobs among them were cancelled after 3 to 8 s. It has no streams, and calls that need a constant are only refused.
+**Not covered.** The whole sweep would take hours on four cores. 380 of its trials have run, and killed no node. Many jobs among them were cancelled after 3 to 8 s. Calls that need a constant are only refused.
 [C44](C44-wide-export-kills-a-worker.md) and [C45](C45-many-terms-kill-a-worker.md) were found without it.

@@ -220,7 +220,13 @@ final class RegistrySweepTest {
     JsonNode read = client.stream(table, "s");
     long end = read.at("/partitions/0/end").asLong();
     assertThat(read.at("/partitions/0/committed").asLong()).as(outcome).isPositive().isEqualTo(end);
-    JsonNode stored = client.sql("SELECT COUNT(*) AS n FROM " + table, Map.of()).orThrow().json();
+    JsonNode stored =
+        client
+            .sql(
+                "SELECT COUNT(*) AS n FROM " + table,
+                Map.of("minCommit", client.status().path("commit").asLong()))
+            .orThrow()
+            .json();
     assertThat(stored.at("/0/n").asLong() + read.path("rejected").asLong()).isEqualTo(end);
     var _ = client.send("DELETE", "/v1/tables/" + table, "");
   }
