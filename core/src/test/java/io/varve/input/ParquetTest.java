@@ -12,12 +12,14 @@ import io.varve.schema.Granularity;
 import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -209,6 +211,26 @@ class ParquetTest {
         assertThat(refusal).hasMessageContaining("rows.parquet");
       }
     }
+  }
+
+  @Test
+  void fieldsThatOverflowTheStackAreRefusedInWords() throws Exception {
+    // Thrift's compact form of a root, 49,998 groups that each hold the next, and a number.
+    byte[] footer =
+        HexFormat.of()
+            .parseHex(
+                "150219fcd08603"
+                    + "480161150200"
+                    + "3500180161150200".repeat(49_998)
+                    + "1504250018016100"
+                    + "1600190c00");
+    byte[] magic = {'P', 'A', 'R', '1'};
+    byte[] length = ByteBuffer.allocate(4).putInt(Integer.reverseBytes(footer.length)).array();
+    Path file =
+        Files.write(dir.resolve("deep.parquet"), Bytes.concat(magic, footer, length, magic));
+
+    assertThatThrownBy(() -> Inputs.file(file, Inputs.SCHEMA))
+        .hasMessageContaining("nested too deeply");
   }
 
   private static TableSchema tableOf(Column column) {
