@@ -63,6 +63,8 @@ A build with an endless allocation in each place ran with heaps of 512 MiB on a 
 | A seal | 4 | No | 2 | The seal waited. |
 | The same | 1 | Yes | 2 | The same |
 
+On the unpatched build with the same heaps, 18 kills of writers and workers, two at a time, fell among batches of 150,000 and 300,000 rows. All 155 got 200 at once, nothing was blamed, and the counts were exact.
+
 **The first trial of a merge failed,** and killed three workers of three. Only the merge's own pool was watched, but inputs are opened on the threads that fetch them. The unit tests had passed.
 
 ## Costs and gaps

@@ -29,5 +29,5 @@ Its rows also come through Kafka as JSON, Avro and Protobuf, and so do 34 record
 **Cost.** A group with a default quantile sketch counts 2,000 bytes instead of 400, so such queries are refused sooner. Calls without room for a cache are slower.
 The time was not measured.
 
-**Not covered.** The whole sweep would take hours on four cores. 380 of its trials have run, and killed no node. Many jobs among them were cancelled after 3 to 8 s. Calls that need a constant are only refused.
+**Not covered.** The whole sweep would take hours on four cores. 380 of its trials have run, and killed no node. Many jobs among them were cancelled after 3 to 8 s. Through Kafka, 48 more have run, and those 34 records into every type of column. None killed a node. Calls that need a constant are only refused.
 [C44](C44-wide-export-kills-a-worker.md) and [C45](C45-many-terms-kill-a-worker.md) were found without it.
