@@ -32,6 +32,9 @@ They now lie in parts that each fit a seal. Each part keeps the offsets at which
 Sealing only the first entries of one append was simpler. But the bucket would then have had rows beyond the positions, and after a second loss no replace could have mended it.
 A seal names its part by an id, or a rival sealer could have taken the next part unchecked. Parts take turns with new rows, or catching up would stop the table in its turn.
 
+On processes, a stream set aside 8 million rows while another hour went on. They were sealed in three parts, 13 s after the file was back or 18 s after a replace began, and the count, sum and repeats were exact.
+Few seeds of the simulation fill a part. With parts of three rows, 660 seeds sealed 509 parts ahead of others and broke no promise.
+
 Rejected records were a second way to stop: their files were not merged while they were held back, and 6,000 stall a stream. Writers now merge those too, apart from the listed ones.
 
 **Cost.** The catalog keeps at most 10,000 parts, which is 15 to 30 billion rows of eight columns. A pushed batch with rows of a bucket that is catching up waits for it, with all behind it.

@@ -7,4 +7,4 @@ If the retention was lengthened in that time, the book never learnt of it.
 
 **Fix.** From version 5 of the rules, the retention step itself records the drop. A drop that was missed before the upgrade was finalized stays unknown.
 
-**Test.** `HistoryTest.aRetentionStepIsKnownThoughAStreamStillWritesItsBucket`.
+**Test.** `HistoryTest.aRetentionStepIsKnownThoughAStreamStillWritesItsBucket`, which fails without the fix. The tester's script now gets 409, whether or not the retention is lengthened.

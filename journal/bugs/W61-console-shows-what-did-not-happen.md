@@ -22,4 +22,5 @@ requests with `sqlTypesHeader`.
 **Tests.** Six in `ConsoleTest`, from `aChartsKeysAreThoseOfTheGroupingWhateverTheValues` on, and `PainterTest.aBusyTablePushesOutNoOtherTablesOnlyReplace`. The test of the column that is not stored
 at first passed without the fix, since it looked only at the start of the list.
 
-**What is left.** After the undo of a drop, History lists all jobs of that name, since a job does not record its table's id. If another table had the name in between, its jobs are among them.
+**What is left.** A job does not record its table's id. After the undo of a drop, History leaves out what came between the two, and what came before an earlier drop that can still be undone.
+`aTableThatIsBroughtBackHasItsOwnPastAndNotThatOfANamesake` tests that. It can still list the dry runs and undos of an earlier namesake whose drop has left the history.

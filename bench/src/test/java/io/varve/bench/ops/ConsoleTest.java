@@ -587,6 +587,24 @@ class ConsoleTest {
   }
 
   @Test
+  void aTableThatIsBroughtBackHasItsOwnPastAndNotThatOfANamesake() {
+    admin.putTable("revived", TABLE);
+    admin.append("revived", row(START, "a", 1));
+    String own = task("DELETE FROM revived WHERE n = 1", true);
+    admin.send("DELETE", "/v1/tables/revived", "").orThrow();
+    JsonNode drop = admin.get("/v1/tables/revived/history").at("/changes/0/commit");
+    admin.putTable("revived", TABLE);
+    admin.append("revived", row(START, "a", 1));
+    String foreign = task("DELETE FROM revived WHERE n = 1", true);
+    admin.send("DELETE", "/v1/tables/revived", "").orThrow();
+    admin.send("POST", "/v1/tables/revived/undo", "{\"commit\": " + drop + "}").orThrow();
+
+    show("timeline/revived");
+    browser.await("#history tr", "dry rundelete, job " + own);
+    assertThat(browser.texts("#history tr")).noneMatch(event -> event.contains("job " + foreign));
+  }
+
+  @Test
   void historySaysWhatStandsInTheWayOfAnUndoForAsLongAsItDoes() {
     admin.putTable("again", TABLE);
     admin.send("DELETE", "/v1/tables/again", "").orThrow();

@@ -41,6 +41,8 @@ function sumsChange({ before, after }) {
 
 const named = (job) => `${job.type}, job ${job.id}`;
 
+const undoneBy = (undo) => Number(undo.statement.split(" ")[1]);
+
 const ofJob = (job, kind, what) => ({ ...job, kind, job, at: job.submittedAt, what });
 
 function ofChange(change, jobs) {
@@ -54,7 +56,7 @@ function ofChange(change, jobs) {
 
 /** An undo, and what it took back. If no job made that, the undo's own figures are those of the change, reversed. */
 function ofUndo(undo, jobs) {
-  const commit = Number(undo.statement.split(" ")[1]);
+  const commit = undoneBy(undo);
   const what = `${named(undo)}, of commit ${commit}`;
   if (undo.state === "failed") return ofJob(undo, "unmade", `${what}: ${undo.error}`);
   if (undo.state !== "succeeded") return ofJob(undo, "undoing", what);
@@ -73,6 +75,14 @@ function ofDryRun(job) {
   return ofJob(job, job.state === "succeeded" ? "dry" : "unfinished", named(job));
 }
 
+/** Tells the commits at which this table had the name. The undo of a drop creates it anew, but with its past. */
+function lifeOf(created, jobs, changes) {
+  const revival = jobs.find((job) => job.type === "undo" && job.commit === created);
+  const dropped = revival ? undoneBy(revival) : 0;
+  const namesakeEnded = changes.find(({ type, commit }) => type === "drop" && commit < dropped)?.commit ?? 0;
+  return (commit) => commit >= created || (commit > namesakeEnded && commit < dropped);
+}
+
 /** The latest events, and sentences on what they leave out. */
 async function historyOf(table, created) {
   const [{ changes }, { snapshots }, { jobs: ofThatName }] = await Promise.all([
@@ -80,15 +90,14 @@ async function historyOf(table, created) {
     get("/v1/snapshots"),
     getExact(`/v1/jobs?${new URLSearchParams({ table })}`),
   ]);
-  // The undo of a drop creates the table anew, but with its past.
-  const since = ofThatName.some((job) => job.type === "undo" && job.commit === created) ? 0 : created;
-  const jobs = ofThatName.filter((job) => job.id >= since);
+  const isOwn = lifeOf(created, ofThatName, changes);
+  const jobs = ofThatName.filter((job) => isOwn(job.id));
   const all = [
-    ...changes.filter(({ type, commit }) => type === "drop" || commit >= since).map((change) => ofChange(change, jobs)),
+    ...changes.filter(({ type, commit }) => type === "drop" || isOwn(commit)).map((change) => ofChange(change, jobs)),
     ...jobs.filter((job) => job.type === "undo").flatMap((undo) => ofUndo(undo, jobs)),
     ...jobs.filter((job) => job.dryRun).map(ofDryRun),
     ...snapshots
-      .filter(({ commit, tables }) => commit >= since && (!tables || tables.includes(table)))
+      .filter(({ commit, tables }) => isOwn(commit) && (!tables || tables.includes(table)))
       .map((snapshot) => ({ ...snapshot, kind: "snapshot", what: snapshot.name })),
   ].sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
   const notes = [

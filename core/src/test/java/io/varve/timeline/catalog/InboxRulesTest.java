@@ -267,6 +267,11 @@ final class InboxRulesTest {
 
     assertThat(world.offsets()).containsEntry(0, sealedBelow);
     assertThat(positionOfALock()).containsEntry(0, sealedBelow);
+    assertThat(world.catalog.image().positions(TABLE).streams())
+        .containsEntry(World.STREAM, Map.of(0, sealedBelow));
+    long job = claim(submit(JobSpec.Kind.REPLACE, World.hours(1, 2)));
+    assertThat(requireNonNull(world.catalog.image().positionsAt(job)).streams())
+        .containsEntry(World.STREAM, Map.of(0, sealedBelow));
     commitWithABadRecord(new FakeWriter(world, 0));
     commitRowsAndABadRecord();
 
@@ -372,6 +377,25 @@ final class InboxRulesTest {
     assertThat(World.overTheWire(world.catalog.image().receipt(lost), Receipt.class))
         .asString()
         .contains("send it again");
+  }
+
+  @Test
+  void aSealIgnoresLoadsAndRetentionInOtherBuckets() {
+    world.push(H - 2 * World.HOUR, ids(10, 15));
+    world.done(sealOfAll());
+    push("p", 0, ids(0, 5));
+    Command.Seal seal = sealOfAll();
+
+    long load = claim(submit(JobSpec.Kind.LOAD, Interval.NONE));
+    world.stage(load, 0, H + World.HOUR, ids(5, 7));
+    world.done(new Command.AdvanceCarry(load, 0, false, 0));
+    world.done(new Command.AdvanceCarry(load, 1, false, 0));
+    world.done(new Command.CommitReplace(load, 1, null, 1));
+    define(Duration.ofHours(1), Duration.ZERO);
+    world.pass(Duration.ofSeconds(1));
+
+    world.done(seal);
+    assertThat(world.rows()).isEqualTo(ids(0, 7));
   }
 
   @Test
