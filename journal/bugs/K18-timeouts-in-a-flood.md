@@ -28,3 +28,17 @@ A query that is slow by itself still gets its whole time, and then 504.
 | One key | 16 | 477 ms |
 | Another table, with events | 4,089 | 4,766 ms |
 | Heavy queries | 0 | 31 ms |
+
+## Another table's flood
+
+**Cause.** Blame goes to the windows that have legs beyond their places. A flood that is braked has none, but still crowds the router. So the neighbours that it delayed were blamed next.
+
+**Fix.** Crowding alone does not brake a table while the store's windows turn away over four times as many legs as that table offers. Its own refusals and long waits still do.
+
+**Test.** `FlowWindowsTest.norIsAnotherTableBrakedForTheDelayThatSuchAFloodCauses`. One more run of `neighbours` refused no other query beside that flood, of which 283,463 were refused.
+The machine was quieter in that run, and the flood on one key stayed within its capacity.
+
+**Cost.** Those neighbours wait instead. Their p99 was 3.9 s.
+
+**Still open.** With this fix, `overload` served 31,664 a second at twice the capacity, with a p99 of 473 ms. At ten times it served 16,156, with a p99 of 5.3 s, and none timed out.
+A run without it, beside two builds, served 7,913 and 5,230, and 182,463 timed out while the generator was 10 s late. The two runs do not show what the fix itself changed.

@@ -4,7 +4,10 @@ import io.varve.cluster.api.Timeouts;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -75,6 +78,9 @@ final class FlowWindows {
   /** One scan moves its flow's usual time by at most this factor. */
   private static final double RUN_STEP = 1.1;
 
+  /** A table is a bystander while others have this many times its legs turned away. */
+  private static final int FLOOD_TO_BYSTANDER = 4;
+
   private enum Level {
     /** Its queue is short, since other keys may have to wait behind it in a socket. */
     KEY(4, 32, Duration.ofMillis(20)),
@@ -109,6 +115,11 @@ final class FlowWindows {
 
     /** About the median time that its scans run, or 0 if that is not known. */
     double usualRunNanos;
+
+    /** The legs that have lately wanted a place, and those of them that got none. */
+    double offered;
+
+    double turnedAway;
 
     boolean braked;
 
@@ -153,7 +164,10 @@ final class FlowWindows {
     /** A braked flow that comes in bursts would else get less of each than of the one before. */
     void fade(long reviewNanos) {
       long passed = reviewNanos - fadedAtNanos - (braked ? idleNanos : 0);
-      paced *= passed > 0 ? Math.exp((double) -passed / MEMORY_NANOS) : 1;
+      double kept = passed > 0 ? Math.exp((double) -passed / MEMORY_NANOS) : 1;
+      paced *= kept;
+      offered *= kept;
+      turnedAway *= kept;
       fadedAtNanos = reviewNanos;
       idleNanos = 0;
     }
@@ -180,6 +194,8 @@ final class FlowWindows {
     boolean turnsAway(long nowNanos) {
       boolean full = braked && inFlight >= places() + allowance;
       if (full) {
+        offered++;
+        turnedAway++;
         fullAtNanos = nowNanos;
         // Below one, or each refusal would cause the next.
         allowance = Math.max(0, allowance - 0.5);
@@ -341,6 +357,7 @@ final class FlowWindows {
       window.usual.noteBusy(nowNanos);
     }
     window.add(1, nowNanos);
+    window.offered += level == Level.SHAPE ? 1 : 0;
     if (!window.watched && window.inFlight > level.least) {
       window.fade(reviewedAtNanos);
       window.watched = true;
@@ -444,10 +461,27 @@ final class FlowWindows {
     }
     watched.removeIf(window -> !window.watched);
     forgetIdleWindows(nowNanos);
+    if (crowded) {
+      Set<Integer> bystanders = bystanders();
+      over.removeIf(window -> bystanders.contains(window.table) && !window.overdue(nowNanos));
+    }
     List<Window> causes =
         over.isEmpty() ? over : blame(over, window -> crowded || window.overdue(nowNanos));
     causes.forEach(window -> window.brake(nowNanos));
     braking = held || crowded || !causes.isEmpty();
+  }
+
+  /** A braked flood has no excess left to be blamed for, though it still crowds the router. */
+  private Set<Integer> bystanders() {
+    double turnedAway = 0;
+    Map<Integer, Double> offered = new HashMap<>();
+    for (Window window : watched) {
+      turnedAway += window.turnedAway;
+      offered.merge(window.table, window.offered, Double::sum);
+    }
+    double most = turnedAway / FLOOD_TO_BYSTANDER;
+    offered.values().removeIf(legs -> legs >= most);
+    return offered.keySet();
   }
 
   private void forgetIdleWindows(long nowNanos) {

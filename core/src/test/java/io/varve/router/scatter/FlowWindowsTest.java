@@ -321,6 +321,26 @@ class FlowWindowsTest {
     assertThat(waiting).hasSizeLessThan(200);
   }
 
+  /** K18. Once the flood is braked, only its neighbours have legs beyond their windows. */
+  @Test
+  void norIsAnotherTableBrakedForTheDelayThatSuchAFloodCauses() {
+    Deque<Call> delayed = new ArrayDeque<>();
+    eachStep =
+        () -> {
+          window.noteRouterBacklog();
+          if (!delayed.isEmpty() && now - delayed.peek().sentAt >= 400_000_000) {
+            window.scanned(delayed.remove().ticket, 1_000_000, now);
+          }
+          if (now % 2_000_000 == 0) {
+            assertThat(window.admits(NEIGHBOUR, now)).isTrue();
+            delayed.add(new Call(enter(NEIGHBOUR), now));
+          }
+        };
+    run(5, 20_000, 2_000, () -> new Flow(2, 20 + random.nextInt(8), 100 + random.nextInt(10_000)));
+
+    assertThat(waiting).hasSizeLessThan(1_500);
+  }
+
   /** As when both processes wait for cores. Fewer legs in flight would not be answered sooner. */
   @Test
   void aDelayThatIsNoQueueDoesNotCloseTheWindowsOfLightScans() {
