@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class Snapshots {
   private static final Duration TICK = Timeouts.PAUSE.dividedBy(10);
 
-  /** For how long queries wait for slots that were left behind. Later ones are refused at once. */
-  private static final Duration SLOTS_AWAITED = Timeouts.PATIENCE.minus(Timeouts.STORES_OVERLOADED);
-
   private record Waiter(
       long minCommit,
-      LongSupplier lateSlots,
+      long table,
+      long slots,
       long askedAtNanos,
       long deadlineNanos,
       CompletableFuture<Snapshot> snapshot) {}
@@ -41,10 +38,10 @@ final class Snapshots {
   private final Stores stores;
   private final Freshness freshness;
   private final WaitingEpochs epochs;
+  private final LateSlots lateness = new LateSlots();
   private List<Waiter> waiters = new ArrayList<>();
   private volatile @Nullable Snapshot serving;
   private volatile long lateSlots;
-  private volatile long slotsLateSinceNanos;
 
   /** {@code leadersWrite} ends once the leader has written to object storage. */
   Snapshots(
@@ -84,18 +81,20 @@ final class Snapshots {
 
   /** The snapshot to plan on, as soon as it holds a commit and has had its chance to be fresh. */
   CompletableFuture<Snapshot> await(long minCommit, Duration timeout) {
-    return await(minCommit, () -> 0, timeout);
+    return await(minCommit, 0, 0, timeout);
   }
 
   /** The same, as soon as none of some slots is late. */
   CompletableFuture<Snapshot> awaitSlots(long table, long slots, Duration timeout) {
-    return await(0, () -> slots & lateSlots(table), timeout);
+    return await(0, table, slots, timeout);
   }
 
-  private CompletableFuture<Snapshot> await(long minCommit, LongSupplier slots, Duration timeout) {
+  private CompletableFuture<Snapshot> await(
+      long minCommit, long table, long slots, Duration timeout) {
     long now = loop.nanos();
     var waiter =
-        new Waiter(minCommit, slots, now, now + timeout.toNanos(), new CompletableFuture<>());
+        new Waiter(
+            minCommit, table, slots, now, now + timeout.toNanos(), new CompletableFuture<>());
     if (!settle(waiter)) {
       loop.execute(() -> offer(waiter));
     }
@@ -114,6 +113,11 @@ final class Snapshots {
       epochs.seekHeld(() -> serving == null);
     }
     advance();
+    Snapshot snapshot = serving;
+    lateness.review(
+        snapshot == null || lateSlots == 0 ? List.of() : snapshot.timeline().tables(),
+        this::lateSlots,
+        loop.nanos());
     loop.schedule(TICK, this::tick);
   }
 
@@ -123,7 +127,6 @@ final class Snapshots {
     Timeline ahead = leaving ? epochs.takeForPromptSlots() : null;
     Snapshot snapshot = serving;
     if (ahead != null) {
-      slotsLateSinceNanos = lateSlots == 0 ? loop.nanos() : slotsLateSinceNanos;
       lateSlots = stores.slotsLateFor(ahead.commit());
       serve(ahead);
     } else if (lateSlots != 0 && snapshot != null) {
@@ -157,7 +160,8 @@ final class Snapshots {
     State state = freshness.stateFor(waiter.askedAtNanos);
     Snapshot snapshot = serving;
     boolean reached = snapshot != null && snapshot.commit() >= waiter.minCommit;
-    boolean needsLateSlots = waiter.lateSlots.getAsLong() != 0;
+    long awaited = waiter.slots == 0 ? 0 : waiter.slots & lateSlots(waiter.table);
+    boolean needsLateSlots = awaited != 0;
     if (snapshot != null && reached && state.serves() && !needsLateSlots) {
       waiter.snapshot.complete(snapshot);
       return true;
@@ -166,7 +170,7 @@ final class Snapshots {
     boolean expired = now - waiter.deadlineNanos >= 0;
     boolean refused =
         (state == State.STORES_OVERLOADED && waiter.minCommit == 0)
-            || (needsLateSlots && now - slotsLateSinceNanos > SLOTS_AWAITED.toNanos())
+            || (needsLateSlots && !lateness.mayAwait(waiter.table, awaited))
             || (reached
                 && freshness.wasFresh()
                 && (expired || now - waiter.askedAtNanos > Timeouts.PATIENCE.toNanos()));
