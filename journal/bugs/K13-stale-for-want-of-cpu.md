@@ -36,3 +36,5 @@ A starved leader still makes answers stale. For slow storage see [N246](N246-slo
 So our name for this bug was wrong. A leader that is starved alone is replaced, in the last four rows, and marks nothing. It took starving all replicas, and then almost nothing commits, as without quorum.
 No query failed, and none lacked a push of 5 s before. The late answers of [the chaos run in CI](../quick-ci.md#clusters-of-full-size-run-last), whose other nodes were starved too, were not reproduced.
 No fix was tried: a router that cannot confirm its commit must either say so, or hold queries against promise 5.
+
+**The marked test** is now `StarvedReplicasTest`, which stops all three replicas for 400 ms and lets them run for 5. The test on 16 stores, which bore the mark before, starves nothing. It stays in `FullLoadTest` without one.

@@ -32,3 +32,7 @@ A store fetches the outputs of all thin merges that are under way ahead of its n
 The test passes unchanged, and has lost its mark. **This moves the limit and does not remove it:** at 16 times what a core can take, one seed of ten is just over 5 s. Every store still fetches each thin hour.
 
 **Cost.** A scattered table's thin merges write up to twice as many objects, with the same bytes.
+
+## What is still open
+
+`FullLoadTest.soDoColdOnesWithManyTables` times `fleet`'s first 35 s, in which [24,174 queries failed](../steady-widths.md#results), and is marked. It needs an idle machine, and has not been run.

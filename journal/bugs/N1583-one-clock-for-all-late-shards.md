@@ -6,6 +6,11 @@
 
 **Cause.** Queries wait 5 s for a shard that the router has left behind. That time counted from when any shard of any table had first been left behind.
 
-**Not fixed.** Commit 0daf128f counted it for each slot of each table, from when a query first had to wait for that table. Its `LateSlotsTest` then had no query refused, against 10 of 200.
-But the first queries on a table that had long been late waited 5 s for their refusal, which failed `CutsTest.aTableThatIsLateHasOnlyItsOwnQueriesRefused`. So it was undone.
-The next attempt should count from when the slot was left behind.
+**Fix.** `LateSlots` counts it for each slot of each table, from when the router left that slot behind.
+
+**What failed.** Commit 0daf128f counted from when a query first had to wait for the table. The first queries on a table that had long been late then waited 5 s for their refusal,
+which failed `CutsTest.aTableThatIsLateHasOnlyItsOwnQueriesRefused`, so it was undone. That test now passes unchanged.
+
+**Test.** `LateSlotsTest` had 10 of 200 queries refused before, and none after. Its first version passed without the fix: it only pushed rows, and the stuck stores had all pushes refused.
+
+**Cost.** While any slot is late, the router looks at every table 20 times a second. That was not timed.

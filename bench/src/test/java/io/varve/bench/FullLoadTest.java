@@ -34,7 +34,6 @@ class FullLoadTest {
   private record Ran(int exit, String output) {}
 
   @Test
-  @KnownBug(id = "K13", failsWith = "rows that took over 5 s", needs = FULL_LOAD)
   void rowsShowWithinFiveSecondsOnSixteenStores() throws Exception {
     assertFresh(bench("--variant sharded --history-rows 20000 --warmup 35 --duration 30"));
   }
@@ -60,6 +59,14 @@ class FullLoadTest {
         bench(
             "--meta 5 --writers 240 --partitions 240 --stores 45 --routers 6 --workers 4"
                 + " --history-rows 20000 --warmup 45 --duration 30"));
+  }
+
+  @Test
+  @KnownBug(id = "K17", failsWith = "queries that failed in the first 35 s", needs = FULL_LOAD)
+  void soDoColdOnesWithManyTables() throws Exception {
+    Report report = bench("--variant fleet --warmup 0 --duration 35");
+
+    assertThat(report.timed().failed()).as("queries that failed in the first 35 s").isZero();
   }
 
   @ParameterizedTest
