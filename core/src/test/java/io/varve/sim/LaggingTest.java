@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.known.KnownBug;
 import io.varve.router.scatter.Answer;
 import io.varve.timeline.command.Command;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** N1280. An answer has the events that reached Kafka 5 s before it, or says that it may not. */
 final class LaggingTest {
@@ -63,6 +66,85 @@ final class LaggingTest {
     cluster.start("router-1");
 
     assertThat(script.ask(1, Question.EVERYTHING).lagging()).as("a new router's mark").isTrue();
+  }
+
+  /** N1801. Until an upgrade is finalized, no report reaches the timeline. */
+  @Test
+  void aRouterThatAsksWritersNeedsNoReport() {
+    script.router(1).scatter.askWritersForLagsUntil(() -> false);
+    script.hold("ReportTask", _ -> true);
+    world.run(1_000);
+    assertThat(script.ask(1, Question.EVERYTHING).lagging()).isFalse();
+
+    Network.Gate allocations = keepEventsWaiting();
+    world.run(3_500);
+    assertThat(script.ask(1, Question.EVERYTHING).lagging()).isTrue();
+
+    allocations.open();
+    world.run(4_000);
+    assertThat(script.ask(1, Question.EVERYTHING).lagging()).isFalse();
+  }
+
+  /** N1802. */
+  @ParameterizedTest
+  @ValueSource(strings = {"CommitAppend", "Seal"})
+  void aUniqueTableLagsUntilItsRowsAreSealedEvenIfTheirWriterIsLost(String step) {
+    Cluster unique = withAUniqueTable();
+    for (int round = 0; round < 50; round++) {
+      unique.broker.produce(0, Script.HOUR, 2);
+      unique.world.run(100);
+      assertThat(isMarked(unique)).as("a healthy stream's mark").isFalse();
+    }
+
+    Network.Gate gate = unique.network.hold(message -> message.method().equals(step));
+    unique.broker.produce(0, Script.HOUR, 5);
+    unique.world.run(4_000);
+    assertThat(isMarked(unique)).isTrue();
+    unique.start("writer-1");
+    assertLagsUntilOpened(unique, gate);
+  }
+
+  /** N1803. Only a unique table's ledger can follow a reset. */
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "reset", "moved"})
+  void aStreamThatBeginsOnABacklogLagsFromTheStart(String how) {
+    Cluster unique = withAUniqueTable();
+    Network.Gate gate = unique.network.hold(message -> message.method().equals("Allocate"));
+    unique.broker.produce(0, Script.HOUR, 5);
+    assertThat(isMarked(unique)).isFalse();
+
+    if (how.equals("new")) {
+      unique.apply(new Command.DeleteStream(1, Table.NAME, Table.STREAM));
+      unique.apply(unique.putStream(1));
+    } else {
+      Map<Integer, Long> offsets = how.equals("moved") ? Map.of(0, 0L) : Map.of();
+      unique.apply(new Command.ResetStream(1, Table.NAME, Table.STREAM, offsets));
+    }
+    unique.world.run(100);
+    assertLagsUntilOpened(unique, gate);
+  }
+
+  private static boolean isMarked(Cluster cluster) {
+    var answer = ((RouterMember) cluster.member("router-1")).ask(Question.EVERYTHING);
+    assertThat(cluster.world.runUntil(answer::isDone, 30_000)).isTrue();
+    return answer.join().lagging();
+  }
+
+  private static Cluster withAUniqueTable() {
+    World own = new World(Simulation.FIRST_UNIQUE_SEED);
+    Cluster unique = new Cluster(own, new Shape(2, 1, 1, 1, 1, Table.unique(own), false, true, 0));
+    own.run(500);
+    return unique;
+  }
+
+  private static void assertLagsUntilOpened(Cluster cluster, Network.Gate gate) {
+    for (int round = 0; round < 50; round++) {
+      assertThat(isMarked(cluster)).isTrue();
+      cluster.world.run(100);
+    }
+    gate.open();
+    cluster.world.run(3_000);
+    assertThat(isMarked(cluster)).isFalse();
   }
 
   private void endAnOutageBeforeTasksReport() {

@@ -2,6 +2,7 @@ package io.varve.cluster.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.buffer.ByteBuf;
+import io.varve.base.Since;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.http.HttpRequest;
@@ -13,6 +14,7 @@ import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
 import io.varve.timeline.Receipt;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -56,6 +58,15 @@ public final class WriterApi {
           "writer.progress",
           Codec.of((task, out) -> out.writeLong(task), ByteBuf::readLong),
           Codec.of(TaskProgress::write, TaskProgress::read));
+
+  /** For routers, while the catalog does not keep which tasks lag. */
+  @Since(5)
+  public static final Method<Empty, Lags> LAGS =
+      new Method<>("writer.lags", Empty.CODEC, Codec.of(Lags.class));
+
+  /** The tables of a writer's tasks that lag. */
+  @Since(5)
+  public record Lags(List<String> tables) {}
 
   /**
    * One pushed batch.

@@ -318,12 +318,14 @@ record BackfillRoutes(
         .latest()
         .thenApply(timeline -> List.of(timeline.requireTable(http.path("table"))))
         .thenCompose(unread::findLagging)
-        .thenApply(found -> {
+        .thenCompose(found -> {
           if (found.isPresent()) {
             throw new VarveException(ErrorCode.CONFLICT, found.get().why());
           }
-          return HttpResponse.json(Map.of("caughtUp", true));
-        });
+          return catalog.latest();
+        })
+        .thenCompose(timeline -> catalog.observe(timeline.commit()))
+        .thenApply(_ -> HttpResponse.json(Map.of("caughtUp", true)));
   }
 
   /** Its goal is where Kafka ends now, however long the files take to list. */

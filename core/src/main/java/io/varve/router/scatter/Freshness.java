@@ -103,6 +103,11 @@ final class Freshness {
     return askedAtNanos - missedLeaderAt < UNTIL_TASKS_HAVE_REPORTED;
   }
 
+  /** The latest time at which the snapshot being served is known to have been current. */
+  long confirmedAtNanos() {
+    return confirmedAt;
+  }
+
   /** If not, the router is still starting. */
   boolean wasFresh() {
     return wasFresh;

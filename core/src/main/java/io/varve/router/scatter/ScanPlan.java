@@ -48,6 +48,8 @@ record ScanPlan(
   boolean lagging() {
     return query.live()
         && (snapshot().liveRowsOf(table).lagging()
+            || snapshot().sealWaits().overdue(table.id(), chosen.askedAtNanos())
+            || chosen.saidToLag().contains(table.name())
             || (chosen.afterOutage() && !table.tasks().isEmpty()));
   }
 

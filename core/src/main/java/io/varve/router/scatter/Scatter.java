@@ -34,9 +34,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -59,6 +61,7 @@ public final class Scatter implements QueryRunner {
   private final ScatterContext context;
   private final SharedAnswers shared;
   private final LostShards lostShards;
+  private final AskedLags askedLags;
   private final AtomicLong nextId;
   private final AskedSlots askedSlots = new AskedSlots();
   private final Cache<Select, Prepared> prepared =
@@ -86,6 +89,7 @@ public final class Scatter implements QueryRunner {
     snapshots = new Snapshots(loop, rpc, zone, feed, metadata::latestCommit);
     shared = new SharedAnswers(metrics);
     lostShards = new LostShards(loop, snapshots);
+    askedLags = new AskedLags(loop, rpc, feed);
     nextId = new AtomicLong(random.nextLong());
     context =
         new ScatterContext(
@@ -110,6 +114,11 @@ public final class Scatter implements QueryRunner {
           context.suspects().add(scan);
           return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
+  }
+
+  /** See {@link AskedLags}. */
+  public void askWritersForLagsUntil(BooleanSupplier finalized) {
+    loop.execute(() -> askedLags.askUntil(finalized));
   }
 
   /** From here on it {@link LostStores turns to} the nodes whose sessions have ended. */
@@ -317,9 +326,13 @@ public final class Scatter implements QueryRunner {
     boolean stale = snapshots.freshness().staleFor(askedAt);
     Snapshot latest = snapshots.serving();
     return latest == null || options.readsThePast()
-        ? new ChosenSnapshot(first, false, false)
+        ? new ChosenSnapshot(first, false, false, Set.of(), askedAt)
         : new ChosenSnapshot(
-            latest, stale, snapshots.freshness().missedLeaderShortlyBefore(askedAt));
+            latest,
+            stale,
+            snapshots.freshness().missedLeaderShortlyBefore(askedAt),
+            askedLags.tables(),
+            askedAt);
   }
 
   private ScanPlan plan(

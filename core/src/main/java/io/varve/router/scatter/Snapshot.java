@@ -15,8 +15,11 @@ import java.util.TreeMap;
 
 /** A timeline to plan on, with the coverage that replies must show for each of its buckets. */
 record Snapshot(
-    Timeline timeline, Map<Long, BucketArray<Long>> coverages, Map<Long, LiveRows> liveRows) {
-  static final Snapshot EMPTY = new Snapshot(Timeline.EMPTY, Map.of(), Map.of());
+    Timeline timeline,
+    Map<Long, BucketArray<Long>> coverages,
+    Map<Long, LiveRows> liveRows,
+    SealWaits sealWaits) {
+  static final Snapshot EMPTY = new Snapshot(Timeline.EMPTY, Map.of(), Map.of(), SealWaits.NONE);
 
   /** What every query needs to know of a table's cuts. See {@link TableView#lacksLiveRows}. */
   record LiveRows(long coverage, boolean lacking, boolean lagging) {
@@ -48,7 +51,14 @@ record Snapshot(
       advanced.put(table.id(), coveragesOf(table).with(changes));
       live.put(table.id(), LiveRows.of(table));
     }
-    return new Snapshot(next, advanced, live);
+    return new Snapshot(next, advanced, live, SealWaits.NONE);
+  }
+
+  /** The same for the snapshot being served, which was still current at some time. */
+  Snapshot advancedTo(Timeline next, long currentAtNanos) {
+    Snapshot plain = advancedTo(next);
+    return new Snapshot(
+        next, plain.coverages, plain.liveRows, sealWaits.advanced(timeline, currentAtNanos, next));
   }
 
   LiveRows liveRowsOf(TableView table) {

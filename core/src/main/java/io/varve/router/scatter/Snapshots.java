@@ -142,7 +142,9 @@ final class Snapshots {
   private boolean serve(@Nullable Timeline next) {
     Snapshot snapshot = serving;
     if (next != null) {
-      snapshot = (snapshot == null ? Snapshot.EMPTY : snapshot).advancedTo(next);
+      snapshot =
+          (snapshot == null ? Snapshot.EMPTY : snapshot)
+              .advancedTo(next, freshness.confirmedAtNanos());
       serving = snapshot;
       stores.keep(snapshot.commit());
     }

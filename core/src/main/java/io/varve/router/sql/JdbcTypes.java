@@ -51,12 +51,11 @@ final class JdbcTypes {
   /**
    * The catalog's name is the one part of a result that reaches a program and means nothing else.
    */
-  static Meta.Signature markedStale(Meta.Signature plain) {
+  static Meta.Signature marked(Meta.Signature plain, String mark) {
     return Meta.Signature.create(
         plain.columns.stream()
             .map(column ->
-                ColumnMetaData.fromProto(
-                    column.toProto().toBuilder().setCatalogName("stale").build()))
+                ColumnMetaData.fromProto(column.toProto().toBuilder().setCatalogName(mark).build()))
             .toList(),
         plain.sql,
         plain.parameters,

@@ -40,6 +40,7 @@ final class QueriesTable {
           .number("rows_read", row -> row.showsRowsRead ? row.answer(Outcome::rowsRead) : null)
           .number("is_stale", row -> row.answer(Outcome::stale))
           .number("is_partial", row -> row.answer(Outcome::partial))
+          .number("is_lagging", row -> row.answer(Outcome::lagging))
           .text("error", row -> row.outcome == null ? null : row.outcome.failure())
           .text(
               "error_msg",

@@ -60,7 +60,8 @@ final class QueryLog {
       long rows,
       long rowsRead,
       boolean stale,
-      boolean partial) {}
+      boolean partial,
+      boolean lagging) {}
 
   /** One query. */
   static final class Entry {
@@ -141,12 +142,16 @@ final class QueryLog {
             result.rows().rows(),
             result.rowsRead(),
             result.stale(),
-            result.partial()));
+            result.partial(),
+            result.lagging()));
   }
 
   void failed(Entry entry, SqlQuery query, VarveException failure) {
     String message = Texts.abbreviate(failure.getMessage(), MAX_SQL_CHARS);
-    end(entry, query, new Outcome(nanosOf(entry), failure.code(), message, 0, 0, 0, false, false));
+    end(
+        entry,
+        query,
+        new Outcome(nanosOf(entry), failure.code(), message, 0, 0, 0, false, false, false));
   }
 
   /**

@@ -40,6 +40,7 @@ final class QueryMetrics {
       Timer latency,
       Counter stale,
       Counter partial,
+      Counter lagging,
       Map<ErrorCode, Counter> failures) {}
 
   /** One request, from its arrival. */
@@ -59,6 +60,9 @@ final class QueryMetrics {
       }
       if (result.partial()) {
         table.partial.increment();
+      }
+      if (result.lagging()) {
+        table.lagging.increment();
       }
     }
 
@@ -116,6 +120,7 @@ final class QueryMetrics {
             .register(registry),
         registry.counter("varve.query.marked", "mark", "stale", "table", table),
         registry.counter("varve.query.marked", "mark", "partial", "table", table),
+        registry.counter("varve.query.marked", "mark", "lagging", "table", table),
         new ConcurrentHashMap<>());
   }
 

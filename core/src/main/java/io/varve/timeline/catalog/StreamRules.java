@@ -199,6 +199,7 @@ final class StreamRules {
           }
           place(table, topicId, partition, LogPosition.at(offset));
         });
+    tasks.readsElsewhere(table, name);
     update(
         table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()), false);
     // Only now, since the tasks that have just ended leave all that they had read as a debt.
@@ -490,6 +491,9 @@ final class StreamRules {
   }
 
   private void restart(String table, StreamView stream) {
+    if (stream.topicId() == null) {
+      tasks.readsElsewhere(table, stream.name());
+    }
     update(table, stream, _ -> true, false);
   }
 

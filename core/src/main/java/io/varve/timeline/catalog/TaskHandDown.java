@@ -15,7 +15,10 @@ import java.util.TreeSet;
 final class TaskHandDown {
   private final State state;
   private final Map<List<String>, Set<Long>> otherFields = new HashMap<>();
-  private final Set<List<String>> lagging = new HashSet<>();
+
+  /** For each stream, whether all the tasks that the command has ended were keeping up. */
+  private final Map<List<String>, Boolean> level = new HashMap<>();
+
   private final Set<Long> justCreated = new HashSet<>();
   private long commit;
 
@@ -27,9 +30,14 @@ final class TaskHandDown {
     forgetEarlierCommands();
     otherFieldsOf(table, task).addAll(Task.otherFieldsOf(List.of(task)));
     // A task may be made without a writer, only to be replaced by one that has.
-    if (justCreated.contains(task.id()) ? task.lagging() : !endsLevel(task)) {
-      lagging.add(List.of(table, task.stream()));
-    }
+    boolean keptUp = justCreated.contains(task.id()) ? !task.lagging() : endsLevel(task);
+    level.merge(List.of(table, task.stream()), keptUp, Boolean::logicalAnd);
+  }
+
+  /** Its next tasks read from other offsets, so the last ones vouch for nothing. */
+  void readsElsewhere(String table, String stream) {
+    forgetEarlierCommands();
+    level.put(List.of(table, stream), false);
   }
 
   Task created(String table, Task task) {
@@ -37,7 +45,7 @@ final class TaskHandDown {
     justCreated.add(task.id());
     return state.rules.since(Rules.V5)
         ? task.knowing(otherFieldsOf(table, task))
-            .withLagging(lagging.contains(List.of(table, task.stream())))
+            .withLagging(!level.getOrDefault(List.of(table, task.stream()), false))
         : task;
   }
 
@@ -54,7 +62,7 @@ final class TaskHandDown {
     if (commit != state.commit) {
       commit = state.commit;
       otherFields.clear();
-      lagging.clear();
+      level.clear();
       justCreated.clear();
     }
   }

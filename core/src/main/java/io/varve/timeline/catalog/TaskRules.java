@@ -135,6 +135,11 @@ final class TaskRules {
     return add(table, handDown.created(table, task));
   }
 
+  /** Call it before the stream's new tasks are made. */
+  void readsElsewhere(String table, String stream) {
+    handDown.readsElsewhere(table, stream);
+  }
+
   /** Gives each stream that owes rows which no task will read a task that stands in for them. */
   void renewStandIns(String table) {
     retireIf(table, Task::standsIn);

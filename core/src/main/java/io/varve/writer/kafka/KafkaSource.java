@@ -124,6 +124,11 @@ public final class KafkaSource implements RecordSource {
   }
 
   @Override
+  public Duration receiving() {
+    return memory.sinceFirstNeed();
+  }
+
+  @Override
   public Map<Integer, Long> heardEnds() {
     return ends.heard();
   }
@@ -168,6 +173,7 @@ public final class KafkaSource implements RecordSource {
     return CompletableFuture.supplyAsync(
         () -> {
           idleSinceNanos = null;
+          memory.forgetNeeds();
           holdOnly(0);
           try {
             return work.get();

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory in which a writer's tasks fetch, inflate and decode records. Each takes its bytes
@@ -88,6 +89,7 @@ public final class ReadMemory {
     private final Runnable onWanted;
     private final EnumMap<Stage, Long> held = new EnumMap<>(Stage.class);
     private boolean closed;
+    private volatile @Nullable Long firstNeedNanos;
 
     private Account(Runnable onWanted) {
       this.onWanted = onWanted;
@@ -95,6 +97,9 @@ public final class ReadMemory {
 
     /** It may block, and throws {@link CancellationException} once the account is closed. */
     void take(Stage stage, long bytes) {
+      if (firstNeedNanos == null) {
+        firstNeedNanos = System.nanoTime();
+      }
       synchronized (ReadMemory.this) {
         if (held.keySet().stream().allMatch(own -> own.compareTo(stage) < 0)) {
           awaitTurn(part(stage), bytes);
@@ -152,6 +157,16 @@ public final class ReadMemory {
       synchronized (ReadMemory.this) {
         return held.getOrDefault(stage, 0L);
       }
+    }
+
+    void forgetNeeds() {
+      firstNeedNanos = null;
+    }
+
+    /** Only records need memory, so this tells when they began to arrive. */
+    Duration sinceFirstNeed() {
+      Long first = firstNeedNanos;
+      return first == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - first);
     }
 
     boolean holdsReplies() {

@@ -167,6 +167,14 @@ public interface RecordSource extends AutoCloseable {
    */
   default void holdOnly(long bytes) {}
 
+  /**
+   * How long ago the records of the latest fetch began to arrive, or zero if none has. They may
+   * since have waited for the network, for memory or for a schema. Any thread may call it.
+   */
+  default Duration receiving() {
+    return Duration.ZERO;
+  }
+
   /** Takes over what earlier tasks have read, to check the log against it. */
   default void recall(Map<Integer, ReadSpan> earlier) {}
 

@@ -65,6 +65,11 @@ public final class SourceWithSchemas implements RecordSource {
   }
 
   @Override
+  public Duration receiving() {
+    return source.receiving();
+  }
+
+  @Override
   public Map<Integer, Long> heardEnds() {
     return source.heardEnds();
   }

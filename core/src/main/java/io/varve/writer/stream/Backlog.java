@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ final class Backlog {
   private record Sighting(long atNanos, Map<Integer, Long> ends) {}
 
   private final Clock clock;
+  private final Supplier<Duration> receiving;
   private final Deque<Sighting> unreached = new ArrayDeque<>();
 
   /** The latest ends of the partitions that are not published that far. */
@@ -38,13 +40,29 @@ final class Backlog {
   /** Set during a fetch that began with nothing left to read. */
   private @Nullable Long idleSinceNanos;
 
+  /** When the first held records of the open generation, and of the one before, may have come. */
+  private @Nullable Long openSinceNanos;
+
+  private @Nullable Long committingSinceNanos;
   private boolean lagging;
 
-  Backlog(Clock clock, boolean lagging) {
+  /** {@code receiving} is as in {@link RecordSource#receiving}. */
+  Backlog(Clock clock, Supplier<Duration> receiving, boolean lagging) {
     this.clock = clock;
+    this.receiving = receiving;
     this.lagging = lagging;
     fetchedAtNanos = clock.nanos();
     levelAtNanos = lagging ? fetchedAtNanos - LAGS_AFTER : fetchedAtNanos;
+  }
+
+  /** Takes the ends of the partitions that had unread records when the topic was looked up. */
+  void started(Map<Integer, Long> unread) {
+    if (unread.isEmpty()) {
+      levelAtNanos = fetchedAtNanos;
+    } else {
+      ends.putAll(unread);
+      unreached.add(new Sighting(fetchedAtNanos, new HashMap<>(unread)));
+    }
   }
 
   void fetching() {
@@ -57,12 +75,9 @@ final class Backlog {
 
   /** A source may ask ahead, so what it tells is only as new as the end of the fetch before. */
   void fetched(Records records) {
-    Map<Integer, Long> beyond = new HashMap<>(records.ends());
-    if (reach(beyond, records)) {
-      long idle = idleNanos();
-      levelAtNanos += idle;
-      fetchedAtNanos += idle;
-    }
+    long idle = idleNanos();
+    levelAtNanos += idle;
+    fetchedAtNanos += idle;
     if (ends.isEmpty() || !ends.entrySet().containsAll(records.ends().entrySet())) {
       ends.putAll(records.ends());
       // To reach one that old would change nothing.
@@ -81,28 +96,42 @@ final class Backlog {
     }
   }
 
-  /** A task that has begun to lag goes on until it is well clear, since each change is a commit. */
-  boolean lags() {
-    lagging = ageNanos() >= (lagging ? LAGS_AFTER / 2 : LAGS_AFTER);
-    return lagging;
+  /** The records that are about to be published wait on, since a unique table has no live rows. */
+  void heldUntilCommit() {
+    if (openSinceNanos == null) {
+      openSinceNanos = levelAtNanos;
+    }
   }
 
-  private long ageNanos() {
-    return clock.nanos() - levelAtNanos - idleNanos();
+  void cut() {
+    committingSinceNanos = openSinceNanos;
+    openSinceNanos = null;
+  }
+
+  void committed() {
+    committingSinceNanos = null;
+  }
+
+  /** A task that has begun to lag goes on until it is well clear, since each change is a commit. */
+  boolean lags() {
+    Long held = committingSinceNanos != null ? committingSinceNanos : openSinceNanos;
+    long age = clock.nanos() - (held != null ? held : levelAtNanos + idleNanos());
+    lagging = age >= (lagging ? LAGS_AFTER / 2 : LAGS_AFTER);
+    return lagging;
   }
 
   /** No record waits while the source waits for one. A fetch that takes too long shows nothing. */
   private long idleNanos() {
     long waited = idleSinceNanos == null ? 0 : clock.nanos() - idleSinceNanos;
-    return waited <= RecordSource.LONGEST_FETCH.toNanos() ? waited : 0;
+    long held = Math.max(0, waited - receiving.get().toNanos());
+    return held <= RecordSource.LONGEST_FETCH.toNanos() ? held : 0;
   }
 
-  /** Removes the ends that some records reach, and tells whether that was all of them. */
-  private static boolean reach(Map<Integer, Long> ends, Records records) {
+  /** Removes the ends that some records reach. */
+  private static void reach(Map<Integer, Long> ends, Records records) {
     records
         .next()
         .forEach((partition, next) ->
             ends.computeIfPresent(partition, (_, end) -> next.offset() >= end ? null : end));
-    return ends.isEmpty();
   }
 }

@@ -105,6 +105,17 @@ final class Offsets {
     return positions;
   }
 
+  /** The ends of the partitions that are not published that far. */
+  synchronized Map<Integer, Long> unreadEnds() {
+    Map<Integer, Long> ends = new TreeMap<>();
+    partitions.forEach((number, partition) -> {
+      if (partition.published.offset() < partition.end) {
+        ends.put(number, partition.end);
+      }
+    });
+    return ends;
+  }
+
   /** What has been published since the last cut. */
   synchronized List<Advance> cut() {
     List<Advance> advances = new ArrayList<>();

@@ -118,6 +118,7 @@ public final class StreamTask {
   private boolean paused;
   private boolean rejectsFull;
   private volatile boolean stalled;
+  private volatile boolean lagging;
 
   /** The caller closes the source once the task has {@link #ended}. */
   public StreamTask(
@@ -145,7 +146,7 @@ public final class StreamTask {
     reporter = new CutReporter(loop, channel, env.metadata());
     followers = new Followers(loop);
     catchUp = new CatchUp(loop);
-    backlog = new Backlog(loop, task.lagging());
+    backlog = new Backlog(loop, source::receiving, task.lagging());
     retentionClock = new RetentionClock(loop);
     caughtUp = !inherits;
     loop.await(channel.ended(), _ -> release(), _ -> release());
@@ -164,8 +165,14 @@ public final class StreamTask {
     channel.execute(() -> {
       scheduleTick();
       watchBacklog();
-      reader.announceTopic(this::readOn);
+      reader.announceTopic(this::beginReading);
     });
+  }
+
+  private void beginReading() {
+    backlog.started(offsets.unreadEnds());
+    reportLag();
+    readOn();
   }
 
   private void takePositions(Outcome.TaskStarted started) {
@@ -239,6 +246,11 @@ public final class StreamTask {
   /** Whether it has stopped hearing where its partitions end. */
   boolean isStalled() {
     return stalled;
+  }
+
+  /** What it last found, whether or not the catalog keeps that. */
+  public boolean lags() {
+    return lagging;
   }
 
   public void stop() {
@@ -491,7 +503,9 @@ public final class StreamTask {
   private void publish(DecodedRecords chunk) {
     if (chunk.rows().buckets().length > 0) {
       var filled = origins.fill(chunk.rows(), loop.nanos());
-      if (!schema.hasIdentity()) {
+      if (schema.hasIdentity()) {
+        backlog.heldUntilCommit();
+      } else {
         live.publish(filled, chunk.rows());
         followers.published(live.seq());
       }
@@ -544,8 +558,13 @@ public final class StreamTask {
     if (reader.isFailing()) {
       backlog.fetchFailed();
     }
-    channel.reportLagging(backlog.lags());
+    reportLag();
     channel.schedule(Backlog.CHECK_EVERY, this::watchBacklog);
+  }
+
+  private void reportLag() {
+    lagging = backlog.lags();
+    channel.reportLagging(lagging);
   }
 
   private void checkCaughtUp() {
@@ -616,11 +635,13 @@ public final class StreamTask {
     long cutAt = loop.nanos();
     committing = generation;
     open = new Generation();
+    backlog.cut();
     flushCut = plan.flushed();
     committer.commit(
         plan,
         done -> {
           committing = null;
+          backlog.committed();
           reporter.committed(plan.lastChunk());
           readOnAfterHandOver(plan.flushed());
           offsets.commitCut();

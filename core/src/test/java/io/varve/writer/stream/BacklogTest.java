@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.base.Clock;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.Records;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,8 @@ final class BacklogTest implements Clock {
   private static final Records NOTHING = new Records(List.of(), Map.of(), Map.of());
 
   private long millis;
-  private final Backlog backlog = new Backlog(this, false);
+  private Duration receiving = Duration.ZERO;
+  private final Backlog backlog = new Backlog(this, () -> receiving, false);
 
   @Test
   void aQuietTopicDoesNotLagThoughTheBrokerHoldsEachFetch() {
@@ -21,6 +23,27 @@ final class BacklogTest implements Clock {
       assertThat(lagsDuring(4_100, NOTHING)).isFalse();
       assertThat(lagsDuring(3_900, upTo(fetch, fetch))).isFalse();
     }
+  }
+
+  @Test
+  void norDoesABurstOfSeveralChunksAfterAQuietSpell() {
+    assertThat(lagsDuring(3_900, upTo(1, 2))).isFalse();
+    assertThat(lagsDuring(100, upTo(2, 2))).isFalse();
+  }
+
+  @Test
+  void aReplyThatIsSlowToComeInIsNoQuietSpell() {
+    receiving = Duration.ofMillis(3_000);
+
+    assertThat(lagsDuring(3_900, upTo(1, 2))).isTrue();
+  }
+
+  @Test
+  void anEmptyFetchDoesNotHideWhatTheTopicHeldAtTheStart() {
+    backlog.started(Map.of(0, 5L));
+    lagsDuring(1_300, NOTHING);
+
+    assertThat(lagsDuring(1_300, NOTHING)).isTrue();
   }
 
   @Test

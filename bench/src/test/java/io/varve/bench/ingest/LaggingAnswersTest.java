@@ -1,0 +1,97 @@
+package io.varve.bench.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.Processes;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How users learn whether answers lack events that wait in Kafka. */
+class LaggingAnswersTest extends OnStreams {
+  private static KafkaBroker kafka;
+
+  private final String count = "SELECT COUNT(*) AS n FROM " + name;
+
+  @BeforeAll
+  static void startKafka(@TempDir Path dir) {
+    kafka = KafkaBroker.start(dir.resolve("kafka"));
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    kafka.close();
+  }
+
+  @Override
+  String brokers() {
+    return kafka.address();
+  }
+
+  /** N1804. */
+  @Test
+  void jdbcTheMetricsAndTheQueryLogHaveTheMark() throws SQLException {
+    startStream();
+    awaitState("stalled");
+    Processes.await("the mark", PATIENCE, this::isLagging);
+
+    assertThat(catalogOverJdbc("")).isEqualTo("lagging");
+    assertThat(catalogOverJdbc(";live=false;refuseStale=true")).isNull();
+    assertThatThrownBy(() -> catalogOverJdbc(";refuseStale=true;timeout=2000"))
+        .hasMessageContaining("A stream is behind");
+    assertThat(varve.rows("SELECT query FROM sys.queries WHERE is_lagging = 1").toString())
+        .contains(count);
+    assertThat(varve.send("GET", "/metrics", "").body())
+        .containsPattern(
+            "varve_query_marked_total\\{.*mark=\"lagging\".*table=\"" + name + "\".*} [1-9]");
+
+    kafka.createTopic(name, 1);
+    assertThat(catalogOverJdbc(";refuseStale=true")).isNull();
+  }
+
+  /** N1805. */
+  @Test
+  void aRouterShowsTheRowsOnceItHasSaidThatStreamsHaveCaughtUp() throws InterruptedException {
+    kafka.createTopic(name, 1);
+    startStream();
+    produce(0, 10);
+    awaitExactRows();
+    produce(0, 10);
+
+    String store = cluster.nodes("store").getFirst().name();
+    cluster.pause(store);
+    CompletableFuture<Long> rows =
+        CompletableFuture.supplyAsync(() -> {
+          varve.send("POST", "/v1/tables/" + name + "/catch-up", "").orThrow();
+          return varve.sql(count, Map.of("live", false)).orThrow().json().at("/0/n").asLong();
+        });
+    try {
+      Thread.sleep(1_500);
+    } finally {
+      cluster.resume(store);
+    }
+
+    assertThat(rows).succeedsWithin(PATIENCE).isEqualTo(20L);
+  }
+
+  private boolean isLagging() {
+    return varve.sql(count, Map.of()).headers().firstValue("X-Varve-Lagging").isPresent();
+  }
+
+  private @Nullable String catalogOverJdbc(String settings) throws SQLException {
+    try (Connection connection =
+        DriverManager.getConnection("jdbc:varve:" + varve.base() + settings)) {
+      return connection.createStatement().executeQuery(count).getMetaData().getCatalogName(1);
+    }
+  }
+}
