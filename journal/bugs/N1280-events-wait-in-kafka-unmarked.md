@@ -28,14 +28,10 @@ In seed 1883 a task was replaced just as quorum returned, so routers now mark fo
 None of 1,729 answers was marked on a silent, a sparse or a steady topic.
 
 **Still open: N1560.** The other four seeds have overlapping faults. In one, a router starts just as quorum returns, so it cannot know of the outage. In the others tasks are replaced, and each starts its 2.5 s anew.
-So the simulation makes this check in every weather but storms. By the code, a broker that hangs also looks like a quiet topic until the task reports an error, and a unique table's wait for seals is not counted.
+So the simulation makes this check in every weather but storms. By the code, a broker that hangs also looks like a quiet topic until the task reports an error.
 
-A tester, which was a model, then found four cases that are not fixed, and have no marked test yet:
-
-- Nothing marks a backlog until the upgrade is finalized.
-- A unique table lacked events for 10 s while its worker was paused or killed.
-- A new stream on a backlog is unmarked for its first 2.5 s.
-- A transaction of two chunks after a quiet spell is marked for 1.5 s, since the broker's hold then counts as waiting.
+A tester, which was a model, then found four more cases, which are fixed: [N1800](N1800-burst-after-a-quiet-spell-is-marked.md), [N1801](N1801-no-lagging-mark-until-finalized.md),
+[N1802](N1802-unsealed-rows-are-unmarked.md) and [N1803](N1803-new-stream-starts-level.md).
 
 **Tests.** `LaggingTest`, `BacklogTest`, and `SlowStorageTest.anAnswerHasTheEventsOfFiveSecondsAgoOrIsMarked`, which failed before and now accepts the new mark.
 
