@@ -324,7 +324,14 @@ record BackfillRoutes(
           }
           return catalog.latest();
         })
-        .thenCompose(timeline -> catalog.observe(timeline.commit()))
+        .thenCompose(timeline ->
+            catalog
+                .observe(timeline.commit())
+                .exceptionally(_ -> {
+                  throw new VarveException(
+                      ErrorCode.UNAVAILABLE,
+                      "The streams have caught up, but this router's queries cannot see their rows yet.");
+                }))
         .thenApply(_ -> HttpResponse.json(Map.of("caughtUp", true)));
   }
 
