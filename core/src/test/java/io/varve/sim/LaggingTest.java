@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.known.KnownBug;
 import io.varve.router.scatter.Answer;
 import io.varve.timeline.command.Command;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,22 +103,15 @@ final class LaggingTest {
     assertLagsUntilOpened(unique, gate);
   }
 
-  /** N1803. Only a unique table's ledger can follow a reset. */
-  @ParameterizedTest
-  @ValueSource(strings = {"new", "reset", "moved"})
-  void aStreamThatBeginsOnABacklogLagsFromTheStart(String how) {
+  /** N1803. */
+  @Test
+  void aNewStreamOnABacklogLagsFromTheStart() {
     Cluster unique = withAUniqueTable();
+    unique.apply(new Command.DeleteStream(1, Table.NAME, Table.STREAM));
     Network.Gate gate = unique.network.hold(message -> message.method().equals("Allocate"));
     unique.broker.produce(0, Script.HOUR, 5);
-    assertThat(isMarked(unique)).isFalse();
 
-    if (how.equals("new")) {
-      unique.apply(new Command.DeleteStream(1, Table.NAME, Table.STREAM));
-      unique.apply(unique.putStream(1));
-    } else {
-      Map<Integer, Long> offsets = how.equals("moved") ? Map.of(0, 0L) : Map.of();
-      unique.apply(new Command.ResetStream(1, Table.NAME, Table.STREAM, offsets));
-    }
+    unique.apply(unique.putStream(1));
     unique.world.run(100);
     assertLagsUntilOpened(unique, gate);
   }

@@ -71,6 +71,7 @@ final class StreamRules {
         restart(table, startingAgain(old, spec));
       } else {
         leaveTopic(table, old);
+        tasks.readsElsewhere(table, name);
         restart(table, new StreamView(name, spec, StreamView.State.STARTING, null, 0, null));
       }
       if (old != null && state.rules.since(Rules.V4) && !old.spec().decodesLike(spec)) {
@@ -199,7 +200,6 @@ final class StreamRules {
           }
           place(table, topicId, partition, LogPosition.at(offset));
         });
-    tasks.readsElsewhere(table, name);
     update(
         table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()), false);
     // Only now, since the tasks that have just ended leave all that they had read as a debt.
@@ -491,9 +491,6 @@ final class StreamRules {
   }
 
   private void restart(String table, StreamView stream) {
-    if (stream.topicId() == null) {
-      tasks.readsElsewhere(table, stream.name());
-    }
     update(table, stream, _ -> true, false);
   }
 

@@ -34,7 +34,7 @@ final class TaskHandDown {
     level.merge(List.of(table, task.stream()), keptUp, Boolean::logicalAnd);
   }
 
-  /** Its next tasks read from other offsets, so the last ones vouch for nothing. */
+  /** Its next tasks read another topic, so the last ones vouch for nothing. */
   void readsElsewhere(String table, String stream) {
     forgetEarlierCommands();
     level.put(List.of(table, stream), false);

@@ -3,6 +3,7 @@ package io.varve.writer.kafka;
 import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
+import io.varve.cluster.api.Timeouts;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
@@ -54,8 +55,8 @@ public final class KafkaSource implements RecordSource {
   /** How long a small reply waits for those of other brokers. Each chunk costs every store. */
   private static final Duration GATHERING = Duration.ofMillis(10);
 
-  /** How soon new partitions are noticed. */
-  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(6);
+  /** How soon new partitions are noticed. Their records must show, or be marked, within 5 s. */
+  private static final Duration REFRESH_PERIOD = Timeouts.STREAM_LAGS_AFTER;
 
   private static final String ALLOWED_URLS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
 
@@ -222,11 +223,12 @@ public final class KafkaSource implements RecordSource {
       }
       Fetch found = collect(brokers, topic, fetcher);
       long left = deadline - System.nanoTime();
-      if (found != null || left <= 0) {
-        quiet = found == null;
+      boolean withheld = fetcher.cursors().stream().anyMatch(PartitionCursor::isWithheld);
+      if (found != null || left <= 0 || (quiet && withheld)) {
+        quiet = found == null && !withheld;
         return found == null ? new Records(List.of(), Map.of(), Map.of()) : found;
       }
-      brokers.refreshIfOlderThan(REFRESH_PERIOD);
+      left = Math.min(left, brokers.refreshIfOlderThan(REFRESH_PERIOD).toNanos());
       brokers.doubtLeaders();
       // The extra moment lets a held fetch and this read end in one wake-up.
       fetcher.exchange(

@@ -105,12 +105,13 @@ final class Offsets {
     return positions;
   }
 
-  /** The ends of the partitions that are not published that far. */
-  synchronized Map<Integer, Long> unreadEnds() {
+  /** The ends that are not published, which are the later of its own and these. */
+  synchronized Map<Integer, Long> unreadEnds(Map<Integer, Long> heardEnds) {
     Map<Integer, Long> ends = new TreeMap<>();
     partitions.forEach((number, partition) -> {
-      if (partition.published.offset() < partition.end) {
-        ends.put(number, partition.end);
+      long end = Math.max(partition.end, heardEnds.getOrDefault(number, 0L));
+      if (partition.published.offset() < end) {
+        ends.put(number, end);
       }
     });
     return ends;
