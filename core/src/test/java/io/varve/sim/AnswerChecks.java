@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import io.varve.cluster.api.Timeouts;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.segment.column.RowBatch;
@@ -67,7 +68,7 @@ final class AnswerChecks {
     } else if (asked.options.replace() == null) {
       checkCommit();
     }
-    if ((healthy && (answer.stale() || answer.lagging()))
+    if ((healthy && (answer.stale() || (answer.lagging() && !lacksUnsealedRows())))
         || (answer.partial() && (healthy || ledger.repeats != null))) {
       audit.fail(Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "is marked");
     }
@@ -88,6 +89,21 @@ final class AnswerChecks {
           .filter(row -> row.committedAt > commit && audit.has(row))
           .forEach(this::noteShown);
     }
+  }
+
+  /**
+   * A unique table's rows can be late in calm weather too: seals find files missing, and on remote
+   * storage they take seconds. Its mark must then have such a cause.
+   */
+  private boolean lacksUnsealedRows() {
+    if (ledger.repeats == null) {
+      return false;
+    }
+    long lateBefore = asked.nanos - Timeouts.STREAM_LAGS_AFTER.toNanos();
+    return !log.timelineAt(commit).requireTable(Table.NAME).inbox().asides().isEmpty()
+        || ledger.rows().stream()
+            .anyMatch(
+                row -> !row.pushed() && row.committedAt > commit && row.producedAt < lateBefore);
   }
 
   /**

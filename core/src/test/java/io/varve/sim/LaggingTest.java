@@ -116,6 +116,17 @@ final class LaggingTest {
     assertLagsUntilOpened(unique, gate);
   }
 
+  @Test
+  void oneThatFindsNoBacklogDoesNot() {
+    script.commitLiveRows();
+    cluster.apply(new Command.DeleteStream(1, Table.NAME, Table.STREAM));
+    script.hold("ReportTask", _ -> true);
+
+    cluster.apply(cluster.putStream(1));
+    world.run(200);
+    assertThat(isMarked(cluster)).isFalse();
+  }
+
   private static boolean isMarked(Cluster cluster) {
     var answer = ((RouterMember) cluster.member("router-1")).ask(Question.EVERYTHING);
     assertThat(cluster.world.runUntil(answer::isDone, 30_000)).isTrue();

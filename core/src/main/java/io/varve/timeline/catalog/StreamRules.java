@@ -263,6 +263,9 @@ final class StreamRules {
               obstacle));
     } else if (partitions > stream.partitions()) {
       pinNewPartitions(table, stream, command);
+      if (task.lagging() && task.partitions().isEmpty() && isAllRead(table, command)) {
+        tasks.put(table, task.withLagging(false));
+      }
       if (stream.state() == StreamView.State.RESETTING) {
         shown.forgive(table, stream.name(), command.topicId());
       }
@@ -281,6 +284,15 @@ final class StreamRules {
     return state.taskBooks.has(task.id())
         ? started(table, task, command)
         : TaskRules.fenced(task.id()).outcome();
+  }
+
+  private boolean isAllRead(String table, Command.StartTask found) {
+    return IntStream.range(0, found.ranges().size())
+        .allMatch(partition -> {
+          Command.OffsetRange range = found.ranges().get(partition);
+          LogPosition next = state.book(table).position(found.topicId(), partition);
+          return range.known() && next != null && next.offset() >= range.latest();
+        });
   }
 
   private Outcome started(String table, Task task, Command.StartTask command) {
