@@ -10,4 +10,7 @@
 
 **Test.** `LaggingTest.aUniqueTableLagsUntilItsRowsAreSealedEvenIfTheirWriterIsLost`.
 
+The simulation forbade any mark in calm weather. But its calm seeds hide files from seals, and on remote storage three of them took over 2 s for a seal.
+So a unique table's answer may now be marked there, if its commit has rows set aside or truly lacks an event of 2.5 s before. The check of other tables is unchanged.
+
 **Cost.** With a `writer.commitMillis` of over about 2 s, a unique table's answers are marked for part of each period.

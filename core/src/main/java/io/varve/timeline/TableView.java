@@ -134,7 +134,6 @@ public record TableView(
   /** Whether records that reached one of its streams' topics 5 s ago may not be rows yet. */
   public boolean lags() {
     return !tasks.stream().allMatch(Task::keepsUp)
-        || !inbox.asides().isEmpty()
         || streams.stream().anyMatch(stream -> stream.state() == StreamView.State.FAILED);
   }
 

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.Processes;
+import io.varve.bench.rig.VarveClient.Reply;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.Producer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,8 +87,49 @@ class LaggingAnswersTest extends OnStreams {
     assertThat(rows).succeedsWithin(PATIENCE).isEqualTo(20L);
   }
 
+  /** N1720. */
+  @Test
+  void recordsBehindAnOpenTransactionAreMarkedUntilItEnds() {
+    kafka.createTopic(name, 1);
+    startStream();
+    awaitExactRows();
+    Processes.await("no mark", PATIENCE, () -> !isLagging());
+
+    try (Producer<String, String> hung = producer(Map.of("transactional.id", name))) {
+      hung.initTransactions();
+      hung.beginTransaction();
+      send(hung, 0, 1);
+      produce(0, 10);
+      Processes.await("the mark", Duration.ofSeconds(20), this::isLagging);
+      hung.abortTransaction();
+    }
+
+    awaitExactRows();
+    Processes.await("no mark", PATIENCE, () -> !isLagging());
+  }
+
+  /** N1721. The task has only just looked the topic up. */
+  @Test
+  void aNewPartitionsRecordsShowWithinFiveSecondsOrAreMarked() throws InterruptedException {
+    kafka.createTopic(name, 1);
+    startStream();
+    awaitExactRows();
+    kafka.addPartitions(name, 2);
+    produce(1, 10);
+    Thread.sleep(5_000);
+
+    Reply answer = varve.sql(count, Map.of()).orThrow();
+    if (!isLagging(answer) && !answer.stale() && !answer.partial()) {
+      assertThat(answer.json().at("/0/n").asLong()).isEqualTo(10);
+    }
+  }
+
+  private static boolean isLagging(Reply answer) {
+    return answer.headers().firstValue("X-Varve-Lagging").isPresent();
+  }
+
   private boolean isLagging() {
-    return varve.sql(count, Map.of()).headers().firstValue("X-Varve-Lagging").isPresent();
+    return isLagging(varve.sql(count, Map.of()).orThrow());
   }
 
   private @Nullable String catalogOverJdbc(String settings) throws SQLException {

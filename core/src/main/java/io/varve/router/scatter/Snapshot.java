@@ -24,7 +24,10 @@ record Snapshot(
   /** What every query needs to know of a table's cuts. See {@link TableView#lacksLiveRows}. */
   record LiveRows(long coverage, boolean lacking, boolean lagging) {
     static LiveRows of(TableView table) {
-      return new LiveRows(ScanReply.coverageOf(table.cuts()), table.lacksLiveRows(), table.lags());
+      return new LiveRows(
+          ScanReply.coverageOf(table.cuts()),
+          table.lacksLiveRows(),
+          table.lags() || !table.inbox().asides().isEmpty());
     }
   }
 
