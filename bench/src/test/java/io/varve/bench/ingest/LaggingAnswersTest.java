@@ -13,6 +13,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.Producer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -114,7 +116,10 @@ class LaggingAnswersTest extends OnStreams {
     kafka.createTopic(name, 1);
     startStream();
     awaitExactRows();
-    kafka.addPartitions(name, 2);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers()))) {
+      assertThat(admin.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all())
+          .succeedsWithin(PATIENCE);
+    }
     produce(1, 10);
     Thread.sleep(5_000);
 
