@@ -201,14 +201,10 @@ final class KafkaLink implements AutoCloseable {
     }
   }
 
-  /** Tells how soon to call it again. */
-  Duration refreshIfOlderThan(Duration age) {
-    Duration left = age.minusMillis(Time.SYSTEM.milliseconds() - metadata.lastSuccessfulUpdate());
-    if (left.isPositive()) {
-      return left;
+  void refreshIfOlderThan(Duration age) {
+    if (Time.SYSTEM.milliseconds() - metadata.lastSuccessfulUpdate() >= age.toMillis()) {
+      refresh();
     }
-    refresh();
-    return age;
   }
 
   void awaitRefresh() {

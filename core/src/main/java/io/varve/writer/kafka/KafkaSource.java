@@ -3,7 +3,6 @@ package io.varve.writer.kafka;
 import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
-import io.varve.cluster.api.Timeouts;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
@@ -55,8 +54,8 @@ public final class KafkaSource implements RecordSource {
   /** How long a small reply waits for those of other brokers. Each chunk costs every store. */
   private static final Duration GATHERING = Duration.ofMillis(10);
 
-  /** How soon new partitions are noticed. Their records must show, or be marked, within 5 s. */
-  private static final Duration REFRESH_PERIOD = Timeouts.STREAM_LAGS_AFTER;
+  /** How soon new partitions are noticed. */
+  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(6);
 
   private static final String ALLOWED_URLS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
 
@@ -228,7 +227,7 @@ public final class KafkaSource implements RecordSource {
         quiet = found == null && !withheld;
         return found == null ? new Records(List.of(), Map.of(), Map.of()) : found;
       }
-      left = Math.min(left, brokers.refreshIfOlderThan(REFRESH_PERIOD).toNanos());
+      brokers.refreshIfOlderThan(REFRESH_PERIOD);
       brokers.doubtLeaders();
       // The extra moment lets a held fetch and this read end in one wake-up.
       fetcher.exchange(
