@@ -34,7 +34,7 @@ final class BacklogTest implements Clock {
 
   @Test
   void aReplyThatIsSlowToComeInIsNoQuietSpell() {
-    receiving = Duration.ofMillis(3_000);
+    receiving = Duration.ofSeconds(3);
 
     assertThat(lagsDuring(3_900, upTo(1, 2))).isTrue();
   }
