@@ -16,9 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Replicas are stopped and continued by signals, as a CPU quota does it. */
 class StarvedReplicasTest {
-  private static final String STARVE =
-      "for i in {1..25}; do kill -STOP %1$s; sleep 0.4; kill -CONT %1$s; sleep 0.005; done";
-
   @Test
   @KnownBug(id = "K13", failsWith = "stale answers", needs = LUCK)
   void answersAreNotStaleWhileAllReplicasAreShortOfCpu(@TempDir Path dir) throws Exception {
@@ -33,10 +30,13 @@ class StarvedReplicasTest {
       String replicas =
           cluster.nodes("meta").stream().map(node -> "" + node.pid()).collect(joining(" "));
 
+      String starve =
+          "for i in {1..25}; do kill -STOP $*; sleep 0.4; kill -CONT $*; sleep 0.005; done";
+
       int stale = 0;
       Process quota =
           Processes.start(
-              new ProcessBuilder("bash", "-c", STARVE.formatted(replicas)),
+              new ProcessBuilder("bash", "-c", starve, "quota", replicas),
               dir.resolve("quota.log"));
       try {
         while (!quota.waitFor(100, TimeUnit.MILLISECONDS)) {
