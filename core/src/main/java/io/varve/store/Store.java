@@ -181,6 +181,12 @@ public final class Store {
     return table == null ? loaded : loaded.thenCompose(_ -> layouts.prepare(table.id(), file));
   }
 
+  /** Deletes the files of a table's images from before a commit, and says whether all are gone. */
+  boolean leaveBehind(long table, long commit) {
+    return status().hasLeftBehind(table, commit)
+        && cache.evictReleasedAtOnce(images.oldestPublishedAtNanos(), scans.filesInUse());
+  }
+
   /** What an operator must know, or nothing. */
   String problem() {
     return cache.problem();

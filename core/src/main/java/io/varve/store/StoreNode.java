@@ -125,7 +125,7 @@ public final class StoreNode implements RoleNode {
       return false;
     }
     copies.removeLeftovers();
-    return store.status().hasLeftBehind(erased.table(), erased.commit());
+    return store.leaveBehind(erased.table(), erased.commit());
   }
 
   private CoreShares cores(MemoryLedger memory, int lanes) {

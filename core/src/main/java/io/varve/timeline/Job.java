@@ -118,11 +118,16 @@ public record Job(
 
   /** For an erasure, an earlier job that still needs its request, which may quote the rows. */
   public @Nullable Job awaitedIn(List<Job> jobs) {
-    return jobs.stream()
-        .filter(job -> job.id < commit && !job.finished() && !job.spec.compaction())
-        .filter(job -> job.spec.mayRead(spec.table()))
-        .findFirst()
-        .orElse(null);
+    return jobs.stream().filter(this::awaits).findFirst().orElse(null);
+  }
+
+  /** Whether it is an erasure that has yet to see another job end. */
+  public boolean awaits(Job other) {
+    return purging()
+        && other.id < commit
+        && !other.finished()
+        && !other.spec.compaction()
+        && other.spec.mayRead(spec.table());
   }
 
   /** Users may take an erasure's success to mean that nothing is left. */

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What becomes of the jobs that were unfinished in a backup. */
+/** What becomes of the jobs that were unfinished in a backup, and of its stores. */
 final class GoingBackTest {
   private final VirtualLoop time = new VirtualLoop();
   private final MemoryObjectStore objects = new MemoryObjectStore(time);
@@ -81,6 +81,45 @@ final class GoingBackTest {
         .map(Job::state)
         .containsExactly(hides ? Job.State.FAILED : Job.State.QUEUED);
     assertThat(report.cancelled().contains(job)).isEqualTo(hides);
+  }
+
+  @Test
+  void aJobThatFoundNothingToChangeAfterACancelledOneIsCancelledToo() throws Restore.WouldLose {
+    long worker = done(new Command.OpenSession(1, "w", Node.WORKER, "h:1", "h:2"));
+    long table = done(new Command.PutTable(2, "t", SampleRows.schema(List.of())));
+    var file = new FileRef(ObjectKeys.of(worker, 1), 0, 1);
+    var segment = new StoredSegment(file, StorageLife.SEGMENT.summary());
+    leader.submit(
+        new Command.Push(3, "t", table, List.of(new Command.Batch(null, 0, 0, List.of(segment)))));
+    var spec = new JobSpec("t", Interval.ALL, "", null);
+    long first = done(new Command.SubmitJob(4, spec));
+    long second = done(new Command.SubmitJob(5, spec));
+    long waiting = done(new Command.SubmitJob(6, spec));
+    long backup = leader.backUp();
+    done(new Command.CommitReplace(done(new Command.ClaimJob(7, first, worker)), null));
+    done(new Command.CommitReplace(done(new Command.ClaimJob(8, second, worker)), null));
+
+    RestoreReport report = new Restore(objects, backup, false, true).run(null);
+
+    assertThat(report.cancelled()).containsExactly(first, second, waiting);
+    assertThat(History.read(objects).latest().timeline().jobs()).allMatch(Job::finished);
+  }
+
+  @Test
+  void storesAreRememberedUntilTheyReturnEvenIfTheyJoinedAfterTheBackup() throws Restore.WouldLose {
+    done(new Command.OpenSession(1, "early", Node.STORE, "h:1", "h:2"));
+    done(new Command.OpenSession(2, "w", Node.WORKER, "h:3", "h:4"));
+    long backup = leader.backUp();
+    done(new Command.OpenSession(3, "late", Node.STORE, "h:5", "h:6"));
+    done(
+        new Command.CloseSession(
+            done(new Command.OpenSession(4, "dead", Node.STORE, "h:7", "h:8"))));
+
+    var _ = new Restore(objects, backup, false, true).run(null);
+
+    assertThat(History.read(objects).latest().gone())
+        .map(Node::name)
+        .containsExactlyInAnyOrder("early", "late", "dead");
   }
 
   private long done(Command command) {

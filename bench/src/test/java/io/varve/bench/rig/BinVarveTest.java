@@ -60,6 +60,22 @@ final class BinVarveTest {
   }
 
   @Test
+  void itOutlastsATimeWhenItsFileCannotBeWritten() throws Exception {
+    Process up = upInForeground();
+    long first = cluster().node("meta-1").pid();
+    Path inTheWay = Files.createDirectory(dir.resolve("varve-data/.cluster.json"));
+
+    ProcessHandle.of(first).orElseThrow().destroyForcibly();
+    await("a failed restart", () -> !up.isAlive() || output().contains("Cannot restart meta-1"));
+    assertThat(up.isAlive()).as(this::output).isTrue();
+    assertThat(Processes.isFree(port)).as("whether the router has gone").isFalse();
+
+    Files.delete(inTheWay);
+    await(
+        "a restart", () -> cluster().node("meta-1").pid() != first && !Processes.isFree(port + 4));
+  }
+
+  @Test
   void foregroundNodesEndWithTheirLauncherEvenIfItIsKilled() {
     upInForeground().destroyForcibly();
 

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and stops a cluster of processes on this machine. */
@@ -156,7 +157,12 @@ public final class Launcher {
       for (Member node : cluster.nodes()) {
         if (process(node).isEmpty()) {
           System.err.println("Restarting " + node.name() + "; see " + folder.logOf(node.name()));
-          folder.update(now -> now.stopped() ? now : spawn(now, node.name(), true));
+          try {
+            record(now -> now.stopped() ? now : spawn(now, node.name(), true));
+          } catch (VarveException failure) {
+            // The other nodes would end with this process.
+            System.err.println("Cannot restart " + node.name() + " yet: " + failure.getMessage());
+          }
         }
       }
       LockSupport.parkNanos(RESTART_CHECK.toNanos());
@@ -180,9 +186,14 @@ public final class Launcher {
   }
 
   private Member launch(String name, boolean restart) {
+    return record(cluster -> spawn(cluster, name, restart)).node(name);
+  }
+
+  /** Ends a node that was started but cannot be written down. */
+  private ClusterFile record(UnaryOperator<ClusterFile> start) {
     Set<Long> recorded = Set.copyOf(children.keySet());
     try {
-      return folder.update(cluster -> spawn(cluster, name, restart)).node(name);
+      return folder.update(start);
     } catch (VarveException unwritable) {
       // No later command could find it.
       children.values().stream()

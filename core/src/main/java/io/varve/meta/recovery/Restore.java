@@ -10,6 +10,7 @@ import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
 import io.varve.objects.ObjectStore;
 import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.KnownStores;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -97,7 +98,7 @@ public record Restore(
           new Opening(
                   objects,
                   planned,
-                  plan.withJobsCancelled(),
+                  KnownStores.carriedBack(plan.history().latest(), plan.withJobsCancelled()),
                   seen.applyAsLong(plan.history().latest()),
                   kept)
               .make(planned, allowed);

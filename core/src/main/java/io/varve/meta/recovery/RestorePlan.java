@@ -61,19 +61,24 @@ record RestorePlan(
     return new RestorePlan(history, true, backup, backup.image(), skipped);
   }
 
-  /** The state's unfinished jobs that have ended since, and must not take effect by themselves. */
+  /**
+   * The state's unfinished jobs that must not take effect by themselves. One that has hidden rows
+   * may be the very reason to go back. Those behind it were meant for the rows that it left.
+   */
   private List<Long> jobsToCancel() {
     Timeline latest = history.latest().timeline();
-    return state.timeline().jobs().stream()
-        .filter(job -> !job.finished())
-        .map(Job::id)
-        .filter(id -> !mayRunAgain(latest.job(id)))
-        .toList();
-  }
-
-  /** A job that has hidden rows may be the very reason to go back. */
-  private boolean mayRunAgain(@Nullable Job job) {
-    return job != null && job.state() != Job.State.FAILED && !(goesBack && hasHiddenRows(job));
+    List<Long> cancelled = new ArrayList<>();
+    boolean rowsDiffer = false;
+    for (Job job : state.timeline().jobs()) {
+      if (!job.finished()) {
+        Job since = latest.job(job.id());
+        rowsDiffer |= since == null || (goesBack && hasHiddenRows(since));
+        if (rowsDiffer || (since != null && since.state() == Job.State.FAILED)) {
+          cancelled.add(job.id());
+        }
+      }
+    }
+    return cancelled;
   }
 
   private static boolean hasHiddenRows(Job job) {

@@ -46,6 +46,10 @@ final class Holds {
     }
   }
 
+  synchronized boolean wasReleasedBy(long nanos, CachedSegment entry) {
+    return released.contains(entry) && entry.releasedAtNanos <= nanos;
+  }
+
   /** Takes the next that nothing has held since some time. It is to be unloaded, then forgotten. */
   synchronized @Nullable CachedSegment takeReleasedBy(long nanos) {
     boolean due = !released.isEmpty() && released.getFirst().releasedAtNanos <= nanos;

@@ -45,6 +45,7 @@ public final class SegmentCache {
   private final Preloads reopenings;
   private final Waves waves;
   private final Scrubber scrubber;
+  private final Object evicting = new Object();
 
   public SegmentCache(LocalCopies copies, Executor loaders, Clock clock, long capacityBytes) {
     this(copies, loaders, new Fetchers(loaders, Long.MAX_VALUE), clock, capacityBytes);
@@ -204,12 +205,31 @@ public final class SegmentCache {
    * reading them. It blocks.
    */
   public void evictReleased(long beforeNanos, Set<CachedSegment> inUse) {
-    long horizon = Math.min(beforeNanos, clock.nanos() - KEEP_RELEASED.toNanos());
-    for (CachedSegment entry; (entry = holds.takeReleasedBy(horizon)) != null; ) {
-      if (!inUse.contains(entry)) {
-        space.unload(entry);
+    evictReleasedBy(Math.min(beforeNanos, clock.nanos() - KEEP_RELEASED.toNanos()), inUse);
+  }
+
+  /**
+   * The same for an erasure, however lately they were let go.
+   *
+   * @return whether they are gone. It frees none while a scan reads one of them.
+   */
+  public boolean evictReleasedAtOnce(long beforeNanos, Set<CachedSegment> inUse) {
+    if (inUse.stream().anyMatch(entry -> holds.wasReleasedBy(beforeNanos, entry))) {
+      return false;
+    }
+    evictReleasedBy(beforeNanos, inUse);
+    return true;
+  }
+
+  /** One at a time, so that none returns while another is still deleting what it took. */
+  private void evictReleasedBy(long horizon, Set<CachedSegment> inUse) {
+    synchronized (evicting) {
+      for (CachedSegment entry; (entry = holds.takeReleasedBy(horizon)) != null; ) {
+        if (!inUse.contains(entry)) {
+          space.unload(entry);
+        }
+        holds.forget(entry);
       }
-      holds.forget(entry);
     }
     copies.reclaim();
   }

@@ -83,7 +83,7 @@ final class SessionRules {
     if (node != null) {
       remove(node);
       if (!node.draining() || state.rules.since(Rules.V3)) {
-        miss(node);
+        miss(state, node);
       }
       tasks.balance();
     }
@@ -91,7 +91,7 @@ final class SessionRules {
   }
 
   /** One that was draining was stopped, and any other has died. */
-  private void miss(Node node) {
+  static void miss(State state, Node node) {
     if (state.lost.size() == MAX_LOST) {
       state.lost = state.lost.without(Collections.min(state.lost, FIRST_FORGOTTEN).name());
     }

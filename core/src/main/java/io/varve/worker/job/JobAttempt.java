@@ -191,8 +191,14 @@ final class JobAttempt {
     LOG.atWarn()
         .setCause(bug ? failure : null)
         .log("An attempt at job {} failed: {}", job.id(), Sharing.loggable(failure));
+    // An erasure has already taken the errors out of the catalog, and will not again.
+    boolean erased = claimed.getNow(Timeline.EMPTY).jobs().stream().anyMatch(it -> it.awaits(job));
+    String error =
+        erased && Sharing.mayQuoteValues(failure)
+            ? failure.code() + ", and " + Job.ERASED_ERROR
+            : errorOf(failure);
     return context.settle(
-        new Command.AbortReplace(lock, errorOf(failure), WorkerContext.isPassing(failure.code())));
+        new Command.AbortReplace(lock, error, WorkerContext.isPassing(failure.code())));
   }
 
   /** A query's advice, to leave rows out, would lose them in a REPLACE. */

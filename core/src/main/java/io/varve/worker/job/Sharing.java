@@ -131,8 +131,12 @@ final class Sharing<P> {
 
   /** A log outlives an erasure, and a fault of the job's own may quote its rows. */
   static String loggable(VarveException failure) {
-    return WorkerContext.isPassing(failure.code()) || failure.code() == ErrorCode.DAMAGED
-        ? failure.getMessage()
-        : failure.code() + ", which the job's error explains";
+    return mayQuoteValues(failure)
+        ? failure.code() + ", which the job's error explains"
+        : failure.getMessage();
+  }
+
+  static boolean mayQuoteValues(VarveException failure) {
+    return !WorkerContext.isPassing(failure.code()) && failure.code() != ErrorCode.DAMAGED;
   }
 }

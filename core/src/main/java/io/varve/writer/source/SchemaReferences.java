@@ -31,6 +31,7 @@ final class SchemaReferences {
   private final Function<Reference, JsonNode> registry;
   private final boolean newestCounts;
   private final Map<Reference, JsonNode> fetched = new HashMap<>();
+  private final Set<Reference> own = new HashSet<>();
   private final Set<String> seen = new HashSet<>();
   private final SequencedMap<String, String> texts = new LinkedHashMap<>();
 
@@ -42,6 +43,7 @@ final class SchemaReferences {
   /** Their texts by name, each after those that it refers to. */
   SequencedMap<String, String> of(JsonNode schema, String context) {
     if (newestCounts) {
+      own.addAll(referencesOf(schema, context));
       fetchAll(schema, context);
     }
     add(schema, context);
@@ -68,7 +70,26 @@ final class SchemaReferences {
     }
   }
 
+  /**
+   * Versions say nothing across subjects, but a registry numbers schemas as it first sees them.
+   * Among equals, the producer's own reference counts.
+   */
   private Reference newestFetched(Reference reference) {
+    return fetched.keySet().stream()
+        .filter(other -> other.name.equals(reference.name))
+        .map(this::newestOfSubject)
+        .max(
+            Comparator.comparingInt((Reference each) -> registeredAs(each))
+                .thenComparing(own::contains)
+                .thenComparing(Reference::subject))
+        .orElse(reference);
+  }
+
+  private int registeredAs(Reference reference) {
+    return fetched.computeIfAbsent(reference, registry).path("id").asInt(0);
+  }
+
+  private Reference newestOfSubject(Reference reference) {
     return fetched.keySet().stream()
         .filter(
             other -> other.name.equals(reference.name) && other.subject.equals(reference.subject))

@@ -37,4 +37,29 @@ final class ErasedSourcesTest extends ApiSetting {
       assertThat(ok("GET /v1/jobs/" + job.path("id"), "")).isEqualTo(job);
     }
   }
+
+  @Test
+  void aJobThatAnErasureWaitsForQuotesNothingInItsError() throws Exception {
+    String other = "o" + name;
+    ok("PUT /v1/tables/" + other, "{" + TIME + "," + COLUMNS + "}");
+    append(0, "1,1\n");
+    run("REPLACE INTO %s OVERWRITE ALL SELECT * FROM %s".formatted(other, name));
+    JsonNode lock =
+        ok("POST /v1/tables/" + other + "/replaces", "{'interval': '2020-01-01/2020-01-02'}");
+    String quoting =
+        "DELETE FROM %s WHERE n IN (SELECT n FROM %s) OR REGEXP_LIKE(CAST(n AS VARCHAR), \\u0027(secret\\u0027 || CAST(n AS VARCHAR))"
+            .formatted(other, name);
+    JsonNode awaited = ok("POST /v1/sql/task", "{'query': '" + quoting + "'}");
+    JsonNode erasure =
+        ok(
+            "POST /v1/sql/task",
+            "{'query': 'DELETE FROM " + name + " WHERE n = 1', 'context': {'final': true}}");
+    await(() -> ok("GET /v1/jobs/" + erasure.path("job"), ""), job -> job.has("erasure"));
+
+    ok("DELETE /v1/replaces/" + lock.path("id"), "");
+
+    assertThat(finished(awaited).path("error").asString())
+        .contains("erased")
+        .doesNotContain("secret");
+  }
 }

@@ -332,6 +332,19 @@ final class SegmentCacheTest {
   }
 
   @Test
+  void anErasureTakesAReleasedSegmentAtOnceUnlessAScanReadsIt() throws IOException {
+    SegmentCache cache = start(ROOMY);
+    CachedSegment entry = cache.hold(upload("data/1-1"));
+    load(cache, entry);
+    cache.release(entry);
+
+    assertThat(cache.evictReleasedAtOnce(loop.nanos(), Set.of(entry))).isFalse();
+    assertThat(cachedFiles()).hasSize(1);
+    assertThat(cache.evictReleasedAtOnce(loop.nanos(), Set.of())).isTrue();
+    assertThat(cachedFiles()).isEmpty();
+  }
+
+  @Test
   void smallSegmentsBeyondTheirMemoryGoToTheDisk() throws IOException {
     SegmentCache cache = start(ROOMY);
     List<CachedSegment> held =

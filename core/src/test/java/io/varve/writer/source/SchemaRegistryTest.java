@@ -157,6 +157,38 @@ class SchemaRegistryTest {
         .containsOnlyNulls();
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 8, outer", "8, 7, inner", "0, 0, outer"})
+  void soIsAProtobufImportUnderTwoSubjects(int innerId, int outerId, String meant) {
+    format = "protobuf";
+    String schema =
+        """
+        {"id": %d, "subject": "clicks-value", "schemaType": "PROTOBUF", "schema": "%s", "references": [%s]}\
+        """;
+    String reference =
+        """
+        {"name": "%s", "subject": "%s", "version": 1}\
+        """;
+    Map<String, String> answers =
+        Map.of(
+            "/schemas/ids/1?subject=clicks-value",
+            schema.formatted(
+                1,
+                "",
+                reference.formatted("bid", "bid") + "," + reference.formatted("money", "outer")),
+            "/subjects/bid/versions/1?deleted=true",
+            schema.formatted(2, "", reference.formatted("money", "inner")),
+            "/subjects/inner/versions/1?deleted=true",
+            schema.formatted(innerId, meant.equals("inner") ? "" : "AAAA", ""),
+            "/subjects/outer/versions/1?deleted=true",
+            schema.formatted(outerId, meant.equals("outer") ? "" : "AAAA", ""));
+
+    assertThat(
+            resolve(IntStream.of(1), path -> answers.get(path.replace("&format=serialized", ""))))
+        .map(SourceRecord::problem)
+        .containsOnlyNulls();
+  }
+
   @Test
   void aSchemaAndItsReferencesAreAskedForInTheSubjectsContext() {
     Map<String, String> answers =

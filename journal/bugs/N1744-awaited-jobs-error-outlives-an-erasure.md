@@ -1,0 +1,11 @@
+# N1744: the error of a job that an erasure waited for kept the value
+
+**Found by** an independent tester, which was a model.
+
+**Cause.** An erasure takes errors out of the catalog at its commit, and then waits for earlier jobs. One of those failed later, with an error that quoted its own statement.
+
+**Fix.** The worker leaves such an error out, and gives only its code. Doing that in the catalog would have been too late, since the command is in the log by then.
+
+**Test.** `ErasedSourcesTest.aJobThatAnErasureWaitsForQuotesNothingInItsError`.
+
+**Cost.** To learn why such a job failed, it must be submitted again.
