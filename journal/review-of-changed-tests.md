@@ -43,7 +43,7 @@ For deleted tests, only names and commits were compared, and not bodies.
 | Deleted | What became of it |
 | --- | --- |
 | `SharedCutsTest`, and cases of `ScatterTest` and `TaskMirrorTest` | Shared cuts are gone. `CutsTest` and new cases of both classes test what replaced them. |
-| `WarmPeersTest`, `RoomTest`, `RoomKeeperTest` | Their code was taken back. So [N260](bugs/N260-more-segments-than-heaps-hold.md) has a remainder, with no marked test. |
+| `WarmPeersTest`, `RoomTest`, `RoomKeeperTest` | Their code was taken back. So [N260](bugs/N260-more-segments-than-heaps-hold.md) has a remainder, which `ManySegmentsTest` now shows. |
 | `QueryLoadsTest`, `StoreMemoryTest` | `WavesTest`, `MemoryLedgerTest` |
 | `ParallelScansTest` | Moved, with all its cases |
 | `CrowdingTest`, and cases of `JvmFlagsTest` | `ProfileTest`. None is named for compiling the query path at a node's start. |

@@ -21,3 +21,5 @@ changed version 3 of the rules, which had been released meanwhile. The cause is 
 **Tests.** `FeedTest.theHistoryIsBoundedInBytesThoughNobodyPolls`, and `PartStagerTest.aPartWhoseSegmentsAreMoreThanAThreadsHeapIsRefused`.
 
 **What is left.** A job whose pieces are each small enough can still make more segments than the least heaps hold.
+`ManySegmentsTest` is marked. It shows that the catalog takes such a job, and counts a store's heap by the figure above.
+Closing idle segments would save only half of that, and one query needs them all at once. A fix needs a timeline that stores hold in part, which was not tried.

@@ -354,11 +354,10 @@ final class FileLoad {
     Begun rival =
         job.byFirstRow()
             .putIfAbsent(first.digests().getFirst(), new Begun(file, ofTheseBytes, first));
-    if (rival != null && rival.bytes().equals(ofTheseBytes)) {
-      return;
-    }
     FirstLines lines = FirstLines.of(file);
+    // A rival may yet be refused itself, so it vouches for nothing.
     if (rival != null
+        && !rival.bytes().equals(ofTheseBytes)
         && (rival.firstRows().overlaps(first) || FirstLines.of(rival.file()).overlaps(lines))) {
       throw repeats("it begins with the same rows as " + rival.file() + ", so they would");
     }
@@ -369,8 +368,8 @@ final class FileLoad {
             || LongerFiles.anyBeginsWith(lines, loads)
             || (lines.mayBeCut() && first.mayBeACutCopyOf(loads))
             || first.repeatsNarrowerRowsOf(loads);
-    if ((known || (job.label().isEmpty() && rival == null && first.mayRepeatUnmarkedRowsOf(loads)))
-        // Another command may have begun with these very bytes meanwhile.
+    if ((known || (job.label().isEmpty() && first.mayRepeatUnmarkedRowsOf(loads)))
+        // Another path or command may have begun with these very bytes meanwhile.
         && job.marks().nextSeq(lane(producer, 0)) == 0) {
       throw repeats(
           known

@@ -63,6 +63,34 @@ final class RotatedLogsTest extends Reruns {
   }
 
   @Test
+  void soIsOneThatComesWithAnEqualCopy() throws Exception {
+    createTable("archived", "millis");
+    varve("load", "archived", ids("archived.csv", 100).toString()).succeeded();
+    ids("archived.1.csv", 150);
+    ids("archived.copy.csv", 150);
+
+    var both = varve("load", "archived", "archived.1.csv", "archived.copy.csv");
+
+    assertThat(row(TOTALS + "archived")).isEqualTo(totalsOf(100));
+    assertThat(both.failed()).contains("the same rows");
+  }
+
+  @Test
+  void soIsAnUnmarkedOneThatComesWithAnotherOfTheSameFirstRow() throws Exception {
+    createTable("paired", "millis");
+    byte[] start = Files.readAllBytes(ids("paired.csv", 5));
+    client.send("POST", "/v1/tables/paired/append", "text/csv", start).orThrow();
+    List<String> lines = new ArrayList<>(Files.readAllLines(ids("paired.1.csv", 100)));
+    lines.remove(2);
+    Files.write(dir.resolve("paired.2.csv"), lines);
+
+    var both = varve("load", "paired", "paired.1.csv", "paired.2.csv");
+
+    assertThat(row(TOTALS + "paired")).isEqualTo(totalsOf(5));
+    assertThat(both.failed()).contains("first row");
+  }
+
+  @Test
   void aShortLogThatWasLoadedInMidLineIsKnownOnceRotated() throws Exception {
     createTable("brief", "millis");
     Path log = ids("brief.csv", 40);
