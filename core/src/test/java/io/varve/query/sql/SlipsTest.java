@@ -28,6 +28,12 @@ class SlipsTest {
         "__time >= 11/01/2026",
         "__time >= 2026/11/01",
         "__time >= 01-11-2026",
+        "__time >= 02/2027",
+        "__time >= 2027-02",
+        "__time >= 1/5",
+        "__time >= 5-5",
+        "__time >= MILLIS_TO_TIMESTAMP(02/27)",
+        "EXTRACT(EPOCH FROM __time) >= 02/2027",
         "__time NOT BETWEEN 2026-11-01 AND 2026-12-01",
         "CAST(__time AS DATE) NOT IN (2026-11-01, 2026-11-02)",
         "till IS DISTINCT FROM 2026-11-01",
@@ -163,6 +169,7 @@ class SlipsTest {
         "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) + 3600000 > 20270201",
         "DELETE FROM t WHERE EXTRACT(EPOCH FROM __time) * 1000 > 1793491200",
         "DELETE FROM t WHERE CAST(__time AS DOUBLE) > 20270201",
+        "DELETE FROM t WHERE CAST(EXTRACT(EPOCH FROM __time) AS DOUBLE) < 1793491200000",
         "UPDATE t SET till = 20261101",
         "REPLACE INTO t OVERWRITE ALL SELECT * FROM t WHERE __time < 20261101"
       })
@@ -176,6 +183,9 @@ class SlipsTest {
         "__time >= 1000000000000",
         "__time >= 1000000000000 - 3600000 - 1",
         "__time >= 0",
+        "__time >= 0/1000",
+        "__time >= MILLIS_TO_TIMESTAMP(1000 - 1)",
+        "n > 1/5",
         "__time >= MILLIS_TO_TIMESTAMP(2014)",
         "__time >= '2001-11-01'",
         "__time >= MILLIS_TO_TIMESTAMP(2014) + INTERVAL '1' HOUR",
@@ -230,6 +240,7 @@ class SlipsTest {
         "n > 05/01/2030",
         "n > 31-01-2030",
         "n > 1/31/30",
+        "TIMESTAMP_TO_MILLIS(__time) / 1000 >= 02/2027",
         "EXTRACT(EPOCH FROM __time) >= 2026-11-01",
         "__time >= (SELECT 2027-01-03)",
         "__time >= (SELECT MAX(d) FROM (SELECT 2027-01-03 AS d))"

@@ -52,7 +52,11 @@ public record Slips(Coercion coercion) {
     Expr given =
         Labels.isText(value) ? new Expr.Cast(Labels.bare(value), ColumnType.DOUBLE) : value;
     OptionalDouble unit = new EpochCount(coercion).unitMillisOf(number);
-    if (unit.isPresent() && isUnlikely(given, unit.getAsDouble())) {
+    if (unit.isEmpty()) {
+      return;
+    }
+    checkForDate(value);
+    if (isUnlikely(given, unit.getAsDouble())) {
       throw SqlErrors.invalid(
           "The number %s is no likely time in the unit of the other side, which counts from 1970: compare the time itself with a date in quotes, as in '2026-11-01'"
               .formatted(shown(value)));
@@ -94,14 +98,31 @@ public record Slips(Coercion coercion) {
   /** Also for one that is parsed as a time: 2026-11-01 is 2014, and 11/01/2026 is 0. */
   public void checkForDate(Expr value) {
     if (coercion.use() != Coercion.Use.STORED_DEFINITION
-        && value instanceof Expr.Arithmetic(var op, Expr.Arithmetic first, Expr.Param _, _)
-        && (op == Expr.Arithmetic.Op.SUBTRACT || op == Expr.Arithmetic.Op.DIVIDE)
-        && first.op() == op
-        && first.children().stream().allMatch(Expr.Param.class::isInstance)
-        && hasSize(value, 0, MOST_OF_A_DATE)) {
+        && value instanceof Expr.Arithmetic numbers
+        && readsAsDate(numbers)) {
       throw SqlErrors.invalid(
-          "A date needs quotes, as in '2026-11-01': without them it is arithmetic on three numbers");
+          "A date needs quotes, as in '2026-11-01': without them it is arithmetic on its numbers");
     }
+  }
+
+  private boolean readsAsDate(Expr.Arithmetic numbers) {
+    var op = numbers.op();
+    if ((op != Expr.Arithmetic.Op.SUBTRACT && op != Expr.Arithmetic.Op.DIVIDE)
+        || !(numbers.right() instanceof Expr.Param last)) {
+      return false;
+    }
+    return switch (numbers.left()) {
+      case Expr.Param first -> isMonthBeside(first, last) || isMonthBeside(last, first);
+      case Expr.Arithmetic start ->
+          start.op() == op
+              && start.children().stream().allMatch(Expr.Param.class::isInstance)
+              && hasSize(numbers, 0, MOST_OF_A_DATE);
+      default -> false;
+    };
+  }
+
+  private boolean isMonthBeside(Expr month, Expr dayOrYear) {
+    return hasSize(month, 1, 12) && (hasSize(dayOrYear, 1, 99) || hasSize(dayOrYear, 1900, 2199));
   }
 
   /**
