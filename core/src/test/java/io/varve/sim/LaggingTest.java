@@ -84,6 +84,21 @@ final class LaggingTest {
     assertThat(script.ask(1, Question.EVERYTHING).lagging()).isFalse();
   }
 
+  /** The simulated log needs no storage, so this holds the commands back itself. */
+  @Test
+  @KnownBug(id = "N1702", failsWith = "the mark without storage")
+  void answersAreMarkedWhileNothingCommitsForWantOfStorage() {
+    cluster.objects.setFailing(true);
+    script.hold("ReportTask", _ -> true);
+    keepEventsWaiting();
+    world.run(6_000);
+
+    Answer answer = script.ask(1, Question.EVERYTHING);
+    assertThat(answer.lagging() || answer.stale() || answer.partial())
+        .as("the mark without storage")
+        .isTrue();
+  }
+
   /** N1802. */
   @ParameterizedTest
   @ValueSource(strings = {"CommitAppend", "Seal"})
