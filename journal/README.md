@@ -145,6 +145,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [A simulation of the real classes](simulation.md)
 - [Chaos on real processes](chaos.md)
 - [An audit that shares nothing with the product](the-audit.md)
+- [Review of changed tests](review-of-changed-tests.md)
 - [Checking every answer of a benchmark](checker.md)
 - [Benchmarks for large clusters, backlogs and cold data](benchmarks-at-scale.md)
 - [The large variants at full size](large-runs.md)

@@ -3,7 +3,43 @@
 A test that is wrong may only be replaced by one as strict. A model that wrote none of these changes compared each test with its older version.
 A verdict is from reading, unless it names a run.
 
-## Since 0.4.0
+## Since 2b6947e8
+
+Tests that only gained cases, or followed a changed signature, are not listed.
+
+| Test | Verdict |
+| --- | --- |
+| N1280's test in `SlowStorageTest` (956b502e) | **It accepts a third mark, and that stays.** The events show no sooner, and a client that knows only the two older marks is told nothing. Tightened and run: the older marks no longer pass, and 3 s later the answer must be whole and unmarked. |
+| The simulation's new 5 s check (956b502e) | New, but it skipped storms, which are three seeds in four. STORMS It also skips unique tables, and any marked answer. |
+| `AnswerChecks.lacksUnsealedRows` | **Weaker, and left so.** A unique table's answer in calm weather may now be marked lagging. [Two tighter forms failed.](#the-excuse-for-unsealed-rows) |
+| `DictionaryBuilderTest` to `OneHashCodeTest` (ecc881e0) | **Weaker, and partly put back.** The bound had gone from 5 times to 60, for seven uses in place of one. Six now have 10, the old one among them. In seven runs they took up to 2.5 times, but 4.1 without the optimizing compiler, so 5 would fail now and then. A stored dictionary took 10 to 29 times, and keeps 60. |
+| N1362's tests (b5ecd71a) | **Weaker, and left so.** Another table's export had to load as events, and must now be refused. A table's own export had to load with no manifest, and may now be refused. Every outcome is still exact, and none is a wrong row. The marked case is a new one, with no fix. |
+| `Ledger` and `Overwrites.spares` (7fe0238b, 5368928b) | As strict. Older seeds announce nothing, so they spare no row. In the new ones a spared row must stay, and every other must go. **A gap:** the ledger takes the task's word for which commits are late, so it cannot see a late record that the task failed to name. `WatershedsTest` has such cases. |
+| `Overwrites.count` | It counts a cut before the job's id too. That only shows what the seeds reach. |
+| `Repeats` follows parts (eaaba2ea) | As strict. The ledger seals the oldest part, whichever the command names, so a wrong order would show. |
+| `BrakeTest` (39446f4d) | Stricter. N543's mark excuses only the wait, and no longer a failure. The setup of the case of late slots moved unchanged. |
+| `CatalogLinkTest` (6fd27722) | Stricter. It has both orders of the race, and the same 60 s. |
+| `BackfillRerunsTest`, W90 and W91 in `ProvenanceTest`, `CsvTest`, `StrictWritesTest` | Stricter. Each keeps its old input, and adds others. |
+| `NestedSqlTest` (38ce7898) | As strict. The JSON number 2026 is now a year, as the manual says. Two other numbers keep the old rule. |
+| `LakeJobsTest.aSlowCleanUpSparesTheMarkersOfTheNextExport` (344ef845) | The same assertion. A cancellation now ends the export, in place of a refused manifest. That fault is no longer met with a slow clean-up. |
+| `RegistrySweepTest` (3df99175) | SWEEP |
+| `BrokenRulesTest` | As strict. Both patches are still conditions that never hold. |
+| Marks taken off, in `ScatterTest`, `CollapseTest`, `BackfillRulesTest`, `InboxRulesTest` and `FullLoadTest` | Stricter, with the same assertions. `FullLoadTest` does not run in CI. |
+
+### The excuse for unsealed rows
+
+Only one seed in twenty is calm, so we forced calm weather on 530 seeds with resets or missing files.
+
+| A mark is excused by rows set aside, or by | Outcome |
+| --- | --- |
+| An event of 2.5 s ago that was never sealed, as written | Too wide: in 14 seeds an event that a reset had skipped would have excused a mark, as it does from then on. Also too narrow: 3 seeds fail, and are among the next row's. |
+| The same, unless a reset skipped it | 5 seeds fail. |
+| Any unsealed copy of 2.5 s ago | 4 of those 5 fail. The others were not run. |
+
+By their traces, three of the four have an append that has waited just over 2 s. The protocol marks those, so the check's 2.5 s is wrong, and **a shift of seeds can fail it.**
+The fourth is marked 0.4 s after a lost file's appends were taken back, and we did not find why.
+
+## From 0.4.0 to 2b6947e8
 
 | Test | Verdict |
 | --- | --- |
@@ -18,6 +54,9 @@ A verdict is from reading, unless it names a run.
 | `RetainedSourceTest` (7048411b) | Stricter. Eight lookups must fail and change nothing. Three had to succeed, and still must with `acceptLoss`. |
 | `S3RepliesTest` (2b6947e8) | As strict. It gained one write before its first case. |
 | `SqlServiceTest` (486ed8c0) | As strict. The feed that was ahead is gone because `SqlService` has no feed. The assertion stays. |
+| `TransformTest` (4d99e4c8, 80ac0d59) | **Weaker in what must load, and left so.** A file that mixes events and stored rows, and a query's export of only some columns, had to load and are now refused. The second had lost its case, which is back and was run. A marked JSON row without `__derived` was refused, and must now load with exact values. The four marked cases pass in `ProvenanceTest`, two of them by a refusal unless the request says what its rows are. |
+| `LostMarkTest` (f004413a) | As strict. It loses five marks that every replica knew, and any later ones, so sometimes more than five. The old five could include marks that a replica never knew. |
+| `FollowingStore`, `RejectedRecordsTest`, `BrakeTest` | As strict. No assertion was changed or removed. |
 | The split of `RerunsTest` | As strict. A script found every method's body unchanged, some in `RotatedLogsTest` and `LockedExportTest`. |
 
 ## Before 0.4.0

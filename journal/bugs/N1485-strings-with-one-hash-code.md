@@ -15,7 +15,7 @@ turns to a binary search after 64 entries.
 | Count any long chain in `Identities.repeats` | Its table is three quarters full, where ordinary chains pass 64. It counts only equal hashes. |
 
 **Test.** `OneHashCodeTest` has seven uses. With 32,768 such strings they took 106 to 1,402 times as long as with others. Six now take under twice as long, and a stored dictionary's lookup 12 times.
-It replaces `DictionaryBuilderTest`, which had one use, and allowed five times as long without warming the code up. The new bound is 60 times.
+It replaces `DictionaryBuilderTest`, which had one use, and allowed five times as long without warming the code up. The new bounds are 10 times, and 60 for the stored dictionary.
 On a cluster, 65,536 such ids were appended twice to a unique table in under 0.5 s each. Groups, joins, windows, `IN`, an export and a backfill of them took no longer than those of other ids.
 
 **Cost.** Nanoseconds of CPU for each ordinary string, over 65,536 UUIDs or 200 short values. Each figure is the best round of eight JVMs, on a very busy AMD EPYC. The JVMs' own bests differed by up to

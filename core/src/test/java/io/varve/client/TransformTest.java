@@ -149,6 +149,14 @@ final class TransformTest {
     assertThat(spelled(read(file, TABLE))).isEqualTo("5 null null de 2.50");
   }
 
+  @Test
+  void aQuerysExportOfSomeColumnsIsNotTakenForEvents() throws SQLException {
+    Path file = write("SELECT 5::BIGINT AS __time, 'de' AS country, 2.5 AS spend", "q.parquet");
+    assertThatThrownBy(() -> read(file, TABLE)).hasMessageContaining("may come from the table");
+    assertThatThrownBy(() -> readIn("micros=0", file))
+        .hasMessageContaining("may come from the table");
+  }
+
   private static String replacing(TableSchema table, InputFormat format, String text) {
     return spelled(
         BatchReader.read(

@@ -25,15 +25,13 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** "Aa" and "BB" have the same hash code, and so have all strings of equally many of them. */
 final class OneHashCodeTest {
   private static final int STRINGS = 1 << 15;
-
-  /** Quadratic work takes 100 to 1,400 times as long. */
-  private static final int MOST_TIMES = 60;
 
   private static final TableSchema SCHEMA =
       new TableSchema(
@@ -58,13 +56,22 @@ final class OneHashCodeTest {
         Named.of("a join's index", OneHashCodeTest::joining),
         Named.of("a seal's own repeats", OneHashCodeTest::sifting),
         Named.of("a seal's search", OneHashCodeTest::searching),
-        Named.of("writing a segment", OneHashCodeTest::writing),
-        Named.of("a segment's dictionary", OneHashCodeTest::lookingUp));
+        Named.of("writing a segment", OneHashCodeTest::writing));
   }
 
   @ParameterizedTest
   @MethodSource("uses")
   void theyCostLittleMoreThanOtherStrings(Use use) {
+    assertCostsUnder(10, use);
+  }
+
+  @Test
+  void aSegmentsDictionaryFindsThemInLessThanQuadraticTime() {
+    assertCostsUnder(60, OneHashCodeTest::lookingUp);
+  }
+
+  /** Quadratic work takes 100 to 1,400 times as long. */
+  private static void assertCostsUnder(int times, Use use) {
     Runnable alike = use.apply(stringsOf("BB"));
     Runnable ordinary = use.apply(stringsOf("Bz"));
     // Both get the same time to be compiled.
@@ -74,7 +81,7 @@ final class OneHashCodeTest {
       least = Math.min(least, cpuNanosOf(alike));
       usual = Math.min(usual, cpuNanosOf(ordinary));
     }
-    assertThat(least).as("time for one hash code").isLessThan(MOST_TIMES * usual);
+    assertThat(least).as("time for one hash code").isLessThan(times * usual);
   }
 
   private static Runnable collecting(List<String> strings) {

@@ -52,13 +52,15 @@ final class SlowStorageTest {
     script.world.run(5_100);
 
     Answer answer = script.ask(1, Question.EVERYTHING);
-    assertThat(
-            answer.partial()
-                || answer.stale()
-                || answer.lagging()
-                || answer.rows().rows() == 110 + burst)
+    assertThat(answer.lagging() || answer.rows().rows() == 110 + burst)
         .as("it has the events of over 5 s ago")
         .isTrue();
+    assertThat(answer.partial() || answer.stale()).as("a fault's mark").isFalse();
+
+    script.world.run(3_000);
+    Answer later = script.ask(1, Question.EVERYTHING);
+    Script.assertWhole(later, 110 + burst);
+    assertThat(later.lagging()).as("the mark, once the burst is read").isFalse();
   }
 
   /** Only a store's latest epoch gets new live rows, and only for the origins that it knows. */
