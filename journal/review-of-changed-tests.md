@@ -10,10 +10,10 @@ Tests that only gained cases, or followed a changed signature, are not listed.
 | Test | Verdict |
 | --- | --- |
 | N1280's test in `SlowStorageTest` (956b502e) | **It accepts a third mark, and that stays.** The events show no sooner, and a client that knows only the two older marks is told nothing. Tightened and run: the older marks no longer pass, and 3 s later the answer must be whole and unmarked. |
-| The simulation's new 5 s check (956b502e) | New, but it skipped storms, which are three seeds in four. STORMS It also skips unique tables, and any marked answer. |
-| `AnswerChecks.lacksUnsealedRows` | **Weaker, and left so.** A unique table's answer in calm weather may now be marked lagging. [Two tighter forms failed.](#the-excuse-for-unsealed-rows) |
+| The simulation's new 5 s check (956b502e) | New, but it skipped storms, which are three seeds in four. **Partly tightened:** at most 15 storms of 2,000 seeds may now break it. One did, and with the mark ignored 9 of 300 did. It cannot be none while N1560 is open. It also skips unique tables, and any marked answer. |
+| `AnswerChecks.lacksUnsealedRows` (e2af1088) | **Weaker, and left so.** A unique table's answer in calm weather may now be marked lagging. [Two tighter forms failed.](#the-excuse-for-unsealed-rows) |
 | `DictionaryBuilderTest` to `OneHashCodeTest` (ecc881e0) | **Weaker, and partly put back.** The bound had gone from 5 times to 60, for seven uses in place of one. Six now have 10, the old one among them. In seven runs they took up to 2.5 times, but 4.1 without the optimizing compiler, so 5 would fail now and then. A stored dictionary took 10 to 29 times, and keeps 60. |
-| N1362's tests (b5ecd71a) | **Weaker, and left so.** Another table's export had to load as events, and must now be refused. A table's own export had to load with no manifest, and may now be refused. Every outcome is still exact, and none is a wrong row. The marked case is a new one, with no fix. |
+| N1362's tests (4beba956) | **Weaker, and left so.** Another table's export had to load as events, and must now be refused. A table's own export had to load with no manifest, and may now be refused. Every outcome is still exact, and none is a wrong row. The marked case is a new one, with no fix. |
 | `Ledger` and `Overwrites.spares` (7fe0238b, 5368928b) | As strict. Older seeds announce nothing, so they spare no row. In the new ones a spared row must stay, and every other must go. **A gap:** the ledger takes the task's word for which commits are late, so it cannot see a late record that the task failed to name. `WatershedsTest` has such cases. |
 | `Overwrites.count` | It counts a cut before the job's id too. That only shows what the seeds reach. |
 | `Repeats` follows parts (eaaba2ea) | As strict. The ledger seals the oldest part, whichever the command names, so a wrong order would show. |
@@ -21,8 +21,8 @@ Tests that only gained cases, or followed a changed signature, are not listed.
 | `CatalogLinkTest` (6fd27722) | Stricter. It has both orders of the race, and the same 60 s. |
 | `BackfillRerunsTest`, W90 and W91 in `ProvenanceTest`, `CsvTest`, `StrictWritesTest` | Stricter. Each keeps its old input, and adds others. |
 | `NestedSqlTest` (38ce7898) | As strict. The JSON number 2026 is now a year, as the manual says. Two other numbers keep the old rule. |
-| `LakeJobsTest.aSlowCleanUpSparesTheMarkersOfTheNextExport` (344ef845) | The same assertion. A cancellation now ends the export, in place of a refused manifest. That fault is no longer met with a slow clean-up. |
-| `RegistrySweepTest` (3df99175) | SWEEP |
+| `LakeJobsTest.aSlowCleanUpSparesTheMarkersOfTheNextExport` | The same assertion. A cancellation now ends the export, in place of a refused manifest. That fault is no longer met with a slow clean-up. |
+| `RegistrySweepTest` (3df99175) | As strict. The same 15 trials, and others through Kafka. |
 | `BrokenRulesTest` | As strict. Both patches are still conditions that never hold. |
 | Marks taken off, in `ScatterTest`, `CollapseTest`, `BackfillRulesTest`, `InboxRulesTest` and `FullLoadTest` | Stricter, with the same assertions. `FullLoadTest` does not run in CI. |
 

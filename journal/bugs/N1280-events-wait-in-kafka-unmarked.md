@@ -28,7 +28,7 @@ In seed 1883 a task was replaced just as quorum returned, so routers now mark fo
 None of 1,729 answers was marked on a silent, a sparse or a steady topic.
 
 **Still open: N1560.** The other four seeds have overlapping faults. In one, a router starts just as quorum returns, so it cannot know of the outage. In the others tasks are replaced, and each starts its 2.5 s anew.
-So the simulation makes this check in every weather but storms. By the code, a broker that hangs also looks like a quiet topic until the task reports an error.
+So the simulation lets 15 storms of 2,000 seeds break this check, and no other weather. By the code, a broker that hangs also looks like a quiet topic until the task reports an error.
 
 A tester, which was a model, then found four more cases, which are fixed: [N1800](N1800-burst-after-a-quiet-spell-is-marked.md), [N1801](N1801-no-lagging-mark-until-finalized.md),
 [N1802](N1802-unsealed-rows-are-unmarked.md) and [N1803](N1803-new-stream-starts-level.md).

@@ -116,9 +116,7 @@ final class RouterMember extends Member {
             + " rows");
     checks.check(cluster.weather == Weather.CALM);
     checks.checkGrowth(shownAt);
-    if (cluster.weather != Weather.STORM) {
-      checks.checkLag();
-    }
+    checks.checkLag(cluster.weather);
     if (cluster.weather == Weather.OUTAGE && answer.partial()) {
       world.broken(
           Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON,

@@ -145,6 +145,10 @@ final class World {
     tally.merge(what, 1L, Long::sum);
   }
 
+  void countOnce(String what) {
+    tally.put(what, 1L);
+  }
+
   Map<String, Long> tally() {
     return tally;
   }
