@@ -4,9 +4,11 @@
 
 **Cause.** The fix of N1602 compared versions within one subject. Across subjects, the first reference still counted, even over the schema's own.
 
-**Fix.** Among the newest of each subject, the one with the highest id counts, since a registry gives a text its id when it first sees it. If the ids are equal or absent, the schema's own reference counts.
+**Fix.** The subject that the schema itself refers to counts. If it refers to none, the one with the highest id does, since a registry gives a text its id when it first sees it.
 Rejecting such records was considered. It would have stopped streams whose two copies differ only in an option.
 
 **Test.** `SchemaRegistryTest.soIsAProtobufImportUnderTwoSubjects`. No real registry was run.
 
-**Limit.** Ids say nothing of age across a registry's contexts, or if an older text is first registered after a newer one.
+**The first fix was wrong.** It put the id first. A tester registered an older copy later, under another subject, and the producer's own import lost to it (N1860).
+
+**Limit.** A field that only another subject's copy has is null if the schema's own reference lacks it.

@@ -71,17 +71,17 @@ final class SchemaReferences {
   }
 
   /**
-   * Versions say nothing across subjects, but a registry numbers schemas as it first sees them.
-   * Among equals, the producer's own reference counts.
+   * Versions say nothing across subjects, so the subject that the producer's schema names counts.
+   * Among others, a registry numbers schemas as it first sees them.
    */
   private Reference newestFetched(Reference reference) {
     return fetched.keySet().stream()
         .filter(other -> other.name.equals(reference.name))
-        .map(this::newestOfSubject)
         .max(
-            Comparator.comparingInt((Reference each) -> registeredAs(each))
-                .thenComparing(own::contains)
+            Comparator.comparing((Reference each) -> own.contains(each))
+                .thenComparingInt(this::registeredAs)
                 .thenComparing(Reference::subject))
+        .map(this::newestOfSubject)
         .orElse(reference);
   }
 

@@ -158,8 +158,8 @@ class SchemaRegistryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"7, 8, outer", "8, 7, inner", "0, 0, outer"})
-  void soIsAProtobufImportUnderTwoSubjects(int innerId, int outerId, String meant) {
+  @CsvSource({"7, 8", "8, 7", "0, 0"})
+  void soIsAProtobufImportUnderTwoSubjects(int innerId, int outerId) {
     format = "protobuf";
     String schema =
         """
@@ -179,9 +179,9 @@ class SchemaRegistryTest {
             "/subjects/bid/versions/1?deleted=true",
             schema.formatted(2, "", reference.formatted("money", "inner")),
             "/subjects/inner/versions/1?deleted=true",
-            schema.formatted(innerId, meant.equals("inner") ? "" : "AAAA", ""),
+            schema.formatted(innerId, "AAAA", ""),
             "/subjects/outer/versions/1?deleted=true",
-            schema.formatted(outerId, meant.equals("outer") ? "" : "AAAA", ""));
+            schema.formatted(outerId, "", ""));
 
     assertThat(
             resolve(IntStream.of(1), path -> answers.get(path.replace("&format=serialized", ""))))
