@@ -12,3 +12,5 @@
 A shorter one is marked for a moment if it is open just as a quiet fetch ends.
 
 **Still open,** as part of N1560. If another partition's record ends a quiet fetch, the hold counts as idle, and the mark can be up to 4 s late. Otherwise every commit to several partitions would be marked.
+
+**What it broke at first.** The source looked at its fetcher after a loss had closed that. So a stream whose offsets were gone stalled with a null pointer, and did not name the loss. Eight tests on real brokers showed it.

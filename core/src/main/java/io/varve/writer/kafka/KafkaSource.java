@@ -222,7 +222,9 @@ public final class KafkaSource implements RecordSource {
       }
       Fetch found = collect(brokers, topic, fetcher);
       long left = deadline - System.nanoTime();
-      boolean withheld = fetcher.cursors().stream().anyMatch(PartitionCursor::isWithheld);
+      // Finding a loss closes the fetcher.
+      boolean withheld =
+          found == null && fetcher.cursors().stream().anyMatch(PartitionCursor::isWithheld);
       if (found != null || left <= 0 || (quiet && withheld)) {
         quiet = found == null && !withheld;
         return found == null ? new Records(List.of(), Map.of(), Map.of()) : found;
