@@ -23,6 +23,10 @@ Tests that only gained cases, or followed a changed signature, are not listed.
 | `NestedSqlTest` (38ce7898) | As strict. The JSON number 2026 is now a year, as the manual says. Two other numbers keep the old rule. |
 | `LakeJobsTest.aSlowCleanUpSparesTheMarkersOfTheNextExport` | The same assertion. A cancellation now ends the export, in place of a refused manifest. That fault is no longer met with a slow clean-up. |
 | `RegistrySweepTest` (3df99175) | As strict. The same 15 trials, and others through Kafka. |
+| `LaggingTest`'s two cases of a reset (d0f929ed) | **Deleted with their fix, and left so.** That fix [marked answers needlessly](bugs/N1803-new-stream-starts-level.md). The late mark after a reset is listed under N1560, but has no marked test. |
+| N1480's case in `MergesTest` (83ca988a) | Stricter. A merge must still be suspect, and its heir must now hold back only those segments. Other cases keep the 3 s for a merge. |
+| `SetAsideTest` (b7a37537), `SealSchedulerTest` (252237c6) | Both changed within the work that added them. The first reads 50 rows for 100, and its count is still exact. The second sees every suspect of 10 s, and not only the first. |
+| `LateSlotsTest` (55ab9f8f) | It went with its fix, and came back unchanged with the next one. |
 | `BrokenRulesTest` | As strict. Both patches are still conditions that never hold. |
 | Marks taken off, in `ScatterTest`, `CollapseTest`, `BackfillRulesTest`, `InboxRulesTest` and `FullLoadTest` | Stricter, with the same assertions. `FullLoadTest` does not run in CI. |
 
