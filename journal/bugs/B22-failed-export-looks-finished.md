@@ -12,6 +12,10 @@
 
 **A lost worker** left its files too, since no other node had the job's request once the job had ended. Every worker now reads the request of a running export, and cleans up once the job has failed and its worker's session is gone (`norOneWhoseWorkerIsLostBeforeItHasCleanedUp`). That costs each worker one small read for each export.
 
-**Left.** A look and its delete are two requests, so a worker that is paused between them can still delete one marker of a later export, in a folder that was emptied by hand. A conditional delete cannot close that gap: every `_SUCCESS` has the same tag, and a directory has no such call. If all workers are lost together, the files stay, and `aCancelledExportLeavesNothingThoughAllWorkersWereLost` is marked.
+**A delete that arrives late.** A tester's proxy delivered a `DELETE` of `_SUCCESS` 3 s late, after the job's next attempt had written that again. So a marker is now deleted only where it cannot stay.
+An attempt that finds `_SUCCESS` of its own commit keeps the files, counts their rows from their footers, and adds the manifest (`aLaterAttemptAddsTheManifestAndDeletesNothing`).
+A clean-up deletes only the markers that it sees (`aCleanUpDeletesNoMarkerThatItsExportDidNotWrite`). Keeping `_SUCCESS` while the files were written again would have shown readers an incomplete export.
+
+**Left.** An export that fails or meets an erasure after it wrote `_SUCCESS` must still delete that. If the request or the worker is held up, it can delete the marker of a later export or attempt. A conditional delete cannot close that gap: every `_SUCCESS` has the same tag, and a directory has no such call. If all workers are lost together, the files stay, and `aCancelledExportLeavesNothingThoughAllWorkersWereLost` is marked.
 
 **Tests.** `LakeJobsTest.anExportWhoseManifestIsRefusedLeavesNothing`, `norDoesOneThatIsCancelled` and `norOneThatIsCancelledBetweenItsAttempts`.

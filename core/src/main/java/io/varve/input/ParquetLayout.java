@@ -15,7 +15,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a Parquet file's footer, and checks that it describes the file. */
-final class ParquetLayout {
+public final class ParquetLayout {
   /** The footer's length, and PAR1. */
   private static final int TRAILER_BYTES = 8;
 
@@ -25,6 +25,14 @@ final class ParquetLayout {
   private static final long SEAM = 0x3152415031524150L;
 
   private ParquetLayout() {}
+
+  public static long rowsOf(ByteSource file) {
+    try {
+      return footerOf(file).numRows();
+    } catch (IOException failure) {
+      throw VarveException.badInput(file.name() + ": " + failure.getMessage());
+    }
+  }
 
   static FileMetaData footerOf(ByteSource file) throws IOException {
     FileMetaData footer = ParquetMetadataReader.readMetadata(new Input(file));

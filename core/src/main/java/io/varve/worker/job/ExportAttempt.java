@@ -1,5 +1,7 @@
 package io.varve.worker.job;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.varve.cluster.api.WorkerApi;
 import io.varve.objects.LakeFolder;
 import io.varve.schema.Slots;
@@ -69,8 +71,12 @@ final class ExportAttempt implements Sharing.Steps<List<Entry>> {
         .jobs()
         .supply(() -> folder.claim(job.lockCommit(), hasEnded))
         .thenComposeAsync(
-            needed ->
-                needed ? publish(write.get(), hasEnded) : CompletableFuture.completedFuture(null),
+            missing ->
+                switch (missing) {
+                  case EVERYTHING -> publish(write.get(), () -> draftMarkers(hasEnded));
+                  case THE_MANIFEST -> publish(completedFuture(null), this::draftManifest);
+                  case NOTHING -> completedFuture(null);
+                },
             context.loop());
   }
 
@@ -88,10 +94,10 @@ final class ExportAttempt implements Sharing.Steps<List<Entry>> {
    * Once a marker may be there, the next attempt may take the export for finished, so only {@link
    * FailedExports} takes anything back.
    */
-  private CompletableFuture<Void> publish(CompletableFuture<Void> written, LongPredicate hasEnded) {
+  private CompletableFuture<Void> publish(CompletableFuture<Void> written, Runnable draftMarkers) {
     Executor pool = context.jobs().executor();
     return written
-        .thenRunAsync(() -> draftMarkers(hasEnded), pool)
+        .thenRunAsync(draftMarkers, pool)
         .thenCompose(_ -> context.settle(new Command.RenewReplace(work.lock()), Outcome.Done.class))
         .thenCompose(_ -> context.jobs().forEach(List.copyOf(files), file -> publish(file.draft())))
         .thenRunAsync(folder::discardDrafts, pool)
@@ -118,6 +124,10 @@ final class ExportAttempt implements Sharing.Steps<List<Entry>> {
     var _ = folder.claim(job.lockCommit(), hasEnded);
 
     markers = folder.draftMarkers(job.id(), job.lockCommit(), query.columns(), List.copyOf(files));
+  }
+
+  private void draftManifest() {
+    markers = List.of(folder.draftManifest(job.id(), job.lockCommit(), query.columns()));
   }
 
   @Override

@@ -6,11 +6,14 @@ import io.varve.base.Mappers;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.DataFiles;
+import io.varve.input.ParquetLayout;
 import io.varve.objects.Lake;
 import io.varve.objects.LakeFolder;
 import io.varve.schema.Column;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 
@@ -19,9 +22,18 @@ import java.util.function.LongPredicate;
  *
  * <p>Workers write drafts, and the job's own worker publishes them once the catalog has confirmed
  * that its lock outlasted the writing. A later attempt first discards the drafts that it finds, and
- * then deletes what was published. So a worker that wakes late has nothing left to publish.
+ * then deletes what was published. So a worker that wakes late has nothing left to publish. A
+ * delete may still arrive late, and markers' names recur, so one is deleted only where it cannot
+ * stay.
  */
 public final class ExportFolder {
+  /** What of an export is still to be written. */
+  public enum Missing {
+    EVERYTHING,
+    THE_MANIFEST,
+    NOTHING
+  }
+
   private record Manifest(
       long job, long commit, String query, long rows, List<Field> columns, List<Listed> files) {}
 
@@ -51,9 +63,8 @@ public final class ExportFolder {
    *
    * @param commit the one that this attempt reads
    * @param hasEnded whether a lock has
-   * @return false if an earlier attempt has written everything
    */
-  public boolean claim(long commit, LongPredicate hasEnded) {
+  public Missing claim(long commit, LongPredicate hasEnded) {
     List<LakeFolder.Draft> drafts =
         folder.drafts().stream().filter(draft -> !isOwn(draft.name())).toList();
     for (LakeFolder.Draft draft : drafts) {
@@ -66,8 +77,7 @@ public final class ExportFolder {
     }
     drafts.forEach(folder::discard);
 
-    List<String> names =
-        folder.list(Integer.MAX_VALUE).stream().map(LakeFolder.Version::name).toList();
+    List<String> names = names();
     boolean begun = names.stream().anyMatch(this::isEarlier);
     for (String name : names) {
       if (!isEarlier(name) && !(begun && isMarker(name))) {
@@ -79,10 +89,13 @@ public final class ExportFolder {
             .map(DataFiles.Exported::of)
             .allMatch(file -> file == null || file.lock() >= commit);
     if (names.contains(DataFiles.MANIFEST) && sameCommit) {
-      return false;
+      return Missing.NOTHING;
+    }
+    if (names.contains(SUCCESS) && sameCommit) {
+      return Missing.THE_MANIFEST;
     }
     names.forEach(folder::delete);
-    return true;
+    return Missing.EVERYTHING;
   }
 
   private boolean isOwn(String name) {
@@ -103,20 +116,36 @@ public final class ExportFolder {
   /** What is published after the files, in this order. */
   public List<LakeFolder.Draft> draftMarkers(
       long job, long commit, List<Column> columns, List<WorkerApi.ExportedFile> all) {
+    List<Listed> listed =
+        all.stream()
+            .map(file -> new Listed(file.draft().name(), file.rows(), file.bytes()))
+            .toList();
+    return List.of(folder.draft(SUCCESS, new byte[0]), draftManifest(job, commit, columns, listed));
+  }
+
+  /** For the files that an earlier attempt has published. */
+  public LakeFolder.Draft draftManifest(long job, long commit, List<Column> columns) {
+    List<Listed> listed = new ArrayList<>();
+    for (LakeFolder.Version file : folder.list(Integer.MAX_VALUE)) {
+      if (isEarlier(file.name())) {
+        long rows = ParquetLayout.rowsOf(new LakeFile(folder, file, _ -> Optional.empty()));
+        listed.add(new Listed(file.name(), rows, file.size()));
+      }
+    }
+    return draftManifest(job, commit, columns, listed);
+  }
+
+  private LakeFolder.Draft draftManifest(
+      long job, long commit, List<Column> columns, List<Listed> all) {
     var manifest =
         new Manifest(
             job,
             commit,
             request.query().sql(),
-            all.stream().mapToLong(WorkerApi.ExportedFile::rows).sum(),
+            all.stream().mapToLong(Listed::rows).sum(),
             columns.stream().map(column -> new Field(column.name(), column.spelledType())).toList(),
-            all.stream()
-                .map(file -> new Listed(file.draft().name(), file.rows(), file.bytes()))
-                .sorted(Comparator.comparing(Listed::path))
-                .toList());
-    return List.of(
-        folder.draft(SUCCESS, new byte[0]),
-        folder.draft(DataFiles.MANIFEST, Mappers.JSON.writeValueAsBytes(manifest)));
+            all.stream().sorted(Comparator.comparing(Listed::path)).toList());
+    return folder.draft(DataFiles.MANIFEST, Mappers.JSON.writeValueAsBytes(manifest));
   }
 
   public void publish(LakeFolder.Draft draft) {
@@ -134,20 +163,24 @@ public final class ExportFolder {
    */
   public void takeBack() {
     List<LakeFolder.Draft> drafts = folder.drafts();
-    List<String> names =
-        folder.list(Integer.MAX_VALUE).stream().map(LakeFolder.Version::name).toList();
+    List<String> names = names();
     List<String> own = names.stream().filter(this::isOfThisJob).toList();
     if (!own.isEmpty()) {
       drafts.stream().filter(draft -> isMarker(draft.name())).forEach(folder::discard);
-      folder.deleteIf(DataFiles.MANIFEST, this::hasFilesOfThisJob);
-      folder.deleteIf(SUCCESS, this::hasFilesOfThisJob);
+      folder.deleteIf(DataFiles.MANIFEST, () -> isBesideFilesOfThisJob(DataFiles.MANIFEST));
+      folder.deleteIf(SUCCESS, () -> isBesideFilesOfThisJob(SUCCESS));
     }
     drafts.stream().filter(draft -> isOfThisJob(draft.name())).forEach(folder::discard);
     own.forEach(folder::delete);
   }
 
-  private boolean hasFilesOfThisJob() {
-    return folder.list(Integer.MAX_VALUE).stream().anyMatch(file -> isOfThisJob(file.name()));
+  private boolean isBesideFilesOfThisJob(String marker) {
+    List<String> names = names();
+    return names.contains(marker) && names.stream().anyMatch(this::isOfThisJob);
+  }
+
+  private List<String> names() {
+    return folder.list(Integer.MAX_VALUE).stream().map(LakeFolder.Version::name).toList();
   }
 
   private boolean isOfThisJob(String name) {

@@ -223,14 +223,48 @@ final class LakeJobsTest {
     assertLeavesNothing(job);
   }
 
+  /** A delete may arrive again, long after the retry that was answered. */
   @Test
-  void aSlowCleanUpSparesTheMarkersOfTheNextExport() {
+  void aLaterAttemptAddsTheManifestAndDeletesNothing() {
     fill();
+    List<String> deleted = new ArrayList<>();
+    rig.lake.afterDelete = deleted::add;
     once(
         "publish manifest",
         () -> {
+          throw new VarveException(ErrorCode.UNAVAILABLE, "not now");
+        });
+
+    assertThat(succeeds(export("SELECT * FROM t", null)).attempts()).isEqualTo(2);
+
+    assertThat(deleted).isEmpty();
+    var manifest = Mappers.JSON.readTree(folder.get(DataFiles.MANIFEST));
+    assertThat(manifest.get("rows").asInt()).isEqualTo(SampleRows.bag(rig.visible()).size());
+    assertThat(manifest.get("files")).hasSize(folder.parquet(SCHEMA).size());
+    assertThat(folder.drafts()).isEmpty();
+  }
+
+  @Test
+  void aCleanUpDeletesNoMarkerThatItsExportDidNotWrite() {
+    fill();
+    List<String> deleted = new ArrayList<>();
+    rig.lake.afterDelete = deleted::add;
+    once(
+        "publish _SUCCESS",
+        () -> {
           throw new VarveException(ErrorCode.FORBIDDEN, "refused");
         });
+
+    assertLeavesNothing(export("SELECT * FROM t", null));
+
+    assertThat(deleted).doesNotContain("_SUCCESS", DataFiles.MANIFEST);
+  }
+
+  @Test
+  void aSlowCleanUpSparesTheMarkersOfTheNextExport() {
+    fill();
+    long job = export("SELECT * FROM t", null);
+    once("publish manifest", () -> rig.done(new Command.CancelJob(job)));
     rig.lake.afterDelete =
         _ -> {
           rig.lake.afterDelete = _ -> {};
@@ -238,7 +272,7 @@ final class LakeJobsTest {
           put("_SUCCESS", "");
         };
 
-    rig.await(export("SELECT * FROM t", null));
+    rig.await(job);
     rig.loop.run(1_000);
 
     assertThat(folder.list(10)).extracting(LakeFolder.Version::name).containsExactly("_SUCCESS");
