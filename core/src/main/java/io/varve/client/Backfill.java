@@ -168,7 +168,7 @@ public record Backfill(
               "An interrupted backfill with other files, options or another release still holds its lock. Repeat it as it was. To start again, which also replaces the rows that came since, first run: varve unlock "
                   + lock.id());
         }
-        lock = Lock.take(api, table, interval, LEASE, !consent.ignoreStreams());
+        lock = Lock.takeForFiles(api, table, interval, LEASE, !consent.ignoreStreams());
         begin(lock + " " + run, batches, log);
         lock.write(lockFile, false);
       }
@@ -185,17 +185,31 @@ public record Backfill(
                     storedRows(
                         job -> interval.toString().equals(job.get("interval").textOrNull()), rows));
           }
+          var likeness = BackfillGuards.Likeness.CONTENTS;
           if (left.isEmpty()) {
             left = rowsLeftByJob(size, interval, now.id());
+            likeness = BackfillGuards.Likeness.SIZE;
           }
-          left.ifPresent(guards(lock)::requireUnchanged);
+          if (left.isPresent()) {
+            guards(lock).requireUnchanged(likeness, left.getAsLong());
+          }
         }
+        // Only its commit tells how many rows a unique table keeps.
+        boolean unique = api.schema(table).hasIdentity();
         Runnable beforeCommit =
             () -> {
               checked.requireUnchanged();
-              List.of(mark, size.mark(interval, rows), size.mark(interval)).forEach(marks::set);
+              marks.set(mark);
+              if (!unique) {
+                marks.set(size.mark(interval, rows));
+              }
+              marks.set(size.mark(interval));
             };
-        earlier.note(replace(lock, batches, log, beforeCommit));
+        long stored = replace(lock, batches, log, beforeCommit);
+        earlier.note(stored);
+        if (unique) {
+          marks.set(size.mark(interval, stored));
+        }
       } catch (VarveException failure) {
         if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus() && lock.isHeld(api)) {
           Lock.release(api, lock.id());

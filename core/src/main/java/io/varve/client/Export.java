@@ -48,7 +48,7 @@ public final class Export {
       if (unfinished != null) {
         Lock.release(api, unfinished.id());
       }
-      Lock lock = Lock.take(api, table, interval, lease, false);
+      Lock lock = Lock.take(api, table, interval, lease);
       lock.write(lockFile, true);
       Disk.delete(Path.of(lockFile + ".sent"));
       output.note("Holding lock " + lock.id() + ". To give it up: varve unlock " + lock.id());

@@ -13,22 +13,47 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A replace's lock, as a file carries it from an export to its backfill. */
 public record Lock(long id, String table, Interval interval) {
   static final String NOT_CAUGHT_UP = "\"caughtUp\": false";
+  private static final String BACKFILL_ID = "backfillId";
 
-  /** With {@code caughtUp}, the table's streams first commit all that Kafka holds. */
-  static Lock take(Api api, String table, Interval interval, Duration lease, boolean caughtUp) {
-    Map<String, ?> request =
-        Map.of(
-            "interval",
-            interval.toString(),
-            "leaseSeconds",
-            lease.toSeconds(),
-            "caughtUp",
-            caughtUp);
+  /** For an export, which takes its rows from the lock. */
+  static Lock take(Api api, String table, Interval interval, Duration lease) {
+    return take(api, table, interval, lease, Map.of("caughtUp", false));
+  }
+
+  /**
+   * For files that exist already, so the lock hides no row that comes while it waits. With {@code
+   * caughtUp}, the table's streams first commit all that Kafka holds.
+   */
+  static Lock takeForFiles(
+      Api api, String table, Interval interval, Duration lease, boolean caughtUp) {
+    try {
+      return take(
+          api,
+          table,
+          interval,
+          lease,
+          Map.of("caughtUp", caughtUp, BACKFILL_ID, UUID.randomUUID().toString()));
+    } catch (VarveException refusal) {
+      // A router of release 0.4.0 does not know the field.
+      if (refusal.code() != ErrorCode.BAD_INPUT || !refusal.getMessage().contains(BACKFILL_ID)) {
+        throw refusal;
+      }
+      return take(api, table, interval, lease, Map.of("caughtUp", caughtUp));
+    }
+  }
+
+  private static Lock take(
+      Api api, String table, Interval interval, Duration lease, Map<String, ?> options) {
+    Map<String, Object> request = new TreeMap<>(options);
+    request.put("interval", interval.toString());
+    request.put("leaseSeconds", lease.toSeconds());
     try {
       return new Lock(
           api.patiently(() -> api.send("POST", Api.tablePath(table) + "/replaces", request))
@@ -43,6 +68,7 @@ public record Lock(long id, String table, Interval interval) {
             refusal.code(), refusal.getMessage().replace(NOT_CAUGHT_UP, "--ignore-streams"));
       }
       throw refusal.code() == ErrorCode.CONFLICT
+              && !refusal.getMessage().startsWith("No lock was taken")
           ? new VarveException(
               ErrorCode.CONFLICT,
               refusal.getMessage() + ". Wait for it, or end it with: varve unlock ID")

@@ -21,6 +21,18 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
   /** The losses that the user has asked for: files with no rows, and columns that become null. */
   public record Allowed(boolean emptyFiles, Set<String> nullColumns) {}
 
+  /** What an earlier backfill's files are known to share with these. */
+  public enum Likeness {
+    CONTENTS("these files"),
+    SIZE("as many files and bytes, which may be these,");
+
+    private final String words;
+
+    Likeness(String words) {
+      this.words = words;
+    }
+  }
+
   /** How the user says to go ahead. */
   public enum Advice {
     COMMAND(
@@ -95,18 +107,18 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
   }
 
   /** A repeat, as by a script that missed the first answer, must not undo what came after. */
-  public void requireUnchanged(long rowsThen) {
+  public void requireUnchanged(Likeness files, long rowsThen) {
     OptionalLong rows = hiddenRows();
     if (rows.isPresent() && rows.getAsLong() != rowsThen) {
-      throw changedSince(Texts.rows(rowsThen), rows.getAsLong());
+      throw changedSince(files, Texts.rows(rowsThen), rows.getAsLong());
     }
   }
 
-  public VarveException changedSince(String left, long rowsNow) {
+  public VarveException changedSince(Likeness files, String left, long rowsNow) {
     return new VarveException(
         ErrorCode.CONFLICT,
-        "Nothing was replaced: an earlier backfill of these files left %s in %s, and %s has %s there now. To discard the changes since, give %s"
-            .formatted(left, interval, table, Texts.rows(rowsNow), advice.again));
+        "Nothing was replaced: an earlier backfill of %s left %s in %s, and %s has %s there now. To discard the changes since, give %s"
+            .formatted(files.words, left, interval, table, Texts.rows(rowsNow), advice.again));
   }
 
   /** If the interval has no {@link FileSurvey#doubtedRows}, the dropped ones were events. */

@@ -30,7 +30,7 @@ public record WaitingBackfill(
   }
 
   /** A unique table counts no event twice, so its streams' rows may all be carried. */
-  static WaitingBackfill of(Arrival arrival, TableView table) {
+  public static WaitingBackfill of(Arrival arrival, TableView table) {
     long queued = arrival.job() == 0 ? Long.MAX_VALUE : arrival.job();
     long cut = table.schema().hasIdentity() ? arrival.id() : queued;
     return new WaitingBackfill(

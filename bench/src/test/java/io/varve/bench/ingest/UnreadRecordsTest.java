@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.Producer;
@@ -179,6 +180,48 @@ class UnreadRecordsTest extends OnStreams {
   void andWhatReachesKafkaMeanwhile() throws IOException {
     backfillWhile(() -> produce(0, 1));
     assertThat(ids()).containsExactly(11L, 1000L);
+  }
+
+  @Test
+  void soDoesALockForRowsThatAreFixed() {
+    kafka.createTopic(name, 1);
+    startStream();
+    awaitState("running");
+    try (Producer<String, String> hung = withOpenTransaction("hung")) {
+      produce(0, 10);
+      var reply = CompletableFuture.supplyAsync(() -> lock(", \"backfillId\": \"b\""));
+      assertThat(reply).as("the request, while it waits").failsWithin(Duration.ofSeconds(2));
+      produce(0, 1);
+      varve.append(name, "{\"ts\":1800000000000,\"id\":500}");
+      hung.abortTransaction();
+      long lock = reply.join().orThrow().json().path("id").asLong();
+      assertThat(rows(Map.of("replace", lock))).isEqualTo(10);
+      varve.send("POST", "/v1/replaces/" + lock + "/commit", "{}").orThrow();
+    }
+    Processes.await("the later rows", PATIENCE, () -> ids().equals(List.of(11L, 500L)));
+  }
+
+  @Test
+  void aRetryKeepsWhatCameSinceTheFirstTry() throws IOException {
+    Path file = Files.createDirectories(lake).resolve(name + ".json");
+    Files.writeString(file, "{\"ts\":1800000000000,\"id\":1000}");
+    kafka.createTopic(name, 1);
+    startStream();
+    awaitState("running");
+    String path = "/v1/tables/" + name + "/backfills";
+    String request =
+        "{%s, \"overwrite\": true, \"uri\": \"%s\", \"requestId\": \"r\"}"
+            .formatted(HOUR, file.toUri());
+    try (Producer<String, String> hung = withOpenTransaction("hung")) {
+      produce(0, 10);
+      assertThat(varve.send("POST", path, request).status()).isEqualTo(503);
+      produce(0, 1);
+      varve.append(name, "{\"ts\":1800000000000,\"id\":500}");
+      hung.abortTransaction();
+    }
+    varve.awaitJob(
+        varve.send("POST", path, request).orThrow().json().path("job").asString(), PATIENCE);
+    assertThat(ids()).containsExactly(11L, 500L, 1000L);
   }
 
   /** Replaces ten records, which the stream cannot read until the action is over, with row 1000. */

@@ -3,7 +3,9 @@ package io.varve.bench.tools;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.Processes;
+import io.varve.known.KnownBug;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,35 @@ final class BackfillGuardsTest extends OnToolsCluster {
                   .succeeded())
           .contains("with 7 rows", "repeats: 3 rows");
     }
+  }
+
+  @Test
+  void andIsKnownByThoseWhenTheLakeRepeatsIt() throws Exception {
+    client.putTable(
+        "kept",
+        """
+        {"time": {"field": "ts", "format": "millis"}, "clusterBy": ["id"], "unique": ["id"],
+         "columns": [{"name": "id", "type": "long"}, {"name": "price", "type": "double"}]}
+        """);
+    String uri = Files.createDirectories(dir.resolve("lake/kept")).toUri().toString();
+    Files.writeString(ids("lake/kept/a.csv", 7), HOUR + ",0,1\n", StandardOpenOption.APPEND);
+    varve("backfill", "kept", "lake/kept/a.csv", "--interval=" + INTERVAL).succeeded();
+
+    varve("backfill", "kept", uri, "--interval=" + INTERVAL, "--overwrite").succeeded();
+  }
+
+  @Test
+  @KnownBug(id = "N1661", failsWith = "as many files and bytes, which may be these")
+  void aCorrectedFileOfTheSameSizeIsNoRepeat() throws Exception {
+    createTable("corrected", "millis");
+    Path file = Files.createDirectories(dir.resolve("lake/corrected")).resolve("a.csv");
+    String hour = "--interval=" + INTERVAL;
+    Files.writeString(file, "ts,id,price\n" + HOUR + ",1,100\n");
+    varve("backfill", "corrected", file.toUri().toString(), hour).succeeded();
+    client.append("corrected", "{\"ts\": " + HOUR + "}");
+    Files.writeString(file, "ts,id,price\n" + HOUR + ",1,200\n");
+
+    varve("backfill", "corrected", file.toString(), hour, "--overwrite").succeeded();
   }
 
   @Test

@@ -47,7 +47,7 @@ public record BackfillRequest(
       guards.requireNoRows();
     }
     if (rowsBefore != null) {
-      guards.requireUnchanged(rowsBefore);
+      guards.requireUnchanged(BackfillGuards.Likeness.SIZE, rowsBefore);
     }
   }
 

@@ -20,6 +20,10 @@ public final class Repeats {
 
   private Repeats() {}
 
+  public static boolean invitesARetry(Throwable failure) {
+    return PASSING.contains(VarveException.of(failure).code());
+  }
+
   /** The commit that the catalog recalls for a request that has failed, or else that failure. */
   public static CompletableFuture<Long> recall(
       CommandSink metadata, Throwable failure, Command question) {

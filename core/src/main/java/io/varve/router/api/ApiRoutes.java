@@ -25,7 +25,7 @@ public final class ApiRoutes {
         .addTo(node.routes());
     new HistoryRoutes(catalog, meta).addTo(node.routes());
     new SnapshotRoutes(catalog, unread).addTo(node.routes());
-    new ReplaceRoutes(catalog, unread).addTo(node.routes());
+    new ReplaceRoutes(catalog, unread, node.identity().protocols()).addTo(node.routes());
     new PartRoutes(
             catalog,
             meta.session(),

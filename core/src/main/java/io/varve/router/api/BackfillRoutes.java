@@ -148,6 +148,7 @@ record BackfillRoutes(
       Asked asked, long contents, Timeline timeline, TableView table, String askedBy) {
     return announced(
         asked,
+        contents,
         table,
         arrival -> {
           CompletableFuture<?> streams = catchUp(asked, table, arrival);
@@ -159,30 +160,14 @@ record BackfillRoutes(
 
   /** Has the catalog keep apart the rows that clients send while a job is being prepared. */
   private CompletableFuture<Long> announced(
-      Asked asked, TableView table, LongFunction<CompletableFuture<Long>> prepare) {
+      Asked asked, long contents, TableView table, LongFunction<CompletableFuture<Long>> prepare) {
     var _ = asked.checkedUri();
     if (asked.interval() == null
         || Boolean.TRUE.equals(asked.dryRun())
         || protocols.finalized() < 5) {
       return prepare.apply(0);
     }
-    Command announce =
-        new Command.AnnounceBackfill(
-            CatalogLink.newRequest(), table.name(), Intervals.parse(asked.interval()));
-    return catalog
-        .metadata()
-        .submit(announce.meantFor(table), Outcome.Done.class)
-        .thenCompose(arrival ->
-            prepare
-                .apply(arrival.commit())
-                .whenComplete((_, failure) -> {
-                  if (failure != null) {
-                    var _ =
-                        catalog
-                            .metadata()
-                            .submit(new Command.WithdrawBackfill(table.name(), arrival.commit()));
-                  }
-                }));
+    return catalog.announcing(table, Intervals.parse(asked.interval()), contents, prepare);
   }
 
   /** The job keeps what streams commit after it is queued, and its files may hold the live rows. */
@@ -275,7 +260,7 @@ record BackfillRoutes(
         if (!job.finished()) {
           throw new VarveException(
               ErrorCode.CONFLICT,
-              "No job was started: job %d is still backfilling these files, and a second would discard the rows that came since. Wait for it"
+              "No job was started: job %d is still backfilling as many files and bytes. If those are these, a second would discard the rows that came since. Wait for it"
                   .formatted(job.id()));
         }
         if (job.commit() > table.id() && job.figures() != null) {
@@ -286,7 +271,7 @@ record BackfillRoutes(
     return rowsLeftByCommand(size, interval, table);
   }
 
-  /** The command's marks tell only whether it sent as many rows as there are now. It blocks. */
+  /** The command's marks tell only whether it left as many rows as there are now. It blocks. */
   private @Nullable Long rowsLeftByCommand(BackfillSize size, Interval interval, TableView table) {
     if (!hasMark(table, size.mark(interval))) {
       return null;
@@ -294,7 +279,7 @@ record BackfillRoutes(
     BackfillGuards guards = BackfillRequest.guards(table, interval);
     long rows = guards.hidden().getAsLong();
     if (!hasMark(table, size.mark(interval, rows))) {
-      throw guards.changedSince("another number of rows", rows);
+      throw guards.changedSince(BackfillGuards.Likeness.SIZE, "another number of rows", rows);
     }
     return rows;
   }

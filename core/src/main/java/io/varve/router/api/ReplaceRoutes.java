@@ -3,6 +3,7 @@ package io.varve.router.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.varve.base.Clock;
+import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -17,8 +18,8 @@ import io.varve.timeline.Positions;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
+import io.varve.transport.Protocols;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,18 +27,20 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Locks, commits, renews and gives up replaces whose rows come from outside. */
-record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
+record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread, Protocols protocols) {
   private static final Duration DEFAULT_LEASE = Duration.ofMinutes(5);
 
   /** Less than clients and proxies usually wait. They are then told to ask again. */
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(50);
 
+  /** A client with a {@code backfillId} has its rows already, and so must keep all later ones. */
   private record LockRequest(
       @Nullable String interval,
       @Nullable Long exportedAt,
       @Nullable Long leaseSeconds,
       @Nullable Boolean caughtUp,
-      @Nullable String keep) {
+      @Nullable String keep,
+      @Nullable String backfillId) {
     boolean keepsUnmatched() {
       if (keep != null && !keep.equals("unmatched")) {
         throw VarveException.badInput("'keep' must be \"unmatched\"");
@@ -74,16 +77,30 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
   private CompletableFuture<HttpResponse> lock(
       TableView table, LockRequest asked, HttpRequest request) {
     Interval interval = Intervals.parse(asked.interval());
+    boolean rowsFixed = asked.backfillId() != null;
+    if (rowsFixed && asked.exportedAt() != null) {
+      throw VarveException.badInput("Give 'backfillId' or 'exportedAt', and not both");
+    }
+    boolean wanted = Objects.requireNonNullElse(asked.caughtUp(), !asked.keepsUnmatched());
+    // A unique table counts no event twice, so it can carry all that its streams have yet to read.
+    boolean unique = table.schema().hasIdentity();
+    boolean waits = wanted && !(rowsFixed && unique);
+    return rowsFixed && !unique && protocols.finalized() >= 5
+        ? catalog.announcing(
+            table,
+            interval,
+            Digests.of("lock", table.name(), asked.toString()),
+            arrival -> lock(table, asked, request, waits, arrival))
+        : lock(table, asked, request, waits, 0);
+  }
+
+  private CompletableFuture<HttpResponse> lock(
+      TableView table, LockRequest asked, HttpRequest request, boolean waits, long arrival) {
+    Interval interval = Intervals.parse(asked.interval());
     boolean keepsUnmatched = asked.keepsUnmatched();
     // An earlier export's input is fixed already, so no flush could add to it.
     CompletableFuture<Long> flushed =
-        asked.exportedAt() == null
-            ? catalog
-                .flush(table, interval)
-                .thenCompose(flush ->
-                    catchUp(table, Objects.requireNonNullElse(asked.caughtUp(), !keepsUnmatched))
-                        .thenApply(_ -> flush))
-            : completedFuture(0L);
+        asked.exportedAt() == null ? flush(table, interval, waits, arrival) : completedFuture(0L);
     return flushed
         .thenApply(flush ->
             new Command.LockReplace(
@@ -93,9 +110,25 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
                 asked.exportedAt(),
                 asked.lease(),
                 flush,
-                keepsUnmatched))
+                keepsUnmatched,
+                arrival))
         .thenCompose(command -> take(command, table, request))
         .thenApply(HttpResponse::json);
+  }
+
+  /** An arrival learns where Kafka ends without waiting for the flush. */
+  private CompletableFuture<Long> flush(
+      TableView table, Interval interval, boolean waits, long arrival) {
+    if (arrival == 0) {
+      return catalog
+          .flush(table, interval)
+          .thenCompose(flush -> catchUp(table, waits, 0).thenApply(_ -> flush));
+    }
+    if (!waits) {
+      unread.tellEnds(arrival, table);
+    }
+    CompletableFuture<?> caughtUp = catchUp(table, waits, arrival);
+    return catalog.flush(table, interval).thenCompose(flush -> caughtUp.thenApply(_ -> flush));
   }
 
   /**
@@ -103,14 +136,13 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
    * twice. Only a client that cuts its source at the lock's positions, or that keeps unmatched
    * rows, can do without the wait.
    */
-  private CompletableFuture<?> catchUp(TableView table, boolean wanted) {
+  private CompletableFuture<?> catchUp(TableView table, boolean wanted, long arrival) {
     if (!wanted) {
       return completedFuture(true);
     }
     return catalog
         .latest()
-        .thenApply(timeline -> List.of(timeline.requireTable(table.name())))
-        .thenCompose(unread::awaitAll)
+        .thenCompose(timeline -> unread.awaitFor(arrival, timeline.requireTable(table.name())))
         .thenAccept(found ->
             found.ifPresent(behind -> {
               throw new VarveException(

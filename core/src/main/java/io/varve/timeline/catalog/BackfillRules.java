@@ -23,6 +23,9 @@ record BackfillRules(State state, JobRecords records) {
   static final String OVERTAKEN =
       "rows were appended to its hours while it waited, and another replace of them came first. It would have discarded those rows, so nothing was changed";
 
+  private static final String MIXED =
+      "The interval got rows while the request waited, and they can no longer be told from those that it is to replace";
+
   /**
    * For listing the files and waiting for streams. A dead router holds up some merges this long.
    */
@@ -30,8 +33,21 @@ record BackfillRules(State state, JobRecords records) {
 
   private static final int MAX_ARRIVALS = 2_048;
 
-  Outcome announce(String name, Interval interval, LockRules locks) {
+  /** In place of a table's id, for a first try that no longer counts. */
+  private static final long NO_TABLE = -1;
+
+  /** A retry gets the first try's arrival even if that has ended, so it hides no row in between. */
+  Outcome announce(Command.AnnounceBackfill command, LockRules locks) {
+    String name = command.table();
+    Interval interval = command.interval();
     TableView table = state.table(name);
+    if (command.contents() != 0) {
+      Memory.Memo first = state.firstArrivals.find(command.contents());
+      if (first != null && first.seq() == table.id()) {
+        return first.outcome();
+      }
+      state.firstArrivals = state.firstArrivals.with(command.contents(), table.id(), state.done());
+    }
     LockRules.requireWholeBuckets(table, interval);
     Refusal.limit(table.arrivals().size() + 1, MAX_ARRIVALS, "waiting backfills of a table");
     keepPositions(table, interval, locks);
@@ -39,13 +55,21 @@ record BackfillRules(State state, JobRecords records) {
     return state.done();
   }
 
-  Outcome withdraw(String table, long id) {
+  Outcome withdraw(Command.WithdrawBackfill command) {
+    Memory.Memo first = state.firstArrivals.find(command.contents());
+    if (first != null && first.outcome().equals(new Outcome.Done(command.arrival()))) {
+      state.firstArrivals = state.firstArrivals.with(first.key(), NO_TABLE, first.outcome());
+    }
+    withdraw(command.table(), command.arrival());
+    return state.done();
+  }
+
+  private void withdraw(String table, long id) {
     Arrival arrival = state.table(table).arrivalIndex().find(id);
     if (arrival != null && arrival.job() == 0) {
       forget(table, id);
       state.lockPositions = state.lockPositions.without(id);
     }
-    return state.done();
   }
 
   Outcome noteEnds(Command.NoteEnds command) {
@@ -96,13 +120,45 @@ record BackfillRules(State state, JobRecords records) {
     keepPositions(table, interval, locks);
     if (arrival != null && then != null) {
       put(state, table.name(), arrival.queuedAs(state.commit));
-      LockPositions now = Objects.requireNonNull(state.lockPositions.find(state.commit));
-      state.lockPositions =
-          state.lockPositions.with(now.withProducersOf(then).endingAt(arrival, table));
+      turnBackPositions(arrival, then, table);
     } else if (announced != 0 && hasChangedSince(announced, table, interval)) {
-      throw Refusal.conflict(
-          "No job was started. The interval got rows while the request waited, and they can no longer be told from those that it is to replace");
+      throw Refusal.conflict("No job was started. " + MIXED);
     }
+  }
+
+  /** Grants a lock from outside that carries what came since its arrival, and ends that. */
+  Outcome lock(Command.LockReplace command, long leaseMillis, LockRules locks) {
+    TableView table = state.table(command.table());
+    Interval hours = command.interval();
+    Arrival arrival = table.arrivalIndex().find(command.arrival());
+    LockPositions then = state.lockPositions.find(command.arrival());
+    withdraw(table.name(), command.arrival());
+    if (arrival == null || then == null) {
+      Outcome granted = locks.grant(table.name(), hours, null, 0, leaseMillis);
+      if (hasChangedSince(command.arrival(), table, hours)) {
+        throw Refusal.conflict("No lock was taken. " + MIXED);
+      }
+      return granted;
+    }
+    WaitingBackfill backfill = WaitingBackfill.of(arrival, table);
+    if (!backfill.hasLaterAppendsIn(table)) {
+      return locks.grant(table.name(), hours, null, 0, leaseMillis);
+    }
+    long cut = state.commit - 1;
+    Outcome granted = locks.grant(table.name(), hours, cut, 0, leaseMillis);
+    rescueStranded(backfill, state.table(table.name()), cut);
+    // If this lock were given up, a queued backfill would take those rows for later ones.
+    overtake(state.table(table.name()), hours);
+    locks.pinTables();
+    turnBackPositions(arrival, then, table);
+    return granted;
+  }
+
+  /** Makes this commit's positions those of an arrival. */
+  private void turnBackPositions(Arrival arrival, LockPositions then, TableView table) {
+    LockPositions now = Objects.requireNonNull(state.lockPositions.find(state.commit));
+    state.lockPositions =
+        state.lockPositions.with(now.withProducersOf(then).endingAt(arrival, table));
   }
 
   private static void keepPositions(TableView table, Interval interval, LockRules locks) {

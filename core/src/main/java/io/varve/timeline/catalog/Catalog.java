@@ -217,8 +217,8 @@ public final class Catalog {
           carries.commit(
               commit, () -> rejects.noting(commit.lock(), () -> switches.commit(commit)));
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
-      case Command.AnnounceBackfill it -> backfills.announce(it.table(), it.interval(), locks);
-      case Command.WithdrawBackfill it -> backfills.withdraw(it.table(), it.arrival());
+      case Command.AnnounceBackfill it -> backfills.announce(it, locks);
+      case Command.WithdrawBackfill it -> backfills.withdraw(it);
       case Command.NoteEnds ends -> backfills.noteEnds(ends);
       case Command.SubmitJob submit -> jobs.submit(submit);
       case Command.RecallJob recall -> repeats.recall(recall.contents());

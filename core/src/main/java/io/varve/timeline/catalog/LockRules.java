@@ -81,13 +81,11 @@ final class LockRules {
     if (failedFlush != null) {
       return failedFlush.outcome();
     }
+    long leaseMillis = Math.max(1, command.lease().toMillis());
     Outcome granted =
-        grant(
-            command.table(),
-            command.interval(),
-            command.exportedAt(),
-            0,
-            Math.max(1, command.lease().toMillis()));
+        command.arrival() != 0
+            ? new BackfillRules(state, jobs).lock(command, leaseMillis, this)
+            : grant(command.table(), command.interval(), command.exportedAt(), 0, leaseMillis);
     if (command.keepsUnmatched()) {
       if (!state.table(command.table()).schema().hasIdentity()) {
         throw Refusal.invalid("'keep' needs a unique table, whose rows have identities to match");
@@ -124,8 +122,13 @@ final class LockRules {
     long id = state.commit;
     add(table, interval, exportedAt == null ? id : exportedAt, job, leaseMillis);
     keepPositions(table, misplaced == null, job);
-    state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
+    pinTables();
     return state.done();
+  }
+
+  /** For the lock that this commit grants. */
+  void pinTables() {
+    state.pinned = state.pinned.with(Timeline.ofTables(state.commit, state.nextId, state.tables));
   }
 
   /** Records those of this commit. */

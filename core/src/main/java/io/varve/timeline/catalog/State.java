@@ -113,6 +113,9 @@ final class State {
   /** For a digest of each table's name, the latest {@code Define} of it. */
   Memory definitions = Memory.of(REMEMBERED_ENDINGS);
 
+  /** For a backfill's contents, its table's id and its first try's arrival. */
+  Memory firstArrivals = Memory.of(REMEMBERED_ENDINGS);
+
   Memory requestIds = Memory.of(RequestIdRules.REMEMBERED_MEMOS);
 
   final FileBook files = new FileBook();
@@ -162,6 +165,7 @@ final class State {
     failedFlushes = other.failedFlushes;
     backdatedLocks = other.backdatedLocks;
     definitions = other.definitions;
+    firstArrivals = other.firstArrivals;
     requestIds = other.requestIds;
     files.become(other.files);
   }

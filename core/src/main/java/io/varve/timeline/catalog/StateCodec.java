@@ -127,6 +127,9 @@ final class StateCodec {
     state.stagedRollups = channel.index(state.stagedRollups, StoredRollup.class);
     state.carryBooks = channel.index(state.carryBooks, CarryBook.class);
     state.receipts = channel.value(state.receipts, Memory.class);
+    if (state.rules.since(Rules.V5)) {
+      state.firstArrivals = channel.value(state.firstArrivals, Memory.class);
+    }
     return state;
   }
 

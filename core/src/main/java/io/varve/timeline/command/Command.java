@@ -520,6 +520,7 @@ public sealed interface Command {
    * Takes a lock for a replace from outside. The commit of {@link Outcome.Done} is the lock's id.
    *
    * @param exportedAt the position at which to cut the input, or null for now
+   * @param arrival the commit of its {@link AnnounceBackfill}, or 0
    */
   record LockReplace(
       long request,
@@ -528,8 +529,20 @@ public sealed interface Command {
       @Nullable Long exportedAt,
       Duration lease,
       long flush,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsUnmatched)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsUnmatched,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long arrival)
       implements Identified {
+    public LockReplace(
+        long request,
+        String table,
+        Interval interval,
+        @Nullable Long exportedAt,
+        Duration lease,
+        long flush,
+        boolean keepsUnmatched) {
+      this(request, table, interval, exportedAt, lease, flush, keepsUnmatched, 0);
+    }
+
     public LockReplace(
         long request,
         String table,
@@ -781,13 +794,26 @@ public sealed interface Command {
   /** Lets go of the files of the backup at a commit. {@link Outcome.Done}. */
   record DropBackup(long commit) implements Command {}
 
-  /** Records an {@link io.varve.timeline.Arrival}. The commit of {@link Outcome.Done} is its id. */
+  /**
+   * Records an {@link io.varve.timeline.Arrival}. The commit of {@link Outcome.Done} is its id.
+   *
+   * @param contents a digest by which a client's retry gets its first try's arrival, or 0
+   */
   @Since(5)
-  record AnnounceBackfill(long request, String table, Interval interval) implements Identified {}
+  record AnnounceBackfill(long request, String table, Interval interval, long contents)
+      implements Identified {
+    public AnnounceBackfill(long request, String table, Interval interval) {
+      this(request, table, interval, 0);
+    }
+  }
 
-  /** Ends an arrival, unless its job has been queued. {@link Outcome.Done}. */
+  /**
+   * Ends an arrival, unless its job has been queued. {@link Outcome.Done}.
+   *
+   * @param contents those of its request, which counts as a new one if it comes again
+   */
   @Since(5)
-  record WithdrawBackfill(String table, long arrival) implements Command {}
+  record WithdrawBackfill(String table, long arrival, long contents) implements Command {}
 
   /** Tells an arrival where a topic ends, unless it knows or has its job. {@link Outcome.Done}. */
   @Since(5)

@@ -212,6 +212,63 @@ final class BackfillRulesTest {
   }
 
   @Test
+  void aLockFromOutsideCarriesWhatCameWhileItsRequestWaited() {
+    long arrival = announce();
+    world.push(H, ids(3, 5));
+    long lock = lockAfter(arrival);
+    world.restart();
+    assertThat(world.input(lock, THE_HOUR)).isEqualTo(ids(0, 3));
+    assertThat(world.table().arrivals()).isEmpty();
+
+    finish(lock);
+
+    assertThat(world.rows()).containsExactly(3L, 4L, 10L, 11L);
+  }
+
+  @Test
+  void itIsRefusedOnceAnotherReplaceHasReadThoseRows() {
+    long arrival = announce();
+    world.push(H, ids(3, 5));
+    finish(world.lock(THE_HOUR));
+    assertThatThrownBy(() -> lockAfter(arrival)).hasMessageContaining("No lock was taken");
+    assertThat(world.follower.locks()).isEmpty();
+  }
+
+  @Test
+  void aQueuedBackfillDoesNotTakeItsRowsForLaterOnes() {
+    long arrival = announce();
+    world.push(H, ids(3, 5));
+    job = submit(THE_HOUR);
+    lockAfter(arrival);
+    assertThat(world.follower.job(job).error()).isEqualTo(BackfillRules.OVERTAKEN);
+  }
+
+  private long lockAfter(long arrival) {
+    return world.done(
+        new Command.LockReplace(
+            world.request(), TABLE, THE_HOUR, null, Duration.ofMinutes(5), 0, false, arrival));
+  }
+
+  @Test
+  void aRetryWhoseArrivalHasLapsedIsRefusedOnceIfRowsHaveCome() {
+    long arrival = announceRetried();
+    world.push(H, ids(3, 5));
+    world.pass(Duration.ofMillis(BackfillRules.PREPARATION_MILLIS));
+    world.restart();
+
+    assertThat(announceRetried()).isEqualTo(arrival);
+    assertThatThrownBy(() -> submit(THE_HOUR, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT, arrival))
+        .hasMessageContaining("No job was started");
+
+    world.done(new Command.WithdrawBackfill(TABLE, arrival, 7));
+    assertThat(announceRetried()).isGreaterThan(arrival);
+  }
+
+  private long announceRetried() {
+    return world.done(new Command.AnnounceBackfill(world.request(), TABLE, THE_HOUR, 7));
+  }
+
+  @Test
   void theArrivalOfADeadRouterLapses() {
     announce();
     world.pass(Duration.ofMillis(BackfillRules.PREPARATION_MILLIS));

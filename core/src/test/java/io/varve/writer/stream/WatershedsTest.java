@@ -75,7 +75,7 @@ final class WatershedsTest {
     rig.produce(0, 0, 4);
     rig.loop.run(3_000);
 
-    rig.meta.done(new Command.WithdrawBackfill(TABLE, first));
+    rig.meta.done(new Command.WithdrawBackfill(TABLE, first, 0));
     backfill(second);
 
     assertThat(rig.committed()).containsExactly(3L);
