@@ -6,7 +6,7 @@
 
 **Cause.** A lock cuts when it is granted. That is right for a client that makes its rows afterwards, but the command's files exist already.
 
-**Fix.** The command's lock request has a `backfillId`, and gets an arrival as a lake backfill does. The grant moves stranded entries past its cut. A unique table's lock waits for no stream instead. A router of 0.4.0 refuses the field, and is asked again without it.
+**Fix.** The command's lock request has a `backfillId`, and gets an arrival as a lake backfill does. The grant moves stranded entries past its cut. Unique tables are [N1861](N1861-unique-backfill-drops-rows-while-it-waits.md). A router of 0.4.0 refuses the field, and is asked again without it.
 
 **Not taken.** Doing so for every lock. Its `commit` would no longer say which pushes it hides, and clients rely on that. Snapshots, and SQL jobs that wait for streams, read their input after the wait, and lose nothing.
 

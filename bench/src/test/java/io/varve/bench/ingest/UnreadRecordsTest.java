@@ -6,6 +6,7 @@ import io.varve.base.Mappers;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient.Reply;
+import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -199,6 +200,39 @@ class UnreadRecordsTest extends OnStreams {
       varve.send("POST", "/v1/replaces/" + lock + "/commit", "{}").orThrow();
     }
     Processes.await("the later rows", PATIENCE, () -> ids().equals(List.of(11L, 500L)));
+  }
+
+  @Test
+  void onAUniqueTableSuchALockWaitsForTheStreamToo() {
+    assertThat(rows(Map.of("replace", lockUniqueWhile(() -> {})))).isEqualTo(10);
+  }
+
+  @Test
+  @KnownBug(id = "N1861", failsWith = "expected: 10L\\s+but was: 11L")
+  void andLeavesOutWhatIsPushedMeanwhile() {
+    long lock = lockUniqueWhile(() -> varve.append(name, "{\"ts\":1800000000000,\"id\":500}"));
+    assertThat(rows(Map.of("replace", lock))).isEqualTo(10);
+  }
+
+  private long lockUniqueWhile(Runnable action) {
+    dropTable();
+    varve.putTable(
+        name,
+        """
+        {"time": {"field": "ts", "format": "millis"}, "clusterBy": ["id"], "unique": ["id"],
+         "columns": [{"name": "id", "type": "long"}]}
+        """);
+    kafka.createTopic(name, 1);
+    startStream();
+    awaitState("running");
+    try (Producer<String, String> hung = withOpenTransaction("hung")) {
+      produce(0, 10);
+      var reply = CompletableFuture.supplyAsync(() -> lock(", \"backfillId\": \"b\""));
+      assertThat(reply).as("the request, while it waits").failsWithin(Duration.ofSeconds(2));
+      action.run();
+      hung.abortTransaction();
+      return reply.join().orThrow().json().path("id").asLong();
+    }
   }
 
   @Test

@@ -81,10 +81,9 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread, Protocols protoc
     if (rowsFixed && asked.exportedAt() != null) {
       throw VarveException.badInput("Give 'backfillId' or 'exportedAt', and not both");
     }
-    boolean wanted = Objects.requireNonNullElse(asked.caughtUp(), !asked.keepsUnmatched());
-    // A unique table counts no event twice, so it can carry all that its streams have yet to read.
+    boolean waits = Objects.requireNonNullElse(asked.caughtUp(), !asked.keepsUnmatched());
+    // A unique table's seals mix pushed rows with those of streams, so none can be stranded.
     boolean unique = table.schema().hasIdentity();
-    boolean waits = wanted && !(rowsFixed && unique);
     return rowsFixed && !unique && protocols.finalized() >= 5
         ? catalog.announcing(
             table,
