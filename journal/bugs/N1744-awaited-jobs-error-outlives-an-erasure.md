@@ -4,7 +4,7 @@
 
 **Cause.** An erasure takes errors out of the catalog at its commit, and then waits for earlier jobs. One of those failed later, with an error that quoted its own statement.
 
-**Fix.** The worker leaves such an error out, and gives only its code. Doing that in the catalog would have been too late, since the command is in the log by then.
+**Fix.** The worker erases such an error itself. Doing that in the catalog would have been too late, since the command is in the log by then.
 
 **Test.** `ErasedSourcesTest.aJobThatAnErasureWaitsForQuotesNothingInItsError`.
 

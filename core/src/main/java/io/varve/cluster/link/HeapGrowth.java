@@ -36,7 +36,14 @@ final class HeapGrowth {
   private long kept;
 
   HeapGrowth(long heapBytes, LongSupplier keptBytes) {
-    alarmingBytes = heapBytes / HEAP_PARTS;
+    this(heapBytes, 0, keptBytes);
+  }
+
+  /**
+   * @param allowedBytes what sound work may hold, if that is more than queries may
+   */
+  HeapGrowth(long heapBytes, long allowedBytes, LongSupplier keptBytes) {
+    alarmingBytes = Math.max(heapBytes / HEAP_PARTS, allowedBytes + 1);
     this.keptBytes = keptBytes;
     kept = keptBytes.getAsLong();
   }

@@ -1,5 +1,6 @@
 package io.varve.cluster.link;
 
+import io.varve.base.Budget;
 import io.varve.base.Clock;
 import io.varve.base.Suspects;
 import io.varve.base.Suspects.Suspect;
@@ -134,9 +135,10 @@ public final class SuspectWatch implements AutoCloseable {
   private void sample() {
     long heap = node.memory().limits().heap();
     var kept = new HeapGrowth.AfterCollections();
+    boolean writer = node.config().role() == Role.WRITER;
     // No innocent record allocates enough to be suspect.
-    var underOthers = new HeapGrowth(heap, node.config().role() == Role.WRITER ? () -> 0 : kept);
-    var underRoutine = new HeapGrowth(heap, kept);
+    var underOthers = new HeapGrowth(heap, writer ? () -> 0 : kept);
+    var underRoutine = new HeapGrowth(heap, writer ? node.memory().bytes(Budget.APPENDS) : 0, kept);
     try {
       for (Suspicion known = Suspicion.NONE; ; ) {
         if (known.toBlame().isEmpty()) {

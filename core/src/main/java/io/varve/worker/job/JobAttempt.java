@@ -193,10 +193,7 @@ final class JobAttempt {
         .log("An attempt at job {} failed: {}", job.id(), Sharing.loggable(failure));
     // An erasure has already taken the errors out of the catalog, and will not again.
     boolean erased = claimed.getNow(Timeline.EMPTY).jobs().stream().anyMatch(it -> it.awaits(job));
-    String error =
-        erased && Sharing.mayQuoteValues(failure)
-            ? failure.code() + ", and " + Job.ERASED_ERROR
-            : errorOf(failure);
+    String error = erased && Sharing.mayQuoteValues(failure) ? Job.ERASED_ERROR : errorOf(failure);
     return context.settle(
         new Command.AbortReplace(lock, error, WorkerContext.isPassing(failure.code())));
   }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 final class HeapGrowthTest {
   private long kept = 700;
-  private final HeapGrowth growth = new HeapGrowth(900, () -> kept);
+  private HeapGrowth growth = new HeapGrowth(900, () -> kept);
 
   @Test
   void aFullButLevelHeapAlarmsNobody() {
@@ -24,6 +24,14 @@ final class HeapGrowthTest {
     assertThat(alarmingAt(300, 1L)).isEmpty();
     assertThat(alarmingAt(400, 1L, 2L)).containsExactly(1L);
     assertThat(alarmingAt(400, 1L, 2L)).isEmpty();
+  }
+
+  @Test
+  void whatSoundWorkMayHoldIsNoAlarm() {
+    growth = new HeapGrowth(900, 450, () -> kept);
+    alarmingAt(100, 1L);
+    assertThat(alarmingAt(550, 1L)).isEmpty();
+    assertThat(alarmingAt(600, 1L)).containsExactly(1L);
   }
 
   @Test
