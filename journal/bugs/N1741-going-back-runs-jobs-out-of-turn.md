@@ -8,6 +8,8 @@
 
 **Fix.** Once a job is cancelled because it has hidden rows, or because its fate is unknown, so is every later one. The tester proposed only those that overlap it. A job can read other tables and hours than it writes, so the plain rule is the safe one.
 
-**Test.** `GoingBackTest.aJobThatFoundNothingToChangeAfterACancelledOneIsCancelledToo`.
+**That was not the whole kind.** The next tester queued the `DELETE` behind a replace from outside, which is no job (N1863). A `DELETE` or `UPDATE` that has since succeeded now never runs again, whatever it found.
+
+**Tests.** `GoingBackTest.aJobThatFoundNothingToChangeAfterACancelledOneIsCancelledToo` and `soIsADeleteThatFoundNothing`.
 
 **Cost.** Unrelated jobs behind such a job must be submitted again. The report names them.

@@ -106,6 +106,30 @@ final class GoingBackTest {
   }
 
   @Test
+  void soIsADeleteThatFoundNothing() throws Restore.WouldLose {
+    long worker = done(new Command.OpenSession(1, "w", Node.WORKER, "h:1", "h:2"));
+    done(new Command.PutTable(2, "t", SampleRows.schema(List.of())));
+    var delete =
+        new JobSpec(
+            "t",
+            Interval.ALL,
+            "",
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.COMMIT,
+            null,
+            null,
+            null,
+            null);
+    long job = done(new Command.SubmitJob(3, delete));
+    long backup = leader.backUp();
+    done(new Command.CommitReplace(done(new Command.ClaimJob(4, job, worker)), null));
+
+    assertThat(new Restore(objects, backup, false, true).run(null).cancelled())
+        .containsExactly(job);
+  }
+
+  @Test
   void storesAreRememberedUntilTheyReturnEvenIfTheyJoinedAfterTheBackup() throws Restore.WouldLose {
     done(new Command.OpenSession(1, "early", Node.STORE, "h:1", "h:2"));
     done(new Command.OpenSession(2, "w", Node.WORKER, "h:3", "h:4"));

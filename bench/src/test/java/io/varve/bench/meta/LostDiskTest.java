@@ -141,12 +141,11 @@ class LostDiskTest extends OnReplicas {
   void aLeaderThatAppliedWhatWasNeverAcknowledgedStartsOver() throws Exception {
     start(3, Map.of());
     producer.push(10);
-    String a = cluster.awaitLeader();
-    List<String> others = cluster.othersThan(a);
     // With the witness out of reach, entries commit in Raft but nobody hears of them.
     Path objects = cluster.dir().resolve("objects");
-    Path away = Files.move(objects, cluster.dir().resolve("away"));
-    awaitProblem("Object storage is failing");
+    Path away = cluster.dir().resolve("away");
+    String a = moveAwayUnderALeader(objects, away);
+    List<String> others = cluster.othersThan(a);
     List<Path> copies = List.of(copyOf(others.getFirst()), copyOf(others.getLast()));
     assertWritesRefused();
 
@@ -163,6 +162,19 @@ class LostDiskTest extends OnReplicas {
     assertThat(cluster.diskOf(a).resolve("set-aside")).isDirectory();
     cluster.kill(others.getFirst());
     producer.assertNothingLostOrDoubled();
+  }
+
+  /** On a starved machine the leader may lose its term just then, and none can follow it. */
+  private String moveAwayUnderALeader(Path objects, Path away) throws IOException {
+    for (int tries = 0; tries < 3; tries++) {
+      String leader = cluster.awaitLeader();
+      Files.move(objects, away);
+      if (awaitProblem("storage is failing").contains("commits wait")) {
+        return leader;
+      }
+      Files.move(away, objects);
+    }
+    throw new AssertionError("No leader kept its term without object storage");
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,11 +70,17 @@ abstract class OnReplicas {
     cluster.names().forEach(name -> cluster.awaitCommit(name, producer.commit()));
   }
 
-  void awaitProblem(String text) {
+  /** Gives the whole of the problem. */
+  String awaitProblem(String text) {
+    var problem = new AtomicReference<String>();
     Processes.await(
         "a status that says: " + text,
         MetaCluster.PATIENCE,
-        () -> String.valueOf(cluster.admin().status().problem()).contains(text));
+        () ->
+            problem
+                .updateAndGet(_ -> String.valueOf(cluster.admin().status().problem()))
+                .contains(text));
+    return problem.get();
   }
 
   /** The client tries for 8 s, which is time for many elections. */

@@ -72,7 +72,7 @@ record RestorePlan(
     for (Job job : state.timeline().jobs()) {
       if (!job.finished()) {
         Job since = latest.job(job.id());
-        rowsDiffer |= since == null || (goesBack && hasHiddenRows(since));
+        rowsDiffer |= since == null || (goesBack && hasCorrectedRows(since));
         if (rowsDiffer || (since != null && since.state() == Job.State.FAILED)) {
           cancelled.add(job.id());
         }
@@ -81,10 +81,12 @@ record RestorePlan(
     return cancelled;
   }
 
-  private static boolean hasHiddenRows(Job job) {
-    return job.commit() != 0
+  /** An edit that found nothing to change may find much in the backup's rows. */
+  private static boolean hasCorrectedRows(Job job) {
+    return job.state() == Job.State.SUCCEEDED
         && job.spec().changesRows()
-        && (job.figures() == null || job.figures().before().rows() > 0);
+        && (job.spec().kind().edits()
+            || (job.commit() != 0 && (job.figures() == null || job.figures().before().rows() > 0)));
   }
 
   CatalogImage withJobsCancelled() {

@@ -97,7 +97,7 @@ public record RestoreReport(
 
   private String fateOf(Job job) {
     if (cancelled.contains(job.id())) {
-      return "is cancelled, since it or a job before it has hidden rows, or it is not known to have succeeded. Submit it again if you want it";
+      return "is cancelled, since it or a job before it has corrected rows, or it is not known to have succeeded. Submit it again if you want it";
     }
     if (job.spec().kind() == JobSpec.Kind.EXPORT || job.spec().replace() != 0) {
       return "fails, and must be submitted again";

@@ -1,0 +1,8 @@
+# N1930: a test of the replicas failed once on a starved machine
+
+**Found by** a run of CI at a load average of 140, in `LostDiskTest.aLeaderThatAppliedWhatWasNeverAcknowledgedStartsOver`.
+
+**Cause.** The test takes object storage away from a leader, and waits for that leader to say that commits wait. The logs show that the leader had lost its term 3 s after winning it,
+and a quarter of a second before any replica missed the storage. Why it did is not logged, and we infer late heartbeats. Without storage no replica can win a term, and all three rightly said so in other words.
+
+**Fix.** If the status shows that, the test puts the storage back and sets up again, at most three times. A leader that always gave up without storage would still fail it. Its assertions and limits are unchanged.
