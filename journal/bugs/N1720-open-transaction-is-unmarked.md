@@ -2,15 +2,14 @@
 
 **Found by** two testers, which were models. One producer left a transaction open. Unmarked answers lacked another's records for 25 s.
 
-**Cause.** A task measured its lag against the last stable offset, and only in partitions that had moved. The broker's hold of such a fetch looked like a quiet topic.
+**Cause.** A task measures its lag against the last stable offset, and only in partitions that have moved. The broker's hold of such a fetch looks like a quiet topic.
 
-**Fix.** It measures against the high watermarks. An empty fetch is no idle time if records lie ahead, and the source asks at its busy pace while any are held back.
+**Not fixed.** We measured against the high watermarks, and gave an empty fetch no idle time if records lay ahead. That marked the case within 3.2 s, and was undone for what it broke:
 
-**Tests.** `LaggingAnswersTest.recordsBehindAnOpenTransactionAreMarkedUntilItEnds` and `BacklogTest.norIsTheWaitForAnOpenTransaction`.
+- A tester found 35 to 86% of answers marked beside one healthy producer of back-to-back transactions of 1 s (N1880).
+- A producer with longer transactions was marked for most of each. A fetch does not tell an open transaction's own records from those behind it, so no threshold separates the two cases.
+- At first the source also looked at its fetcher after a loss had closed that. A stream whose offsets were gone then stalled with a null pointer, which failed eight tests on real brokers.
 
-**Cost.** Kafka does not tell an open transaction's own records from those behind it. So a producer that keeps transactions open for over 2.5 s gets its table's answers marked for the rest of each.
-A shorter one is marked for a moment if it is open just as a quiet fetch ends.
+A next attempt would have to read the batches' headers past the last stable offset, to see whose they are.
 
-**Still open,** as part of N1560. If another partition's record ends a quiet fetch, the hold counts as idle, and the mark can be up to 4 s late. Otherwise every commit to several partitions would be marked.
-
-**What it broke at first.** The source looked at its fetcher after a loss had closed that. So a stream whose offsets were gone stalled with a null pointer, and did not name the loss. Eight tests on real brokers showed it.
+**Test.** `LaggingAnswersTest.recordsBehindAnOpenTransactionAreMarkedUntilItEnds`, which is expected to fail.

@@ -179,24 +179,21 @@ final class JdbcMeta extends MetaImpl {
   /**
    * The protocol has no warnings, so a query is repeated until its answer is not partial. A stale
    * one has its own mark, and must do: without quorum, no writer takes a dead one's place. So has a
-   * lagging one, since a backlog may take hours. That is waited out only for a connection that
-   * takes no marks.
+   * lagging one, since a backlog may take hours.
    */
   private SqlResult answer(SqlQuery query, QueryContext context, QueryMetrics.Sample sample) {
     QueryOptions options = context.options(abandoned);
     long deadline = System.nanoTime() + options.timeout().toNanos();
     SqlResult result = ask(query, options, sample);
     for (long pause = FIRST_PAUSE.toNanos();
-        (result.partial() || (result.lagging() && context.isOn(REFUSE_STALE))) && !result.stale();
+        result.partial() && !result.stale();
         pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
       long left = deadline - System.nanoTime() - pause;
       if (left < pause || abandoned.isDone()) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE,
-            (result.partial()
-                    ? "Some rows that are not yet acknowledged are out of reach."
-                    : "A stream is behind, so events of over 5 s ago may be missing.")
-                + " Try again, or connect with live=false to count only acknowledged ones");
+            "Some rows that are not yet acknowledged are out of reach. Try again, or connect with"
+                + " live=false to count only acknowledged ones");
       }
       LockSupport.parkNanos(pause);
       result = ask(query, options.withTimeout(Duration.ofNanos(left)), sample);

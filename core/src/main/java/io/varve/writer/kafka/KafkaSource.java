@@ -222,11 +222,8 @@ public final class KafkaSource implements RecordSource {
       }
       Fetch found = collect(brokers, topic, fetcher);
       long left = deadline - System.nanoTime();
-      // Finding a loss closes the fetcher.
-      boolean withheld =
-          found == null && fetcher.cursors().stream().anyMatch(PartitionCursor::isWithheld);
-      if (found != null || left <= 0 || (quiet && withheld)) {
-        quiet = found == null && !withheld;
+      if (found != null || left <= 0) {
+        quiet = found == null;
         return found == null ? new Records(List.of(), Map.of(), Map.of()) : found;
       }
       brokers.refreshIfOlderThan(REFRESH_PERIOD);

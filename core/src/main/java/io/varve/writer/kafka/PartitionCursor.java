@@ -144,11 +144,6 @@ final class PartitionCursor implements AutoCloseable {
     return highWatermark;
   }
 
-  /** Whether records lie ahead of it that an open transaction holds back. */
-  boolean isWithheld() {
-    return highWatermark > Math.max(end, position.offset());
-  }
-
   boolean knowsEndSince(long nanos) {
     return end != UNKNOWN && endAskedAtNanos - nanos > 0;
   }

@@ -73,19 +73,13 @@ final class Backlog {
     idleSinceNanos = null;
   }
 
-  /**
-   * A source may ask ahead, so what it tells is only as new as the end of the fetch before.
-   *
-   * @param unread ends that may lie behind an open transaction, for which a fetch waits in vain
-   */
-  void fetched(Records records, Map<Integer, Long> unread) {
-    Map<Integer, Long> seen = new HashMap<>(records.ends());
-    unread.forEach((partition, end) -> seen.merge(partition, end, Math::max));
-    long idle = records.next().isEmpty() && !unread.isEmpty() ? 0 : idleNanos();
+  /** A source may ask ahead, so what it tells is only as new as the end of the fetch before. */
+  void fetched(Records records) {
+    long idle = idleNanos();
     levelAtNanos += idle;
     fetchedAtNanos += idle;
-    if (ends.isEmpty() || !ends.entrySet().containsAll(seen.entrySet())) {
-      ends.putAll(seen);
+    if (ends.isEmpty() || !ends.entrySet().containsAll(records.ends().entrySet())) {
+      ends.putAll(records.ends());
       // To reach one that old would change nothing.
       unreached.removeIf(old -> clock.nanos() - old.atNanos > LAGS_AFTER);
       unreached.add(new Sighting(fetchedAtNanos, new HashMap<>(ends)));

@@ -105,13 +105,12 @@ final class Offsets {
     return positions;
   }
 
-  /** The ends that are not published, which are the later of its own and these. */
-  synchronized Map<Integer, Long> unreadEnds(Map<Integer, Long> heardEnds) {
+  /** The ends of the partitions that are not published that far. */
+  synchronized Map<Integer, Long> unreadEnds() {
     Map<Integer, Long> ends = new TreeMap<>();
     partitions.forEach((number, partition) -> {
-      long end = Math.max(partition.end, heardEnds.getOrDefault(number, 0L));
-      if (partition.published.offset() < end) {
-        ends.put(number, end);
+      if (partition.published.offset() < partition.end) {
+        ends.put(number, partition.end);
       }
     });
     return ends;

@@ -170,7 +170,7 @@ public final class StreamTask {
   }
 
   private void beginReading() {
-    backlog.started(offsets.unreadEnds(Map.of()));
+    backlog.started(offsets.unreadEnds());
     reportLag();
     readOn();
   }
@@ -299,7 +299,7 @@ public final class StreamTask {
     } else if (unpublished.isEmpty()) {
       backlog.fetching();
       reader.read(records -> {
-        backlog.fetched(records, offsets.unreadEnds(reader.heardEnds()));
+        backlog.fetched(records);
         decode(records);
       });
     } else {

@@ -14,7 +14,6 @@ final class BacklogTest implements Clock {
   private static final Records NOTHING = new Records(List.of(), Map.of(), Map.of());
 
   private long millis;
-  private Map<Integer, Long> unread = Map.of();
   private Duration receiving = Duration.ZERO;
   private final Backlog backlog = new Backlog(this, () -> receiving, false);
 
@@ -48,17 +47,6 @@ final class BacklogTest implements Clock {
   }
 
   @Test
-  void norIsTheWaitForAnOpenTransaction() {
-    unread = Map.of(0, 5L);
-    assertThat(lagsDuring(1_300, NOTHING)).isFalse();
-    assertThat(lagsDuring(1_300, NOTHING)).isTrue();
-
-    unread = Map.of();
-    lagsDuring(100, upTo(6, 6));
-    assertThat(backlog.lags()).isFalse();
-  }
-
-  @Test
   void aFetchThatHangsDoes() {
     assertThat(lagsDuring(4_600, NOTHING)).isTrue();
   }
@@ -86,7 +74,7 @@ final class BacklogTest implements Clock {
     backlog.fetching();
     millis += fetchMillis;
     boolean lagged = backlog.lags();
-    backlog.fetched(records, unread);
+    backlog.fetched(records);
     lagged |= backlog.lags();
     backlog.published(records);
     return lagged;
