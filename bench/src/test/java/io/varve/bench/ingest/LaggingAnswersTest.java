@@ -13,6 +13,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.Producer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -102,6 +104,25 @@ class LaggingAnswersTest extends OnStreams {
 
     awaitExactRows();
     Processes.await("no mark", PATIENCE, () -> !isLagging());
+  }
+
+  /** N1721. The task has only just looked the topic up. */
+  @Test
+  void aNewPartitionsRecordsShowWithinFiveSecondsOrAreMarked() throws InterruptedException {
+    kafka.createTopic(name, 1);
+    startStream();
+    awaitExactRows();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers()))) {
+      assertThat(admin.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all())
+          .succeedsWithin(PATIENCE);
+    }
+    produce(1, 10);
+    Thread.sleep(5_000);
+
+    Reply answer = varve.sql(count, Map.of()).orThrow();
+    if (!isLagging(answer) && !answer.stale() && !answer.partial()) {
+      assertThat(answer.json().at("/0/n").asLong()).isEqualTo(10);
+    }
   }
 
   private static boolean isLagging(Reply answer) {

@@ -201,10 +201,14 @@ final class KafkaLink implements AutoCloseable {
     }
   }
 
-  void refreshIfOlderThan(Duration age) {
-    if (Time.SYSTEM.milliseconds() - metadata.lastSuccessfulUpdate() >= age.toMillis()) {
-      refresh();
+  /** Tells how soon to call it again. */
+  Duration refreshIfOlderThan(Duration age) {
+    Duration left = age.minusMillis(Time.SYSTEM.milliseconds() - metadata.lastSuccessfulUpdate());
+    if (left.isPositive()) {
+      return left;
     }
+    refresh();
+    return age;
   }
 
   void awaitRefresh() {

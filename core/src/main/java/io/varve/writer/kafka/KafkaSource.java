@@ -3,6 +3,7 @@ package io.varve.writer.kafka;
 import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
+import io.varve.cluster.api.Timeouts;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
@@ -40,8 +41,9 @@ public final class KafkaSource implements RecordSource {
 
   /**
    * After a read that found nothing, the broker answers with the first record, and seldom before.
+   * News of partitions waits behind it.
    */
-  private static final Duration QUIET_HOLD = LONGEST_FETCH.minusMillis(500);
+  private static final Duration QUIET_HOLD = Timeouts.STALE_AFTER;
 
   /** Kafka 3.6 and 3.7 give up a read from tiered storage that outlasts the fetch's hold. */
   private static final Duration REMOTE_HOLD = Duration.ofSeconds(2);
@@ -54,8 +56,8 @@ public final class KafkaSource implements RecordSource {
   /** How long a small reply waits for those of other brokers. Each chunk costs every store. */
   private static final Duration GATHERING = Duration.ofMillis(10);
 
-  /** How soon new partitions are noticed. */
-  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(6);
+  /** New partitions are noticed within this and a hold. They must be marked within 5 s. */
+  private static final Duration REFRESH_PERIOD = QUIET_HOLD.minus(Timeouts.PAUSE);
 
   private static final String ALLOWED_URLS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
 
@@ -226,7 +228,7 @@ public final class KafkaSource implements RecordSource {
         quiet = found == null;
         return found == null ? new Records(List.of(), Map.of(), Map.of()) : found;
       }
-      brokers.refreshIfOlderThan(REFRESH_PERIOD);
+      left = Math.min(left, brokers.refreshIfOlderThan(REFRESH_PERIOD).toNanos());
       brokers.doubtLeaders();
       // The extra moment lets a held fetch and this read end in one wake-up.
       fetcher.exchange(
