@@ -52,7 +52,7 @@ The cluster hands these on too: a router gives a batch or a part to three nodes 
 | What does a blamed seal do? | Wait: an inbox is sealed in order, so one false blame would stop a table. | Its commits are sealed one at a time. Only a commit that fills a heap alone waits. |
 | What does a barred batch get? | 413 would say that it is not stored, while a node that warned may yet store it. | 503 after warnings, and 413 after a death. A stored batch is still answered as a duplicate. |
 
-A build with an endless allocation in each place ran with heaps of 512 MiB on a very busy machine, once each.
+A build with an endless allocation in each place ran with heaps of 512 MiB on a very busy machine, once each. Nodes then warned [earlier than now](bugs/N1881-kills-bar-a-sound-batch.md).
 
 | Work | Nodes of its role | Restarted | Deaths | End |
 | --- | --- | --- | --- | --- |

@@ -6,6 +6,9 @@
 
 **Fix.** The worker erases such an error itself. Doing that in the catalog would have been too late, since the command is in the log by then.
 
+**Two mistakes.** The first version put the error's code before the usual words, which the simulation did not know. It also looked at whatever timeline the worker had, and CI showed
+that a job can fail before that shows its own claim. The worker now waits for that timeline.
+
 **Test.** `ErasedSourcesTest.aJobThatAnErasureWaitsForQuotesNothingInItsError`.
 
 **Cost.** To learn why such a job failed, it must be submitted again.

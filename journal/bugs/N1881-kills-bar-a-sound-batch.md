@@ -6,8 +6,8 @@
 
 **Cause.** A writer warned the others once its heap had grown by a third. That share was chosen for stores, whose queries get a quarter. A batch may take half.
 
-**Fix.** A writer warns only of growth beyond `writer.appendBytes`.
+**Fix.** A writer warns only of growth beyond `writer.appendBytes`. A worker, for which the tester suspected the same, warns only beyond the share of its rewriting threads. The tester's script showed the bug in 3 runs of 4 before, and in none of 3 after.
 
 **Test.** `HeapGrowthTest.whatSoundWorkMayHoldIsNoAlarm`. Only the tester's script covers a writer's use of it.
 
-**Cost.** A deadly batch is noticed later, so its warning may not get out. The [trials](../suspects.md#merges-seals-rollups-batches-and-parts) of such a batch were not repeated.
+**Cost.** A deadly batch, merge or seal is noticed later, so its warning may not get out. The [trials](../suspects.md#merges-seals-rollups-batches-and-parts) of such work were not repeated.

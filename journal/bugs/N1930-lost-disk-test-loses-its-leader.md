@@ -6,3 +6,5 @@
 and a quarter of a second before any replica missed the storage. Why it did is not logged, and we infer late heartbeats. Without storage no replica can win a term, and all three rightly said so in other words.
 
 **Fix.** If the status shows that, the test puts the storage back and sets up again, at most three times. A leader that always gave up without storage would still fail it. Its assertions and limits are unchanged.
+
+**Review.** Another model read the change and judged it slightly less strict: a leader that only now and then gave up without storage must now do so three times running.

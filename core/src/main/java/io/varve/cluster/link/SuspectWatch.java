@@ -138,7 +138,7 @@ public final class SuspectWatch implements AutoCloseable {
     boolean writer = node.config().role() == Role.WRITER;
     // No innocent record allocates enough to be suspect.
     var underOthers = new HeapGrowth(heap, writer ? () -> 0 : kept);
-    var underRoutine = new HeapGrowth(heap, writer ? node.memory().bytes(Budget.APPENDS) : 0, kept);
+    var underRoutine = new HeapGrowth(heap, allowedToRoutineWork(), kept);
     try {
       for (Suspicion known = Suspicion.NONE; ; ) {
         if (known.toBlame().isEmpty()) {
@@ -162,6 +162,14 @@ public final class SuspectWatch implements AutoCloseable {
     } catch (InterruptedException _) {
       // The node is stopping.
     }
+  }
+
+  private long allowedToRoutineWork() {
+    return switch (node.config().role()) {
+      case WRITER -> node.memory().bytes(Budget.APPENDS);
+      case WORKER -> node.memory().bytes(Budget.REWRITE_THREADS);
+      default -> 0;
+    };
   }
 
   private void tellOrGreetAgain(Node heir) {

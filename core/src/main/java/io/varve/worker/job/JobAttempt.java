@@ -191,11 +191,19 @@ final class JobAttempt {
     LOG.atWarn()
         .setCause(bug ? failure : null)
         .log("An attempt at job {} failed: {}", job.id(), Sharing.loggable(failure));
-    // An erasure has already taken the errors out of the catalog, and will not again.
-    boolean erased = claimed.getNow(Timeline.EMPTY).jobs().stream().anyMatch(it -> it.awaits(job));
-    String error = erased && Sharing.mayQuoteValues(failure) ? Job.ERASED_ERROR : errorOf(failure);
-    return context.settle(
-        new Command.AbortReplace(lock, error, WorkerContext.isPassing(failure.code())));
+    boolean retry = WorkerContext.isPassing(failure.code());
+    return errorToKeep(failure)
+        .thenCompose(error -> context.settle(new Command.AbortReplace(lock, error, retry)));
+  }
+
+  /** An erasure that waits for this job has taken errors out of the catalog, and will not again. */
+  private CompletableFuture<String> errorToKeep(VarveException failure) {
+    return Sharing.mayQuoteValues(failure)
+        ? claimed.thenApply(timeline ->
+            timeline.jobs().stream().anyMatch(other -> other.awaits(job))
+                ? Job.ERASED_ERROR
+                : errorOf(failure))
+        : CompletableFuture.completedFuture(errorOf(failure));
   }
 
   /** A query's advice, to leave rows out, would lose them in a REPLACE. */
