@@ -605,6 +605,30 @@ class ConsoleTest {
   }
 
   @Test
+  void norThatOfAnEarlierNamesakeWhoseDropHasExpired() {
+    admin.putTable("heir", TABLE.replaceFirst("\\{", "{\"undoFor\": \"PT0S\", "));
+    admin.append("heir", row(START, "a", 1));
+    String foreign = task("DELETE FROM heir WHERE n = 1", true);
+    admin.send("DELETE", "/v1/tables/heir", "").orThrow();
+    assertThat(admin.get("/v1/tables/heir/history").path("changes")).isEmpty();
+    admin.putTable("heir", TABLE);
+    admin.append("heir", row(START, "a", 1));
+    String own = task("DELETE FROM heir WHERE n = 1", true);
+    for (int round = 0; round < 2; round++) {
+      admin.send("DELETE", "/v1/tables/heir", "").orThrow();
+      JsonNode drop = admin.get("/v1/tables/heir/history").at("/changes/0/commit");
+      admin.send("POST", "/v1/tables/heir/undo", "{\"commit\": " + drop + "}").orThrow();
+    }
+
+    show("timeline/heir");
+    browser.await("#history tr", "dry rundelete, job " + own);
+    assertThat(browser.texts("#history tr"))
+        .filteredOn(event -> event.contains("dry run"))
+        .as("dry runs, without job %s", foreign)
+        .hasSize(1);
+  }
+
+  @Test
   void historySaysWhatStandsInTheWayOfAnUndoForAsLongAsItDoes() {
     admin.putTable("again", TABLE);
     admin.send("DELETE", "/v1/tables/again", "").orThrow();

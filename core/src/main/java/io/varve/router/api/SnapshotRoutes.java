@@ -58,7 +58,7 @@ record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
         .thenApply(snapshots -> HttpResponse.json(Map.of("snapshots", snapshots)));
   }
 
-  private CompletableFuture<HttpResponse> put(HttpRequest request) {
+  CompletableFuture<HttpResponse> put(HttpRequest request) {
     PutRequest asked = request.json(PutRequest.class);
     var put =
         new Command.PutSnapshot(
