@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | An append to a unique table whose file was lost got `NO_QUORUM` after 8 s. | The leader failed the call as unavailable, which clients take for a lost leader. | The loss is now an answer. That needs version 5 of the rules. | `InboxRulesTest.theLossOfABatchIsAnAnswerAndNoFailureOfTheCall` |
-| Without a quorum, a snapshot was refused after 10.5 s. | Its list came from object storage after 2.5 s, and only then did the wait of 8 s begin. | The leader is asked first, which costs one more call. | Only the tester's script |
+| Without a quorum, a snapshot was refused after 10.5 s. | Its list came from object storage after 2.5 s, and only then did the wait of 8 s begin. | The leader is asked beside it, which costs one more call. | `SnapshotRoutesTest`, in virtual time |
 | Without object storage, writes said that no quorum had answered. | Every call that ran out of time got that text. | If a majority answers, the text gives what a replica reports. | `LeaderLinkTest` |
 
 **Not reproduced.** N1250 said that an append to a unique table takes 16 s to fail without a quorum. On 0.4.0 with three replicas and two writers, twelve such appends failed in 8.1 to 9.0 s: with two replicas paused, with two killed, and without storage.

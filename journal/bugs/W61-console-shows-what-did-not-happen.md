@@ -22,5 +22,10 @@ requests with `sqlTypesHeader`.
 **Tests.** Six in `ConsoleTest`, from `aChartsKeysAreThoseOfTheGroupingWhateverTheValues` on, and `PainterTest.aBusyTablePushesOutNoOtherTablesOnlyReplace`. The test of the column that is not stored
 at first passed without the fix, since it looked only at the start of the list.
 
-**What is left.** A job does not record its table's id. After the undo of a drop, History leaves out what came between the two, and what came before an earlier drop that can still be undone.
-`aTableThatIsBroughtBackHasItsOwnPastAndNotThatOfANamesake` tests that. It can still list the dry runs and undos of an earlier namesake whose drop has left the history.
+**Tables of one name.** A job does not record its table's id, and the undo of a drop gives the table a new one. History at first took the previous drop for the start of the table's past.
+That listed an earlier namesake's dry runs and undos once its drop had expired, and nothing in the catalog could tell them apart. So from version 5 of the rules, the undo's job records the old id, which is the commit that created the table.
+The page follows those back. Giving every job its table's id would not have been enough, since the old id must still be tied to the new.
+
+`aTableThatIsBroughtBackHasItsOwnPastAndNotThatOfANamesake` and `norThatOfAnEarlierNamesakeWhoseDropHasExpired` test that. The second at first passed without the fix, since the page still showed the history from before the drop.
+
+**Cost.** An undo from before the upgrade was finalized has no such record. History then begins at the table's oldest change that can be undone, and leaves out its dry runs, undos and snapshots from before that.

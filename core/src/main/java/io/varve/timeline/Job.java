@@ -1,6 +1,7 @@
 package io.varve.timeline;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
 import io.varve.schema.Column;
 import io.varve.timeline.index.Order;
 import java.math.BigInteger;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param finishedMillis likewise, or 0
  * @param cut its first lock, once a later attempt has kept that lock's cut; an earlier commit, if
  *     it is a {@link WaitingBackfill} that cuts there; or 0
+ * @param revived for the undo of a drop, the id that the table had until that drop. Otherwise 0, as
+ *     under rules before version 5.
  */
 public record Job(
     long id,
@@ -42,7 +45,8 @@ public record Job(
     long finishedMillis,
     @Nullable Figures figures,
     @Nullable Erasure erasure,
-    long cut) {
+    long cut,
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long revived) {
   public static final Order<Long, Job> ORDER = Order.byLong(Job::id);
 
   public static final String ERASED_ERROR = "its error was erased";
@@ -88,7 +92,8 @@ public record Job(
   public record Erasure(boolean complete, List<String> snapshots, long rejectedRecords) {}
 
   public static Job queued(long id, JobSpec spec, long millis) {
-    return new Job(id, spec, State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null, millis, 0, null, null, 0);
+    return new Job(
+        id, spec, State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null, millis, 0, null, null, 0, 0);
   }
 
   public static long countUnfinished(List<Job> jobs, @Nullable String askedBy) {
@@ -174,6 +179,12 @@ public record Job(
     return copy.toJob();
   }
 
+  public Job reviving(long table) {
+    Copy copy = new Copy(this);
+    copy.revived = table;
+    return copy.toJob();
+  }
+
   /** What is kept of a finished job. */
   public Job recorded(@Nullable String statement, @Nullable String why, long millis) {
     Copy copy = new Copy(this);
@@ -223,6 +234,7 @@ public record Job(
     @Nullable Figures figures;
     @Nullable Erasure erasure;
     long cut;
+    long revived;
 
     Copy(Job job) {
       id = job.id;
@@ -242,6 +254,7 @@ public record Job(
       figures = job.figures;
       erasure = job.erasure;
       cut = job.cut;
+      revived = job.revived;
     }
 
     Job toJob() {
@@ -262,7 +275,8 @@ public record Job(
           finishedMillis,
           figures,
           erasure,
-          cut);
+          cut,
+          revived);
     }
   }
 }

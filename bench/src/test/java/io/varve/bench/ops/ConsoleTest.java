@@ -614,18 +614,22 @@ class ConsoleTest {
     admin.putTable("heir", TABLE);
     admin.append("heir", row(START, "a", 1));
     String own = task("DELETE FROM heir WHERE n = 1", true);
+    JsonNode undo = null;
     for (int round = 0; round < 2; round++) {
       admin.send("DELETE", "/v1/tables/heir", "").orThrow();
       JsonNode drop = admin.get("/v1/tables/heir/history").at("/changes/0/commit");
-      admin.send("POST", "/v1/tables/heir/undo", "{\"commit\": " + drop + "}").orThrow();
+      undo =
+          admin.send("POST", "/v1/tables/heir/undo", "{\"commit\": " + drop + "}").orThrow().json();
     }
 
     show("timeline/heir");
-    browser.await("#history tr", "dry rundelete, job " + own);
+    browser.await("#history tr", "undone by job " + undo.path("job"));
     assertThat(browser.texts("#history tr"))
         .filteredOn(event -> event.contains("dry run"))
         .as("dry runs, without job %s", foreign)
-        .hasSize(1);
+        .singleElement()
+        .asString()
+        .contains("job " + own);
   }
 
   @Test

@@ -86,9 +86,9 @@ final class JobRules {
     records.put(job.succeeded(state.commit, 0, 0, 0, figures));
   }
 
-  /** Records a job that this very commit has carried out. */
-  void recordDone(JobSpec spec, Job.Figures figures) {
-    succeed(records.add(spec, KEPT_JOBS), figures);
+  /** Records an undo that this very commit has carried out, with its {@link Job#revived}. */
+  void recordDone(JobSpec spec, long revived, Job.Figures figures) {
+    succeed(records.add(spec, KEPT_JOBS).reviving(revived), figures);
   }
 
   Outcome claim(long id, long session) {

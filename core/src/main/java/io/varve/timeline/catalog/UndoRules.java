@@ -84,6 +84,7 @@ final class UndoRules {
       jobs.queue(spec);
       return state.done();
     }
+    long revived = dropped != null && state.rules.since(Rules.V5) ? past.table() : 0;
     if (dropped == null) {
       // These change no row, and start again afterwards.
       obstacles
@@ -94,7 +95,7 @@ final class UndoRules {
       state.histories = state.histories.without(past.table());
       past = past.revivedAs(state.commit);
     }
-    jobs.recordDone(spec, takeBack(past, revision, revision.before()));
+    jobs.recordDone(spec, revived, takeBack(past, revision, revision.before()));
     new SpareRules(state, files).dropAllUnneeded(past.name());
     return state.done();
   }

@@ -78,9 +78,17 @@ function ofDryRun(job) {
 /** Tells the commits at which this table had the name. The undo of a drop creates it anew, but with its past. */
 function lifeOf(created, jobs, changes) {
   const revival = jobs.find((job) => job.type === "undo" && job.commit === created);
-  const dropped = revival ? undoneBy(revival) : 0;
+  if (!revival) return (commit) => commit >= created;
+  const dropped = undoneBy(revival);
+  const earlier = lifeOf(revival.tableCreated ?? firstKnownBefore(dropped, changes), jobs, changes);
+  return (commit) => commit >= created || (commit < dropped && earlier(commit));
+}
+
+/** An undo from before the upgrade to 0.5.0 does not say when its table was created. Its oldest change stands in. */
+function firstKnownBefore(dropped, changes) {
   const namesakeEnded = changes.find(({ type, commit }) => type === "drop" && commit < dropped)?.commit ?? 0;
-  return (commit) => commit >= created || (commit > namesakeEnded && commit < dropped);
+  const oldest = changes.findLast(({ commit }) => commit > namesakeEnded && commit < dropped);
+  return oldest?.job ?? oldest?.commit ?? dropped;
 }
 
 /** The latest events, and sentences on what they leave out. */
