@@ -29,3 +29,4 @@ The page follows those back. Giving every job its table's id would not have been
 `aTableThatIsBroughtBackHasItsOwnPastAndNotThatOfANamesake` and `norThatOfAnEarlierNamesakeWhoseDropHasExpired` test that. The second at first passed without the fix, since the page still showed the history from before the drop.
 
 **Cost.** An undo from before the upgrade was finalized has no such record. History then begins at the table's oldest change that can be undone, and leaves out its dry runs, undos and snapshots from before that.
+After two such undos, it can still list those of a namesake from between the first drop and its undo, once that namesake's drop has expired.

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.known.KnownBug;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
@@ -110,6 +111,27 @@ final class ErasureRulesTest {
     world.collectAfterGrace();
     assertThat(world.catalog.image().erasuresDue()).hasSize(1);
     assertThat(world.objects).as("the output, and a running job's request").hasSize(reads ? 1 : 2);
+  }
+
+  @Test
+  @KnownBug(id = "N1900", failsWith = "(?s)deleted under the backup.*the input of job")
+  void aBackupKeepsItsJobsInputThroughAnErasure() {
+    world.push(H, List.of(ID, 1L));
+    world.done(new Command.PutTable(world.request(), OTHER, World.SCHEMA));
+    claim(OTHER, JobSpec.Mode.COMMIT, "SELECT * FROM clicks");
+    world.single(world.mergeOf(H, world.bucket(H).committed())).expect(Outcome.Done.class);
+    world.collectAfterGrace();
+    CatalogImage backup = world.catalog.image();
+    var then = backup.timeline();
+    world.done(new Command.KeepBackup(world.request(), then.commit(), then.nextOrigin()));
+
+    erase();
+    world.collectAfterGrace();
+
+    assertThat(NeededFile.in(backup))
+        .filteredOn(each -> !world.objects.contains(each.file().key()))
+        .as("deleted under the backup")
+        .isEmpty();
   }
 
   @Test
