@@ -1,29 +1,84 @@
 package io.varve.router.sql;
 
+import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.schema.ColumnType;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Finds the columns of a result that tell its groups apart. */
 final class GroupingKeys {
+  /**
+   * What a column is computed from.
+   *
+   * @param keys those of the grouping. It reads nothing else.
+   * @param plain whether it is one of them, unchanged
+   */
+  private record Source(BitSet keys, boolean plain) {}
+
   private GroupingKeys() {}
 
-  /** Those that are computed from the keys of the last stage that groups, and from nothing else. */
+  /**
+   * Those that are computed from the keys of the last stage that groups, and from nothing else. A
+   * number that only follows from keys beside it is a measure, such as a total that a join looks
+   * up.
+   */
   static BitSet of(List<Select> stages) {
-    BitSet keys = new BitSet();
+    Map<Integer, Source> columns = Map.of();
+    BitSet all = new BitSet();
     for (Select stage : stages) {
-      BitSet input = keys;
       if (stage.grouped()) {
-        input.clear();
-        input.set(0, stage.groupBy().size());
+        columns = sourcesOf(stage.groupBy(), columns);
+        // A DISTINCT over all the keys merges no groups.
+        if (!stage.aggregates().isEmpty() || all.isEmpty() || !plainIn(columns).equals(all)) {
+          columns = keysOf(stage);
+          all = plainIn(columns);
+        }
       }
-      keys = new BitSet();
-      for (int output = 0; output < stage.outputs().size(); output++) {
-        BitSet read = Exprs.columnsOf(stage.outputs().get(output));
-        keys.set(output, !read.isEmpty() && read.stream().allMatch(input::get));
+      columns = sourcesOf(stage.outputs(), columns);
+    }
+    BitSet shown = plainIn(columns);
+    BitSet keys = new BitSet();
+    columns.forEach((column, source) -> {
+      ColumnType type = stages.getLast().outputs().get(column).type();
+      boolean number = type == ColumnType.LONG || type == ColumnType.DOUBLE;
+      keys.set(column, source.plain() || !number || !source.keys().stream().allMatch(shown::get));
+    });
+    return keys;
+  }
+
+  private static Map<Integer, Source> keysOf(Select stage) {
+    Map<Integer, Source> keys = new HashMap<>();
+    for (int key = 0; key < stage.groupBy().size(); key++) {
+      BitSet own = new BitSet();
+      own.set(key, !Exprs.columnsOf(stage.groupBy().get(key)).isEmpty());
+      keys.put(key, new Source(own, !own.isEmpty()));
+    }
+    return keys;
+  }
+
+  private static Map<Integer, Source> sourcesOf(List<Expr> exprs, Map<Integer, Source> input) {
+    Map<Integer, Source> sources = new HashMap<>();
+    for (int index = 0; index < exprs.size(); index++) {
+      BitSet read = Exprs.columnsOf(exprs.get(index));
+      List<Source> parts =
+          read.stream().boxed().filter(input::containsKey).map(input::get).toList();
+      if (!parts.isEmpty() && parts.size() == read.cardinality()) {
+        BitSet keys = new BitSet();
+        parts.forEach(part -> keys.or(part.keys()));
+        boolean plain = exprs.get(index) instanceof Expr.ColumnRef && parts.getFirst().plain();
+        sources.put(index, new Source(keys, plain));
       }
     }
+    return sources;
+  }
+
+  private static BitSet plainIn(Map<Integer, Source> columns) {
+    BitSet keys = new BitSet();
+    columns.values().stream().filter(Source::plain).forEach(source -> keys.or(source.keys()));
     return keys;
   }
 }
