@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import dev.hardwood.internal.compression.Decompressor;
 import dev.hardwood.internal.metadata.DataPageHeaderV2;
 import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.internal.reader.Dictionary;
@@ -117,9 +118,19 @@ final class ParquetPages {
           dictionary = new Dictionary.IntDictionary(IntStream.range(0, all.length).toArray());
         }
       } else if (values > 0) {
+        if (ParquetPrefixes.areIn(fields)) {
+          holdPrefixes(fields, page.slice(header.bytes(), fields.compressedPageSize()));
+        }
         return decoder.decodePage(page, dictionary);
       }
     }
+  }
+
+  private void holdPrefixes(PageHeader page, ByteBuffer body) throws IOException {
+    Decompressor codec = CODECS.decompressorFactory().getDecompressor(chunk.codec());
+    long repeated = ParquetPrefixes.bytesOf(column, page, body, codec);
+    onGrowth.accept(repeated);
+    pageBytes += repeated;
   }
 
   private Header peekHeader() throws IOException {
