@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
+import io.varve.known.KnownBug;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
@@ -582,6 +583,28 @@ final class InboxRulesTest {
     assertThat(world.rows()).hasSize(10);
     assertThat(world.offsets()).isEqualTo(Map.of(0, 0L, 1, 0L));
     assertOnlyNeededFilesStay();
+  }
+
+  /** A seal reads only the first part, so it reports the next loss only after the reset. */
+  @Test
+  @KnownBug(id = "N1882", failsWith = "parts that wait for another reset")
+  void oneResetMakesUpForEveryPartThatWasLostBeforeIt() {
+    startStream(1);
+    for (int part = 0; part < 2; part++) {
+      commitRowsAndABadRecord();
+      world.done(sealInto(0));
+    }
+    assertThat(world.table().inbox().asides()).hasSize(2);
+    long second = world.table().inbox().asides().getLast().firstOrigin();
+
+    loseTheFirstAppend();
+    world.done(new Command.ResetStream(world.request(), TABLE, World.STREAM, Map.of(0, 0L)));
+    world.submit(new Command.DiscardAppend(TABLE, second));
+
+    assertThat(world.table().inbox().asides())
+        .filteredOn(part -> part.mark().loss() != null)
+        .as("parts that wait for another reset")
+        .isEmpty();
   }
 
   @Test
