@@ -12,4 +12,4 @@ Doing nothing at later elections would count an outage in which entries are writ
 **Test.** `WriterRacesTest.electionsThatKeepComingEndOnlyASilentHoldersLock`.
 
 **Other timers, by reading.** Backups go by the stored ones' age. A lost store's grace is kept by each replica across its terms. A leaving task's deadline is set once. A reader's export gets its time limit again in each attempt, of which there are ten.
-Sessions' leases still start afresh at each election, which matters only if those come every 2 to 4 s without end.
+Sessions' leases still start afresh at each election, which matters only if those come every 2 to 4 s without end. That became [N1913](N1913-elections-keep-a-dead-writer.md).

@@ -121,12 +121,13 @@ public final class CutKeeper {
     CompletableFuture<?> ping =
         pings.computeIfAbsent(
             writer.session(),
-            session ->
-                Objects.requireNonNullElseGet(
-                    earlier.get(session),
-                    () -> rpc.call(writer.rpc(), WriterApi.PING, Empty.INSTANCE, PING_WAIT)));
+            session -> Objects.requireNonNullElseGet(earlier.get(session), () -> ping(writer)));
     return ping.isCompletedExceptionally()
         && VarveException.of(ping.exceptionNow()).code() == ErrorCode.UNAVAILABLE;
+  }
+
+  CompletableFuture<?> ping(Node writer) {
+    return rpc.call(writer.rpc(), WriterApi.PING, Empty.INSTANCE, PING_WAIT);
   }
 
   private void logSoon() {

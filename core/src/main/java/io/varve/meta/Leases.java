@@ -20,6 +20,8 @@ final class Leases {
   /** A longer gap between checks means that the silence was ours. */
   static final Duration MAX_CHECK_GAP = Duration.ofMillis(400);
 
+  private static final Duration PING_EVERY = Duration.ofMillis(250);
+
   private final Duration writerLease;
   private final Duration otherLease;
   private Map<Long, Long> heardNanos = new HashMap<>();
@@ -30,6 +32,9 @@ final class Leases {
 
   /** The sessions that were given a fresh lease after a gap, and have not been heard since. */
   private final Set<Long> excused = new HashSet<>();
+
+  /** For how long this replica has listened in vain for each session, over all of its reigns. */
+  private final Map<Long, Long> unheardNanos = new HashMap<>();
 
   private long checkedNanos;
 
@@ -50,6 +55,32 @@ final class Leases {
     heardNanos.put(session, nanos);
     inTouch.add(session);
     excused.remove(session);
+    unheardNanos.remove(session);
+  }
+
+  /**
+   * The writers to ping now, since only elections have kept their sessions open. That is no proof
+   * of death: other leaders may have heard them, or each reign was too short to be found.
+   */
+  synchronized List<Node> takeOverdueWriters(List<Node> open) {
+    List<Node> overdue = new ArrayList<>();
+    for (Node node : open) {
+      long unheard = unheardNanos.getOrDefault(node.session(), 0L);
+      if (node.role().equals(Node.WRITER) && unheard > 2 * writerLease.toNanos()) {
+        unheardNanos.put(node.session(), unheard - PING_EVERY.toNanos());
+        overdue.add(node);
+      }
+    }
+    return overdue;
+  }
+
+  /** The writer was not found gone, so the count starts again. Its lease is not renewed. */
+  synchronized void acquit(long session) {
+    unheardNanos.remove(session);
+  }
+
+  synchronized boolean isInTouch(long session) {
+    return inTouch.contains(session);
   }
 
   synchronized Contact contactWith(long session, long nanos) {
@@ -87,8 +118,10 @@ final class Leases {
 
   /** The nodes whose leases have run out. Each gets another, in case closing its session fails. */
   synchronized List<Node> expire(List<Node> open, long nanos) {
-    if (nanos - checkedNanos > MAX_CHECK_GAP.toNanos()) {
-      excuse(nanos - checkedNanos - CHECK_EVERY.toNanos(), nanos);
+    long listened = nanos - checkedNanos;
+    if (listened > MAX_CHECK_GAP.toNanos()) {
+      excuse(listened - CHECK_EVERY.toNanos(), nanos);
+      listened = 0;
     }
     checkedNanos = nanos;
     Map<Long, Long> kept = new HashMap<>();
@@ -99,11 +132,13 @@ final class Leases {
         expired.add(node);
       } else {
         kept.put(node.session(), heard);
+        unheardNanos.merge(node.session(), Math.min(nanos - heard, listened), Long::sum);
       }
     }
     heardNanos = kept;
     inTouch.retainAll(kept.keySet());
     excused.retainAll(kept.keySet());
+    unheardNanos.keySet().retainAll(kept.keySet());
     problems.keySet().retainAll(kept.keySet());
     return expired;
   }

@@ -1,5 +1,6 @@
 package io.varve.meta;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.meta.log.Log;
 import io.varve.timeline.Node;
@@ -74,8 +75,27 @@ final class Timekeeper {
     long now = loop.nanos();
     if (confirmed.isPresent() && now - confirmed.getAsLong() < Leases.MAX_CHECK_GAP.toNanos()) {
       leases.expire(feed.imageOfLeader().timeline().nodes(), now).forEach(this::close);
+      leases.takeOverdueWriters(feed.imageOfLeader().timeline().nodes()).forEach(this::closeIfGone);
       cuts.watch(feed.imageOfLeader(), session -> leases.contactWith(session, now));
     }
+  }
+
+  /** Only a prompt refusal counts, since a later failure may come from our own pause. */
+  private void closeIfGone(Node writer) {
+    Log.Reign askedIn = checkedIn;
+    long askedNanos = loop.nanos();
+    loop.await(
+        cuts.ping(writer),
+        _ -> leases.acquit(writer.session()),
+        failure -> {
+          if (failure.code() == ErrorCode.UNAVAILABLE
+              && loop.nanos() - askedNanos < Leases.MAX_CHECK_GAP.toNanos()
+              && askedIn != null
+              && askedIn.equals(log.reign())
+              && !leases.isInTouch(writer.session())) {
+            close(writer);
+          }
+        });
   }
 
   private void close(Node node) {

@@ -7,16 +7,21 @@ import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.known.KnownBug;
 import io.varve.meta.log.Log;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.NumberedKey;
 import io.varve.objects.ObjectStore;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
 import io.varve.timeline.Node;
 import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,19 +32,52 @@ class TimekeeperTest {
   private final Leases leases = new Leases(Duration.ofSeconds(2), Duration.ofSeconds(4));
   private final long writer = leader.openSession("writer-1", Node.WRITER);
   private final long store = leader.openSession("store-1", Node.STORE);
+  private long term = 1;
 
   private List<Long> openAfter(long millis) {
     leader.loop.run(millis);
     return leader.feed.image().timeline().nodes().stream().map(Node::session).toList();
   }
 
+  /** Each ping of the leader's is handed to {@code writer} after a while. */
+  private void startWithPings(long millis, Consumer<CompletableFuture<?>> writer) {
+    start(
+        new Rpc() {
+          @Override
+          public <Q, R> CompletableFuture<R> call(
+              String address, Method<Q, R> method, Q request, Duration timeout) {
+            var reply = new CompletableFuture<R>();
+            leader.loop.schedule(Duration.ofMillis(millis), () -> writer.accept(reply));
+            return reply;
+          }
+        });
+  }
+
+  private static void refuse(CompletableFuture<?> ping) {
+    ping.completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, "Connection refused"));
+  }
+
+  /** Each reign is shorter than a lease. */
+  private void winElections(int count) {
+    for (int i = 0; i < count; i++) {
+      leader.reign = null;
+      leader.loop.run(1400);
+      leader.reign = new Log.Reign(0, ++term);
+      leader.loop.run(1000);
+    }
+  }
+
   private void start() {
+    start(new SilentRpc());
+  }
+
+  private void start(Rpc rpc) {
     new Timekeeper(
             leader,
             leader.feed,
             leader.proposer,
             leases,
-            new CutKeeper(leader.loop, new SilentRpc(), leader.proposer::submit),
+            new CutKeeper(leader.loop, rpc, leader.proposer::submit),
             () -> 0,
             leader.loop)
         .start();
@@ -64,6 +102,65 @@ class TimekeeperTest {
 
     assertThat(openAfter(1900)).contains(writer);
     assertThat(openAfter(300)).doesNotContain(writer);
+  }
+
+  @Test
+  void electionsThatKeepComingEndTheSessionOfAKilledWriter() {
+    startWithPings(1, TimekeeperTest::refuse);
+
+    winElections(4);
+    assertThat(openAfter(0)).containsExactly(writer, store);
+    winElections(1);
+    assertThat(openAfter(0)).containsExactly(store);
+  }
+
+  @Test
+  @KnownBug(id = "N1913", failsWith = "outlived the elections")
+  void electionsThatKeepComingEndTheSessionOfAWriterThatHangs() {
+    start();
+    winElections(30);
+
+    assertThat(openAfter(0)).as("sessions that outlived the elections").doesNotContain(writer);
+  }
+
+  @Test
+  void electionsSpareALiveWriterThatNeverFindsTheLeaderInTime() {
+    startWithPings(1, ping -> ping.complete(null));
+    winElections(30);
+
+    assertThat(openAfter(0)).containsExactly(writer, store);
+  }
+
+  @Test
+  void electionsSpareAWriterThatTheLeaderHearsButCannotCall() {
+    startWithPings(1, TimekeeperTest::refuse);
+    for (int i = 0; i < 10; i++) {
+      winElections(3);
+      leases.heard(writer, leader.loop.nanos());
+    }
+
+    assertThat(openAfter(0)).containsExactly(writer, store);
+  }
+
+  @Test
+  void aHeartbeatOutweighsAPingThatWasUnderWay() {
+    startWithPings(
+        1,
+        ping -> {
+          leases.heard(writer, leader.loop.nanos());
+          refuse(ping);
+        });
+    winElections(30);
+
+    assertThat(openAfter(0)).containsExactly(writer, store);
+  }
+
+  @Test
+  void aPingThatFailsLateMayHaveMetTheLeadersOwnPause() {
+    startWithPings(500, TimekeeperTest::refuse);
+    winElections(30);
+
+    assertThat(openAfter(0)).containsExactly(writer, store);
   }
 
   @Test
