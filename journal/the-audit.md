@@ -194,3 +194,11 @@ Another 129 were refused half a minute later. The run ended early, because the `
 Two stores had each skipped a warm-up, one of them in that episode, apparently since connections held the second port of all 20 pairs that they tried. I took that for the cause, and made them test both ports.
 **That guess was wrong, or not enough:** at `48608918` every warm-up finished, and the episode still had 4,189 refusals. A build ran beside that second run.
 So [gradual backlogs](gradual-backlogs.md) have not cured K14. Whether they, the new cache or the unique table's extra load made it worse is not known.
+
+### After the fixes to 0.4.0
+
+At `2b6947e8`, `audit/run --seed 1` **passed**, with 47 faults in 33 episodes. `--wide` **failed**: `CLEAN_COLD_START` 308 times, `NO_FAILED_QUERY` 68 times and `SERVED_WITHOUT_STORAGE` 14 times. No unmarked answer lacked a row.
+Other work shared the machine in both runs, and more of it in the later ones.
+
+Later runs of single episodes all failed. The wide cold start failed on `2b6947e8` too, but only the newer code broke `NO_FAILED_QUERY` and `PARTIAL_ONLY_FOR_WRITERS` there, so a regression is not ruled out.
+`--zones` broke `HEDGED_READS` on three queries, and `ROLLS_ARE_SMOOTH`.
