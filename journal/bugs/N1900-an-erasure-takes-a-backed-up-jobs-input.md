@@ -10,6 +10,6 @@ Earlier ones rely on the pin that `FileRules.outlastBackups` makes when the lock
 
 `Clearance` keeps the files if the backup is among the leader's own latest four, and then reports a bug until the backup goes. Otherwise they are deleted. By default a backup lasts two minutes.
 
-**Not fixed.** No fix has been tried. The erasure could make that pin for the input as it was, since it waits for all earlier backups in any case.
+**Fix.** The erasure makes that pin too, for each job that reads its table. It waits for all earlier backups in any case. This is part of version 5 of the rules.
 
-**Test.** `ErasureRulesTest.aBackupKeepsItsJobsInputThroughAnErasure`, marked as a known bug.
+**Test.** `ErasureRulesTest.aBackupKeepsItsJobsInputThroughAnErasure`.

@@ -54,6 +54,7 @@ final class ErasureRules {
       List<ReplaceLock> readers =
           state.locks.stream().filter(other -> isOfReader(other, table)).toList();
       Redaction.apply(state, table);
+      readers.forEach(locks::leaveInputToBackups);
       // Such a job could copy the rows, or quote them in its error.
       readers.forEach(lock -> locks.restart(lock.id(), "rows of " + table + " were erased"));
       state.files.erasedIn = state.commit;

@@ -427,7 +427,8 @@ final class LockRules {
     }
   }
 
-  void remove(ReplaceLock lock) {
+  /** Call it before a lock lets go of its input, which a restore may run its job on again. */
+  void leaveInputToBackups(ReplaceLock lock) {
     Job job = state.jobs.find(lock.job());
     if (job != null && state.rules.since(Rules.V5) && NeededFile.rereadsItsInput(job.spec())) {
       Stream.of(lock.firstGrant(), lock.id())
@@ -435,6 +436,10 @@ final class LockRules {
           .filter(Objects::nonNull)
           .forEach(files::outlastBackups);
     }
+  }
+
+  void remove(ReplaceLock lock) {
+    leaveInputToBackups(lock);
     CarryRules.end(state, files, lock);
     state.locks = state.locks.without(lock.id());
     state.lockBooks = state.lockBooks.without(lock.id());

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
-import io.varve.known.KnownBug;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
@@ -114,7 +113,6 @@ final class ErasureRulesTest {
   }
 
   @Test
-  @KnownBug(id = "N1900", failsWith = "(?s)deleted under the backup.*the input of job")
   void aBackupKeepsItsJobsInputThroughAnErasure() {
     world.push(H, List.of(ID, 1L));
     world.done(new Command.PutTable(world.request(), OTHER, World.SCHEMA));
