@@ -23,3 +23,6 @@ With the same pauses and no kill, 32 elections ended no session.
 **Still open.** That delay, which grows with the number of replicas that take turns. Also a writer that hangs or whose host is lost, since it refuses nothing,
 and nodes of other roles, which serve no ping. `electionsThatKeepComingEndTheSessionOfAWriterThatHangs` is marked as expected to fail.
 A whole fix probably needs the silence to be handed from one leader to the next.
+
+**The fix is slower than we thought.** An independent tester paused all replicas for 0.9 s in every 1.65 to 1.8 s, with default settings. A killed writer's stream then stood still for 43, 63 and 96 s (N1940).
+Each replica must itself listen for two leases, so the delay grows as reigns shorten.

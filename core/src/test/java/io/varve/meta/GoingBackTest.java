@@ -8,6 +8,7 @@ import io.varve.meta.recovery.History;
 import io.varve.meta.recovery.Restore;
 import io.varve.meta.recovery.RestoreReport;
 import io.varve.objects.MemoryObjectStore;
+import io.varve.objects.ObjectStore;
 import io.varve.segment.SampleRows;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
@@ -18,8 +19,13 @@ import io.varve.timeline.StoredSegment;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +133,34 @@ final class GoingBackTest {
 
     assertThat(new Restore(objects, backup, false, true).run(null).cancelled())
         .containsExactly(job);
+  }
+
+  @Test
+  void theNewestBackupIsChosenAgainIfALeaderReplacesItMeanwhile() throws Restore.WouldLose {
+    done(new Command.PutTable(1, "t", SampleRows.schema(List.of())));
+    long replaced = leader.backUp();
+    var reads = new AtomicInteger();
+    InvocationHandler overtaken =
+        (_, method, arguments) -> {
+          if (method.getName().equals("get")
+              && arguments[0].toString().startsWith("meta/backups/")
+              && reads.incrementAndGet() == 2) {
+            IntStream.range(0, 3).forEach(_ -> leader.backUp());
+          }
+          try {
+            return method.invoke(objects, arguments);
+          } catch (InvocationTargetException failure) {
+            throw failure.getCause();
+          }
+        };
+    var slow =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, overtaken);
+
+    RestoreReport report = new Restore(slow, null, false, true).run(null);
+
+    assertThat(report.state().timeline().commit()).isGreaterThan(replaced);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.varve.bench.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.Processes;
+import io.varve.cluster.node.Identity;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -181,6 +182,11 @@ class LostDiskTest extends OnReplicas {
   void aSoleReplicaResumesIntactButNotRolledBack() throws Exception {
     start(1, Map.of());
     String only = cluster.awaitLeader();
+    // Without it, a replica knows its storage only by its files, and these pushes store none.
+    Processes.await(
+        "the cluster's id",
+        MetaCluster.PATIENCE,
+        () -> Files.exists(cluster.diskOf(only).resolve(Identity.FILE)));
     Path earlier = copyOf(only);
     producer.push(10);
     cluster.kill(only);

@@ -52,6 +52,13 @@ record RestorePlan(
             : stored.stream().filter(each -> each.number() == wanted).toList();
     List<String> skipped = new ArrayList<>();
     Start backup = History.firstOf(objects, choices, skipped);
+    // A leader that takes backups deletes older ones.
+    if (wanted == null && !skipped.isEmpty()) {
+      List<Stored> now = StoredImages.backups(objects).list();
+      if (!now.equals(stored)) {
+        return goingBack(objects, null, now);
+      }
+    }
     if (backup == null) {
       List<Long> kept = history.backups().reversed().stream().map(Stored::number).toList();
       throw History.noBackup(

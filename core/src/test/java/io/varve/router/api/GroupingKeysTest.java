@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
 import io.varve.http.RawClient.Reply;
+import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,5 +44,13 @@ final class GroupingKeysTest extends ApiSetting {
     Reply reply = ask("POST /v1/sql", body);
 
     assertThat(reply.headers()).as(reply.body()).containsEntry("x-varve-keys", keys);
+  }
+
+  @Test
+  @KnownBug(id = "N1941", failsWith = "\\[0, 2\\]")
+  void aTotalIsNoKeyThoughTheTimeIsTheRightSides() throws IOException {
+    theKeysAreTheColumnsThatTellGroupsApart(
+        "[0]",
+        "SELECT b.h, a.c, b.total FROM (SELECT __time h, COUNT(*) c FROM ~ GROUP BY 1) a JOIN (SELECT __time h, SUM(n) total FROM ~ GROUP BY 1) b ON a.h = b.h ORDER BY 1");
   }
 }
