@@ -36,7 +36,7 @@ This load has no gzip, Parquet, Protobuf, JDBC, joins or string functions, so th
 
 ## Against release 0.4.0
 
-Each commit ran in turn with 609ceb8c, three times, on an otherwise idle machine with 32 AMD EPYC cores. No answer was wrong. Later fixes are not timed.
+Each commit ran in turn with 609ceb8c, three times, on an otherwise idle machine with 32 AMD EPYC cores. No answer was wrong. Later fixes are timed [below](#queries-and-file-loads-at-bde2d840).
 
 ```bash
 bin/varve bench --history-rows 20000 --warmup 25 --duration 20
@@ -50,3 +50,59 @@ bin/varve bench --history-rows 20000 --warmup 45 --duration 30 --meta 5 --writer
 | 300 processes | 2b6947e8 | 41.5 | 42.7 | 72 to 73 | 70 to 74 |
 
 In the second row the host held up the release's runs more, which flatters the newer code. On 300 processes, neither refused or failed a query, even in the warm-up.
+
+### Queries and file loads at bde2d840
+
+**Loading files is slower than in 0.4.0, by 13 to 32%.** Queries are no slower. The release and bde2d840 ran in turn, three times each, on an otherwise idle machine with 32 AMD EPYC cores:
+
+```bash
+bin/varve bench hour --files --rows 30000000
+bin/varve bench --history-rows 20000 --warmup 25 --duration 20
+```
+
+Every run counted, and no answer was wrong. In the timed parts, no query was refused, failed or marked. The table gives medians, with ranges.
+
+| | 0.4.0 (609ceb8c) | bde2d840 | Change of the median |
+| --- | --- | --- | --- |
+| CSV, first load, million rows a second | 2.47 (2.24 to 2.87) | 2.08 (1.76 to 2.34) | **16% fewer** |
+| CSV, second load | 3.30 (3.15 to 3.34) | 2.60 (2.54 to 2.75) | **21% fewer** |
+| Parquet, first load | 3.32 (3.31 to 3.77) | 2.89 (2.63 to 2.90) | **13% fewer** |
+| Parquet, second load | 3.43 (2.54 to 3.64) | 2.33 (1.75 to 2.68) | **32% fewer** |
+| p50, ms | 1.39 (1.32 to 1.73) | 1.21 (1.20 to 1.43) | 13% less |
+| p99, ms | 6.54 (6.03 to 7.67) | 5.74 (5.68 to 6.51) | 12% less |
+| Until visible, p50, ms | 190 (180 to 200) | 200 (180 to 210) | Inside the release's range |
+| Until visible, p99, ms | 350 (340 to 530) | 360 (350 to 450) | Inside the release's range |
+| CPU a query, ms | 1.91 (1.82 to 2.35) | 1.77 (1.72 to 1.94) | 7% less |
+| Writers' CPU seconds | 33 (32 to 36) | 34 (34 to 37) | Inside the release's range |
+
+Each of the four loads' medians is below the release's range, and each of the twelve loads was slower than the same load in the release's run before it.
+The fixes were timed together and no load was profiled, so the cause is not known.
+
+The queries' figures show no gain that can be trusted: the ranges overlap, and the p99's difference is smaller than the release's own range.
+The machine's cores waited for the host for 29, 57 and 96 s in the release's runs, and for 51, 6 and 160 s in the others. The loads were slower even in the run that waited least.
+
+### Cold data
+
+Two runs of 2b6947e8, and three of 0.4.0:
+
+```bash
+bin/varve bench --variant cold --history-rows 1000000 --warmup 45 --duration 40 --calm 8
+```
+
+| | 0.4.0 | 2b6947e8 |
+| --- | --- | --- |
+| p99 of the timed part, ms | 94 to 99 | 97 to 104 |
+| CPU a query, ms | 3.1 to 3.4 | **3.7 to 3.9** |
+
+The timed part was clean, but CPU a query was worse than the release's range. Bursts refused 330 to 3,138 queries and timed out up to 2,137, with the CPU mostly 10 to 35% idle. 0.4.0 was alike in the bursts.
+
+### A month
+
+**`month` is not measured on the fixed code.** We tried three runs each of 55ab9f8f and 0.4.0:
+
+```bash
+bin/varve bench --variant month --history-rows 20000000 --warmup 40 --duration 30 --surge 20 --calm 5
+```
+
+A limit of 500 s, which we had set too low, ended all six. Only one run, of 0.4.0, got as far as queries. In it, 11,837 of 58,329 failed in the warm-up, none in the timed part,
+and 11,957 of 29,808 as a store started on an empty disk.
