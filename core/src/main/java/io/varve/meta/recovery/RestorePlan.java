@@ -1,5 +1,6 @@
 package io.varve.meta.recovery;
 
+import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.metadata.StoredImages.Stored;
 import io.varve.meta.Verify;
 import io.varve.meta.log.Mark;
