@@ -74,20 +74,21 @@ final class History {
       String error,
       long commit,
       boolean stale,
-      boolean partial,
-      List<Row> rows) {
+      boolean partial, long ageMillis, List<Row> rows) {
+ static final long UNKNOWN_AGE = -1;
+
+
     Report.Query outline() {
       return new Report.Query(call.sent, call.received, status != 200, stale, partial);
     }
 
     @Override
     public String toString() {
-      return "%s status=%d commit=%d%s%s %s %s %s %s"
+      return "%s status=%d commit=%d age=%d%s%s %s %s %s %s"
           .formatted(
               call,
               status,
-              commit,
-              stale ? " stale" : "",
+              commit, ageMillis, stale ? " stale" : "",
               partial ? " partial" : "",
               mode,
               table,

@@ -39,6 +39,14 @@ final class Node {
       return header("X-Varve-Live").equals("partial");
     }
 
+    boolean lagging() {
+      return header("X-Varve-Lagging").equals("true");
+    }
+
+    long ageMillis() {
+      return header("X-Varve-Age").matches("[0-9]+") ? Long.parseLong(header("X-Varve-Age")) : History.Answer.UNKNOWN_AGE;
+    }
+
     String outcome() {
       return status + (json().path("duplicate").asBoolean(false) ? " duplicate" : "");
     }

@@ -168,6 +168,12 @@ final class RowChecks {
     if (answer.mode() == Mode.FINAL) {
       bounds.add(new Bound(Promise.NEVER_LOST, floor(Progress.ACKNOWLEDGED, call.sent())));
     }
+    if (answer.ageMillis() != Answer.UNKNOWN_AGE) {
+      long watermark = call.sent() - answer.ageMillis() - 1;
+      long[] inKafka = floor(Progress.IN_KAFKA, watermark);
+      long[] acknowledged = floor(Progress.ACKNOWLEDGED, watermark);
+      bounds.add(new Bound(Promise.AGE_IS_TRUE, eachLane(lane -> Math.max(inKafka[lane], acknowledged[lane]))));
+    }
     // A stale answer may stand still, but only from the moment at which its router lost touch.
     long known =
         history

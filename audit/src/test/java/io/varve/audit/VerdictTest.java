@@ -43,7 +43,8 @@ class VerdictTest {
     long commit = 30;
     boolean stale;
     boolean partial;
-    int[] rows = {5500, 500, 1000};
+ long age = Answer.UNKNOWN_AGE;
+ int[] rows = {5500, 500, 1000};
     IntUnaryOperator copies = _ -> 1;
     IntUnaryOperator gen = _ -> 9;
 
@@ -130,8 +131,7 @@ class VerdictTest {
               "",
               commit,
               stale,
-              partial,
-              List.copyOf(groups.values())));
+              partial, age, List.copyOf(groups.values())));
     }
   }
 
@@ -227,6 +227,10 @@ class VerdictTest {
       }
       case LIVE_IN_1_S -> draft.rows[0] = 3999;
       case KEEPS_UP -> draft.rows[0] = 4999;
+      case AGE_IS_TRUE -> {
+        draft.history.mark(Progress.IN_KAFKA, 0, 9_000, 5501);
+        draft.age = 999;
+      }
       case COMMIT_NEVER_FALLS -> {
         draft.answer();
         draft.call = new Call("r", 0, 10_020, 10_030, 0);

@@ -1,5 +1,8 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param startOffsets where the partitions begin that do not go by {@code startAt}
  * @param registry null for JSON
  * @param maxRejectedBytes null for the default
+ * @param lateAfterMillis likewise
  */
 public record StreamSpec(
     String topic,
@@ -23,9 +27,12 @@ public record StreamSpec(
     StartAt startAt,
     @Nullable Long maxRejectedBytes,
     @Nullable Registry registry,
-    Map<Integer, Long> startOffsets) {
+    Map<Integer, Long> startOffsets,
+ @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lateAfterMillis) {
   /** The number of tasks follows the stream's rate. */
   public static final int BY_RATE = 0;
+
+  public static final Duration USUALLY_LATE_AFTER = Duration.ofSeconds(5);
 
   private static final long DEFAULT_REJECTED_BYTES = 4L << 30;
 
@@ -39,6 +46,15 @@ public record StreamSpec(
   public StreamSpec(
       String topic, Map<String, String> consumer, String format, int tasks, StartAt startAt) {
     this(topic, consumer, format, tasks, startAt, null, null, Map.of());
+  }
+
+  public StreamSpec(String topic, Map<String, String> consumer, String format, int tasks, StartAt startAt, @Nullable Long maxRejectedBytes, @Nullable Registry registry, Map<Integer, Long> startOffsets) {
+    this(topic, consumer, format, tasks, startAt, maxRejectedBytes, registry, startOffsets, null);
+  }
+
+  /** A live answer that is older than this is marked lagging. */
+  public Duration lateAfter() {
+    return lateAfterMillis == null ? USUALLY_LATE_AFTER : Duration.ofMillis(lateAfterMillis);
   }
 
   public boolean followsRate() {

@@ -131,12 +131,6 @@ public record TableView(
         || (cuts.size() < tasks.size() && mayHaveLiveRows());
   }
 
-  /** Whether records that reached one of its streams' topics 5 s ago may not be rows yet. */
-  public boolean lags() {
-    return !tasks.stream().allMatch(Task::keepsUp)
-        || streams.stream().anyMatch(stream -> stream.state() == StreamView.State.FAILED);
-  }
-
   public TableView withSchema(TableSchema other) {
     return new TableView(
         id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced);

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param leaveBy 0, or when on the lease clock it is replaced at the latest. Until then its owner
  *     reads no more, and commits what it has shown.
  * @param otherFields digests of the near keys that some record has had beside a column's own
- * @param lagging whether records may have waited for seconds to be read, by it or a predecessor
+ * @param lagging under rules 5, whether records may have waited for seconds to be read
+ * @param committed from rules 6, the next offset of each of its partitions
  */
 public record Task(
     long id,
@@ -35,7 +36,8 @@ public record Task(
     boolean standsIn,
     long leaveBy,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> otherFields,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> committed) {
   static final Order<Long, Task> ORDER = Order.byLong(Task::id);
   public static final int MAX_OTHER_FIELDS = 64;
 
@@ -53,7 +55,7 @@ public record Task(
       List<Integer> partitions,
       boolean inherits,
       @Nullable String error) {
-    this(id, stream, session, partitions, inherits, error, null, false, 0, null, false);
+    this(id, stream, session, partitions, inherits, error, null, false, 0, null, false, null);
   }
 
   public Task withNotice(@Nullable Notice other) {
@@ -68,7 +70,7 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        lagging);
+        lagging, committed);
   }
 
   public Task withError(@Nullable String other) {
@@ -83,13 +85,13 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        lagging);
+        lagging, committed);
   }
 
   public Task knowing(Collection<Long> fields) {
     List<Long> kept = fields.isEmpty() ? null : fields.stream().limit(MAX_OTHER_FIELDS).toList();
     return new Task(
-        id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, kept, lagging);
+        id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, kept, lagging, committed);
   }
 
   /** The {@link #otherFields} of any of some tasks. */
@@ -113,7 +115,7 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        lagging);
+        lagging, committed);
   }
 
   public Task leavingBy(long deadline) {
@@ -128,7 +130,7 @@ public record Task(
         standsIn,
         deadline,
         otherFields,
-        lagging);
+        lagging, committed);
   }
 
   /** One that is leaving only waits a moment for other tasks to hand over. */
@@ -148,7 +150,11 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        now);
+        now, committed);
+  }
+
+  public Task withCommitted(List<Long> offsets) {
+    return new Task(id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, otherFields, lagging, offsets);
   }
 
   /** Whether its owner vouches that no record waits for long. */

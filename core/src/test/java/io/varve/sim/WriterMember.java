@@ -62,7 +62,7 @@ final class WriterMember extends Member {
     host.serve(WriterApi.APPEND, appender::append);
     host.serve(ScatteredPushForwarder.GATHER, appender::gather);
     host.serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
-    host.serve(WriterApi.LAGS, _ -> CompletableFuture.completedFuture(lags()));
+    host.serve(WriterApi.ENDS, _ -> cluster.broker.ends(host));
     host.serve(LiveApi.READ_PACK, appender::read);
     host.serveInParts(LiveApi.POLL, this::poll);
     session.subscribe(_ -> reconcile());
@@ -75,11 +75,6 @@ final class WriterMember extends Member {
     return task != null
         ? task.poll(poll, parts)
         : CompletableFuture.failedFuture(new VarveException(ErrorCode.NOT_FOUND, "No such task"));
-  }
-
-  private WriterApi.Lags lags() {
-    return new WriterApi.Lags(
-        tasks.values().stream().filter(StreamTask::lags).map(_ -> Table.NAME).toList());
   }
 
   private void reconcile() {

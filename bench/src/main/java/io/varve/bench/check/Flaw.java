@@ -4,7 +4,7 @@ package io.varve.bench.check;
 public enum Flaw {
   /** The final totals lack rows that were acknowledged. */
   LOST,
-  /** It lacks rows that had been committed for 5 s. */
+  /** It lacks rows that had been committed for 5 s, or that are older than its age. */
   MISSING,
   /** It holds more than was sent. */
   DOUBLED,

@@ -1,5 +1,6 @@
 package io.varve.bench.check;
 
+import java.util.function.LongSupplier;
 import io.varve.base.Interval;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Query;
@@ -95,10 +96,11 @@ public final class Ledger {
     laneAcknowledged.accumulateAndGet(lane, limit, Math::max);
   }
 
-  /** Moves the acknowledged watermark up to the slowest lane. */
-  public void sampleAcknowledged(long time) {
+  /** Moves the acknowledged watermark up to the slowest lane, as of no earlier than it looked. */
+ public void sampleAcknowledged(LongSupplier clock) {
     IntStream lanes = IntStream.range(0, laneAcknowledged.length());
-    acknowledged.advance(time, lanes.map(laneAcknowledged::get).min().orElseThrow());
+    int slowest = lanes.map(laneAcknowledged::get).min().orElseThrow();
+ acknowledged.advance(clock.getAsLong(), slowest);
   }
 
   public Watermark acknowledged() {

@@ -138,7 +138,7 @@ final class ProbeCheck {
           "rows are doubled: only " + strand.countBelow(receipt.rowsSent()) + " were sent");
     } else if (row.count() < strand.countBelow(firm)) {
       return new Fault(
-          Flaw.MISSING, "rows are lost: " + strand.countBelow(firm) + " were committed");
+          Flaw.MISSING, "rows are lost: " + strand.countBelow(firm) + " were due");
     }
     int count = (int) row.count();
     if (row.ids() != strand.ids.getLong(count)) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param commit the snapshot that the answer names, or -1
  * @param rowsSent how many events had been sent when the answer arrived
  * @param fetched whether the answer says that it waited for object storage
+ * @param ageMillis what the answer says of its age, or {@link #UNKNOWN_AGE}
  */
 public record Receipt(
     long due,
@@ -20,12 +21,14 @@ public record Receipt(
     boolean stale,
     boolean partial,
     int rowsSent,
-    boolean fetched) {
+    boolean fetched, boolean lagging, long ageMillis) {
 
   /** How the error starts when the client gave up waiting. */
   public static final String NO_ANSWER = "no answer";
 
-  public Receipt(
+  public static final long UNKNOWN_AGE = -1;
+
+ public Receipt(
       long due,
       long sent,
       long done,
@@ -34,7 +37,16 @@ public record Receipt(
       boolean stale,
       boolean partial,
       int rowsSent) {
-    this(due, sent, done, error, commit, stale, partial, rowsSent, false);
+    this(due, sent, done, error, commit, stale, partial, rowsSent, false, false, UNKNOWN_AGE);
+  }
+
+  /** Reads the header {@code X-Varve-Age}, which earlier releases do not send. */
+  public static long ageOf(@Nullable String header) {
+    return header == null || header.equals("unknown") ? UNKNOWN_AGE : Long.parseLong(header);
+  }
+
+  public boolean marked() {
+    return stale || partial || lagging;
   }
 
   public boolean failed() {

@@ -278,8 +278,8 @@ public final class Load implements AutoCloseable {
   }
 
   private void sample(boolean acknowledgedIsCommitted) {
-    long now = clock.now();
-    ledger.sampleAcknowledged(now);
+    ledger.sampleAcknowledged(clock::now);
+ long now = clock.now();
     if (acknowledgedIsCommitted) {
       ledger.committed().advance(now, ledger.acknowledged().latest());
     }

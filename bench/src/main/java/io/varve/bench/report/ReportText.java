@@ -371,11 +371,11 @@ public final class ReportText {
 
   private static String marks(Report.Phase phase) {
     return format(
-        "refused %d, failed %d, stale %d, partial %d, late %d",
+        "refused %d, failed %d, stale %d, partial %d, lagging %d, late %d",
         phase.refused(),
         phase.failed() - phase.refused(),
         phase.stale(),
-        phase.partial(),
+        phase.partial(), phase.lagging(),
         phase.late());
   }
 

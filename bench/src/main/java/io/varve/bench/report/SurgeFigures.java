@@ -83,7 +83,7 @@ final class SurgeFigures {
         due.stream()
             .filter(receipt -> receipt.failed() && !receipt.refused() && !receipt.timedOut())
             .count(),
-        due.stream().filter(receipt -> receipt.stale() || receipt.partial()).count());
+        due.stream().filter(Receipt::marked).count());
   }
 
   private long served(List<Receipt> all) {

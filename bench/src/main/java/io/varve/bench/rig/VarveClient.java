@@ -1,5 +1,6 @@
 package io.varve.bench.rig;
 
+import org.jspecify.annotations.Nullable;
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
 import java.io.IOException;
@@ -62,6 +63,14 @@ public final class VarveClient {
 
     public boolean stale() {
       return headers.firstValue("X-Varve-Stale").isPresent();
+    }
+
+    public boolean lagging() {
+      return headers.firstValue("X-Varve-Lagging").isPresent();
+    }
+
+    public @Nullable String age() {
+      return headers.firstValue("X-Varve-Age").orElse(null);
     }
 
     public boolean partial() {

@@ -59,15 +59,6 @@ public final class WriterApi {
           Codec.of((task, out) -> out.writeLong(task), ByteBuf::readLong),
           Codec.of(TaskProgress::write, TaskProgress::read));
 
-  /** For routers, while the catalog does not keep which tasks lag. */
-  @Since(5)
-  public static final Method<Empty, Lags> LAGS =
-      new Method<>("writer.lags", Empty.CODEC, Codec.of(Lags.class));
-
-  /** The tables of a writer's tasks that lag. */
-  @Since(5)
-  public record Lags(List<String> tables) {}
-
   /**
    * One pushed batch.
    *

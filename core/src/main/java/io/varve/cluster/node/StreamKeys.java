@@ -105,7 +105,7 @@ public record StreamKeys(List<Path> files) {
         spec.startAt(),
         spec.maxRejectedBytes(),
         registry,
-        spec.startOffsets());
+        spec.startOffsets(), spec.lateAfterMillis());
   }
 
   private String seal(String password) {

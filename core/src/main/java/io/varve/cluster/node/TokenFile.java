@@ -33,7 +33,8 @@ public record TokenFile(
       String name,
       List<String> tokens,
       @Nullable String access,
-      @Nullable Map<String, String> tables) {
+      @Nullable Map<String, String> tables,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refuseMarked) {
     public Named {
       if (name == null || name.isBlank() || tokens == null) {
         throw VarveException.badInput("Each entry of 'named' needs 'name' and 'tokens'");
@@ -41,8 +42,9 @@ public record TokenFile(
     }
 
     private Grant grant() {
-      if (tables == null) {
-        return new Grant(name, level(), null);
+      boolean refuses = Boolean.TRUE.equals(refuseMarked);
+ if (tables == null) {
+ return new Grant(name, level(), null, refuses, "");
       }
       if (access != null) {
         throw VarveException.badInput(name + " has 'tables', so it can have no 'access'");
@@ -53,7 +55,7 @@ public record TokenFile(
               name + " needs a filter on " + table + ". For all its rows, write \"TRUE\"");
         }
       });
-      return new Grant(name, Access.TENANT, new Tenant(name, tables));
+      return new Grant(name, Access.TENANT, new Tenant(name, tables), refuses, "");
     }
 
     private Access level() {

@@ -1,5 +1,6 @@
 package io.varve.router.scatter;
 
+import io.varve.router.freshness.Age;
 import io.varve.query.exec.ScanStats;
 import io.varve.segment.column.RowBatch;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.List;
  * @param commit the snapshot that it was planned on
  * @param stale whether the router could not confirm that this snapshot is current
  * @param partial whether some live rows may be missing
- * @param lagging whether records that reached Kafka 5 s ago may be missing
  * @param nodes the stores whose replies it is made of
  * @param newest no row that it could have read in the bucket where its window ends is later than
  *     this
@@ -20,7 +20,7 @@ public record Answer(
     long commit,
     boolean stale,
     boolean partial,
-    boolean lagging,
+    Age age,
     List<String> nodes,
     ScanStats stats,
     long newest) {
@@ -31,6 +31,10 @@ public record Answer(
       boolean partial,
       List<String> nodes,
       ScanStats stats) {
-    this(rows, commit, stale, partial, false, nodes, stats, Long.MAX_VALUE);
+    this(rows, commit, stale, partial, Age.UNKNOWN, nodes, stats, Long.MAX_VALUE);
+  }
+
+  public boolean lagging() {
+    return age.lagging();
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.router.scatter;
 
+import io.varve.router.freshness.Ages;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
@@ -226,7 +227,7 @@ final class Attempt implements Round.Requests {
                 plan.commit(),
                 plan.chosen().stale(),
                 partial,
-                plan.lagging(),
+                partial ? Ages.ofPartial(plan.table()) : plan.age(),
                 nodes,
                 stats,
                 newest)));

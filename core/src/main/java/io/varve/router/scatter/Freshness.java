@@ -3,6 +3,8 @@ package io.varve.router.scatter;
 import static io.varve.cluster.api.Timeouts.PAUSE;
 import static io.varve.cluster.api.Timeouts.STALE_AFTER;
 
+import io.varve.router.freshness.OlderMarks;
+import io.varve.router.freshness.Served;
 import io.varve.base.Loop;
 import io.varve.cluster.api.Timeouts;
 import io.varve.cluster.metadata.TimelineFeed;
@@ -40,10 +42,6 @@ final class Freshness {
   /** Everything acknowledged before a time is at or below a commit. */
   private record Confirmation(long commit, long atNanos) {}
 
-  /** It allows for a task that begins only as the leader returns. */
-  private static final long UNTIL_TASKS_HAVE_REPORTED =
-      Timeouts.STREAM_LAGS_AFTER.plus(STALE_AFTER).toNanos();
-
   private final Loop loop;
   private final TimelineFeed feed;
   private final Stores stores;
@@ -52,7 +50,7 @@ final class Freshness {
   private volatile long confirmedAt;
   private volatile long tickedAt;
   private volatile long awakeSince;
-  private volatile long missedLeaderAt;
+  private volatile long missedLeaderAt = Served.NEVER;
   private volatile boolean wasFresh;
   private volatile boolean cutOff;
 
@@ -75,7 +73,7 @@ final class Freshness {
     awakeSince = loop.nanos();
     tickedAt = awakeSince;
     confirmedAt = awakeSince - 2 * STALE_AFTER.toNanos();
-    missedLeaderAt = awakeSince - UNTIL_TASKS_HAVE_REPORTED;
+    
   }
 
   State stateFor(long askedAtNanos) {
@@ -98,14 +96,17 @@ final class Freshness {
     return askedAtNanos - confirmedAt > STALE_AFTER.toNanos();
   }
 
-  /** Tasks stand still without a leader, and cannot say that they lag until it is back. */
-  boolean missedLeaderShortlyBefore(long askedAtNanos) {
-    return askedAtNanos - missedLeaderAt < UNTIL_TASKS_HAVE_REPORTED;
+  /** For {@link OlderMarks} alone. */
+  long missedLeaderAtNanos() {
+    return missedLeaderAt;
   }
 
-  /** The latest time at which the snapshot being served is known to have been current. */
+  /**
+   * The latest time at which the snapshot being served is known to have been current, or {@link
+   * Served#NEVER}. Ask this before taking the snapshot too.
+   */
   long confirmedAtNanos() {
-    return confirmedAt;
+    return wasFresh ? confirmedAt : Served.NEVER;
   }
 
   /** If not, the router is still starting. */

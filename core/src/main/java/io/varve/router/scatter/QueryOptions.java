@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param memory where replies, merges and rows are charged; the caller closes it
  * @param snapshot the name of a snapshot to read instead of the latest commit
  * @param tenant any name; when stores are short of time, each tenant gets an equal share
+ * @param maxAge the oldest answer that will do
  */
 public record QueryOptions(
     long minCommit,
@@ -26,7 +27,8 @@ public record QueryOptions(
     CompletableFuture<?> cancellation,
     QueryMemory memory,
     @Nullable String snapshot,
-    String tenant) {
+    String tenant,
+    @Nullable Duration maxAge) {
 
   public QueryOptions(
       long minCommit,
@@ -44,22 +46,22 @@ public record QueryOptions(
         cancellation,
         QueryMemory.UNCOUNTED,
         null,
-        "");
+        "", null);
   }
 
   public QueryOptions chargedTo(QueryMemory account) {
     return new QueryOptions(
-        minCommit, live, replace, timeout, fastPaths, cancellation, account, snapshot, tenant);
+        minCommit, live, replace, timeout, fastPaths, cancellation, account, snapshot, tenant, maxAge);
   }
 
   public QueryOptions withTimeout(Duration other) {
     return new QueryOptions(
-        minCommit, live, replace, other, fastPaths, cancellation, memory, snapshot, tenant);
+        minCommit, live, replace, other, fastPaths, cancellation, memory, snapshot, tenant, maxAge);
   }
 
   public QueryOptions withSnapshot(@Nullable String name) {
     return new QueryOptions(
-        minCommit, live, replace, timeout, fastPaths, cancellation, memory, name, tenant);
+        minCommit, live, replace, timeout, fastPaths, cancellation, memory, name, tenant, maxAge);
   }
 
   /** Whether it reads committed rows of an earlier commit, which stores no longer follow. */
@@ -69,7 +71,11 @@ public record QueryOptions(
 
   public QueryOptions withTenant(String name) {
     return new QueryOptions(
-        minCommit, live, replace, timeout, fastPaths, cancellation, memory, snapshot, name);
+        minCommit, live, replace, timeout, fastPaths, cancellation, memory, snapshot, name, maxAge);
+  }
+
+  public QueryOptions withMaxAge(@Nullable Duration age) {
+    return new QueryOptions(minCommit, live, replace, timeout, fastPaths, cancellation, memory, snapshot, tenant, age);
   }
 
   public static QueryOptions within(Duration timeout) {

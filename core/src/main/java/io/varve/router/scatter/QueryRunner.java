@@ -1,5 +1,6 @@
 package io.varve.router.scatter;
 
+import io.varve.router.freshness.Age;
 import io.varve.timeline.Timeline;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,6 +33,9 @@ public interface QueryRunner {
 
   /** Whether an answer given now would be marked stale. */
   boolean stale();
+
+  /** That of an answer from what {@link #serving} gives after this call, if it reads no stream. */
+  Age age();
 
   /** Ends when this router's queries see a commit, or after a bounded wait. It never fails. */
   CompletableFuture<Void> observe(long commit);

@@ -1,5 +1,7 @@
 package io.varve.router.scatter;
 
+import io.varve.router.freshness.Demand;
+import io.varve.router.freshness.Age;
 import io.varve.base.Interval;
 import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
@@ -13,6 +15,7 @@ import java.util.List;
  * One table scan on one snapshot.
  *
  * @param slots those that may hold matching rows
+ * @param age that of its answer, unless that is partial
  */
 record ScanPlan(
     ChosenSnapshot chosen,
@@ -22,7 +25,7 @@ record ScanPlan(
     Flow flow,
     Interval range,
     long slots,
-    long deadlineNanos) {
+    long deadlineNanos, Demand demand, Age age) {
 
   Snapshot snapshot() {
     return chosen.snapshot();
@@ -36,21 +39,12 @@ record ScanPlan(
   ScanPlan without(List<Long> rollups) {
     long all = slots | select.keyFilter(query.params(), table.schema().keyColumn()).slotsToRead();
     return new ScanPlan(
-        chosen, table, select, query.without(rollups), flow, range, all, deadlineNanos);
+        chosen, table, select, query.without(rollups), flow, range, all, deadlineNanos, demand, age);
   }
 
   /** Whether its answer is partial whatever the stores have. */
   boolean marked() {
     return query.live() && snapshot().liveRowsOf(table).lacking();
-  }
-
-  /** Whether its answer may lack records that have been in Kafka for 5 s. */
-  boolean lagging() {
-    return query.live()
-        && (snapshot().liveRowsOf(table).lagging()
-            || snapshot().sealWaits().overdue(table.id(), chosen.askedAtNanos())
-            || chosen.saidToLag().contains(table.name())
-            || (chosen.afterOutage() && !table.tasks().isEmpty()));
   }
 
   /** The slots of the placement where its own lie. Legs are made of these. */

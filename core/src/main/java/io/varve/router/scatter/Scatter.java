@@ -1,5 +1,9 @@
 package io.varve.router.scatter;
 
+import io.varve.router.freshness.Served;
+import io.varve.router.freshness.Demand;
+import io.varve.router.freshness.Ages;
+import io.varve.router.freshness.Age;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -61,7 +65,7 @@ public final class Scatter implements QueryRunner {
   private final ScatterContext context;
   private final SharedAnswers shared;
   private final LostShards lostShards;
-  private final AskedLags askedLags;
+  private final Ages ages;
   private final AtomicLong nextId;
   private final AskedSlots askedSlots = new AskedSlots();
   private final Cache<Select, Prepared> prepared =
@@ -86,10 +90,12 @@ public final class Scatter implements QueryRunner {
     this.feed = feed;
     this.metadata = metadata;
     named = new NamedSnapshots(metadata, mergers);
+    // It must hear of a stream before any snapshot with that stream is served.
+    ages = new Ages(loop, rpc, feed, this::served);
     snapshots = new Snapshots(loop, rpc, zone, feed, metadata::latestCommit);
     shared = new SharedAnswers(metrics);
     lostShards = new LostShards(loop, snapshots);
-    askedLags = new AskedLags(loop, rpc, feed);
+    
     nextId = new AtomicLong(random.nextLong());
     context =
         new ScatterContext(
@@ -116,11 +122,6 @@ public final class Scatter implements QueryRunner {
         });
   }
 
-  /** See {@link AskedLags}. */
-  public void askWritersForLagsUntil(BooleanSupplier finalized) {
-    loop.execute(() -> askedLags.askUntil(finalized));
-  }
-
   /** From here on it {@link LostStores turns to} the nodes whose sessions have ended. */
   public void fallBackOn(Supplier<CompletableFuture<List<Node>>> gone) {
     new LostStores(loop, feed, snapshots.stores(), gone).lookLater();
@@ -130,22 +131,53 @@ public final class Scatter implements QueryRunner {
   public CompletableFuture<Answer> run(
       QueryOptions options, Function<Timeline, TableScan> planner) {
     long deadline = loop.nanos() + options.timeout().toNanos();
-    return first(options)
-        .thenCompose(first ->
-            runUntilWhole(
-                options,
-                () -> choose(first, options, deadline),
-                chosen -> plan(chosen, options, options.live(), planner, deadline)));
+    return first(options).thenCompose(first -> run(first, options, planner, deadline));
+  }
+
+  private CompletableFuture<Answer> run(
+      Snapshot first, QueryOptions options, Function<Timeline, TableScan> planner, long deadline) {
+    Supplier<ChosenSnapshot> latest = () -> choose(first, options, deadline);
+    Function<ChosenSnapshot, ScanPlan> plans =
+        chosen -> plan(chosen, options, options.live(), planner, deadline);
+    return whenYoungEnough(
+        plans.apply(latest.get()),
+        options,
+        plan -> runUntilWhole(plan, options, latest, plans),
+        wait -> wait.thenCompose(_ -> run(first, options, planner, deadline)));
+  }
+
+  /** Runs a plan, or gives {@code later} a wait after which another has a younger answer. */
+  private CompletableFuture<Answer> whenYoungEnough(
+      ScanPlan plan,
+      QueryOptions options,
+      Function<ScanPlan, CompletableFuture<Answer>> now,
+      Function<CompletableFuture<Void>, CompletableFuture<Answer>> later) {
+    if (!plan.snapshot().olderMarks().applyTo(plan.table())
+        && ages.worthWaiting(plan.chosen().served(), plan.table(), plan.demand(), plan.age())) {
+      return later.apply(
+          unlessCancelled(ages.await(plan.table(), plan.demand(), Duration.ZERO), options));
+    }
+    CompletableFuture<Answer> answer = now.apply(plan);
+    // Stores may yet lack live rows, and a repeat may have read a later commit.
+    return options.maxAge() == null
+        ? answer
+        : answer.thenCompose(found ->
+            plan.demand().accepts(found.age())
+                ? answer
+                : later.apply(
+                    unlessCancelled(
+                        ages.await(plan.table(), plan.demand(), Timeouts.PAUSE), options)));
   }
 
   /**
    * Runs a query once more if that may spare it a mark. If that fails, the marked answer stands.
    */
   private CompletableFuture<Answer> runUntilWhole(
+      ScanPlan plan,
       QueryOptions options,
       Supplier<ChosenSnapshot> latest,
       Function<ChosenSnapshot, ScanPlan> planner) {
-    return start(options, latest, planner)
+    return start(plan, options, latest, planner)
         .thenCompose(answer -> {
           CompletableFuture<Answer> first = CompletableFuture.completedFuture(answer);
           if (!answer.partial()) {
@@ -154,7 +186,8 @@ public final class Scatter implements QueryRunner {
           return unlessCancelled(
               first
                   .thenCompose(_ -> lostShards.awaitReturn(planner.apply(latest.get())))
-                  .thenCompose(closed -> closed ? start(options, latest, planner) : first)
+                  .thenCompose(closed ->
+                      closed ? start(planner.apply(latest.get()), options, latest, planner) : first)
                   .exceptionally(_ -> answer),
               options);
         });
@@ -163,19 +196,82 @@ public final class Scatter implements QueryRunner {
   @Override
   public CompletableFuture<PinnedSnapshot> pin(QueryOptions options) {
     long deadline = loop.nanos() + options.timeout().toNanos();
-    return first(options)
-        .thenApply(first -> pin(choose(first, options, deadline), options, deadline));
+    return first(options).thenCompose(first -> pin(first, options, deadline));
   }
 
-  private PinnedSnapshot pin(ChosenSnapshot chosen, QueryOptions options, long deadline) {
-    return new Pinned(
-        chosen,
-        (scan, live) ->
-            start(
-                options,
-                () -> chosen,
-                _ -> plan(chosen, options, live && options.live(), _ -> scan, deadline)),
-        options.readsThePast() ? () -> {} : context.stores().pin(chosen.snapshot().commit()));
+  private CompletableFuture<PinnedSnapshot> pin(
+      Snapshot first, QueryOptions options, long deadline) {
+    ChosenSnapshot chosen = choose(first, options, deadline);
+    Demand demand = demandOf(options, false, deadline);
+    Age age = chosen.served().ageAt(demand.askedAtNanos());
+    return demand.accepts(age)
+        ? CompletableFuture.completedFuture(new Pinned(chosen, age, options, deadline))
+        : unlessCancelled(ages.await(null, demand, Duration.ZERO), options)
+            .thenCompose(_ -> pin(first, options, deadline));
+  }
+
+  /** Holds one query's snapshot. */
+  private final class Pinned implements PinnedSnapshot {
+    private final ChosenSnapshot chosen;
+    private final Age age;
+    private final QueryOptions options;
+    private final long deadline;
+    private final Runnable release;
+    private volatile @Nullable CompletableFuture<Void> outdated;
+
+    Pinned(ChosenSnapshot chosen, Age age, QueryOptions options, long deadline) {
+      this.chosen = chosen;
+      this.age = age;
+      this.options = options;
+      this.deadline = deadline;
+      release =
+          options.readsThePast() ? () -> {} : context.stores().pin(chosen.snapshot().commit());
+    }
+
+    @Override
+    public Timeline timeline() {
+      return chosen.snapshot().timeline();
+    }
+
+    @Override
+    public boolean stale() {
+      return chosen.stale();
+    }
+
+    @Override
+    public Age age() {
+      return age;
+    }
+
+    @Override
+    public CompletableFuture<Answer> run(TableScan scan, boolean live) {
+      Function<ChosenSnapshot, ScanPlan> plans =
+          _ -> plan(chosen, options, live && options.live(), _ -> scan, deadline);
+      return CompletableFuture.completedFuture(chosen)
+          .thenCompose(_ ->
+              whenYoungEnough(
+                  plans.apply(chosen),
+                  options,
+                  plan -> start(plan, options, () -> chosen, plans),
+                  this::giveUpFor));
+    }
+
+    private CompletableFuture<Answer> giveUpFor(CompletableFuture<Void> wait) {
+      outdated = wait;
+      return CompletableFuture.failedFuture(
+          new VarveException(ErrorCode.UNAVAILABLE, "The query's snapshot is too old."));
+    }
+
+    @Override
+    public @Nullable CompletableFuture<PinnedSnapshot> successor() {
+      CompletableFuture<Void> wait = outdated;
+      return wait == null ? null : wait.thenCompose(_ -> pin(chosen.snapshot(), options, deadline));
+    }
+
+    @Override
+    public void close() {
+      release.run();
+    }
   }
 
   /** The oldest snapshot that will do. */
@@ -244,6 +340,17 @@ public final class Scatter implements QueryRunner {
   }
 
   @Override
+  public Age age() {
+    long now = loop.nanos();
+    Served served = served();
+    return served == null ? Age.UNKNOWN : served.ageAt(now);
+  }
+
+  private @Nullable Served served() {
+    return snapshots.served();
+  }
+
+  @Override
   public CompletableFuture<Void> observe(long commit) {
     return snapshots.await(commit, Timeouts.STALE_AFTER).handle((_, _) -> null);
   }
@@ -296,7 +403,7 @@ public final class Scatter implements QueryRunner {
   }
 
   private CompletableFuture<Answer> start(
-      QueryOptions options,
+ ScanPlan plan, QueryOptions options,
       Supplier<ChosenSnapshot> latest,
       Function<ChosenSnapshot, ScanPlan> planner) {
     CompletableFuture<?> cancellation = options.cancellation();
@@ -309,12 +416,7 @@ public final class Scatter implements QueryRunner {
             cancellation::isDone,
             options.fastPaths());
     RunningQuery query = new RunningQuery(context, latest, planner, limits, options.readsThePast());
-    ScanPlan plan;
-    try {
-      plan = planner.apply(latest.get());
-    } catch (RuntimeException failure) {
-      return CompletableFuture.failedFuture(failure);
-    }
+    
     return options.readsThePast()
         ? query.start(plan, cancellation)
         : shared.get(plan, cancellation, () -> query.start(plan, cancellation));
@@ -324,15 +426,18 @@ public final class Scatter implements QueryRunner {
     long askedAt = deadline - options.timeout().toNanos();
     // Asked before the snapshot is taken, which can then only be newer.
     boolean stale = snapshots.freshness().staleFor(askedAt);
+    long currentAt = snapshots.freshness().confirmedAtNanos();
     Snapshot latest = snapshots.serving();
     return latest == null || options.readsThePast()
-        ? new ChosenSnapshot(first, false, false, Set.of(), askedAt)
-        : new ChosenSnapshot(
-            latest,
-            stale,
-            snapshots.freshness().missedLeaderShortlyBefore(askedAt),
-            askedLags.tables(),
-            askedAt);
+        ? new ChosenSnapshot(first, false, Served.NEVER)
+        : new ChosenSnapshot(latest, stale, currentAt);
+  }
+
+  /** A query keeps a quarter of its time for running. */
+  private static Demand demandOf(QueryOptions options, boolean live, long deadline) {
+    long timeout = options.timeout().toNanos();
+    return new Demand(
+        deadline - timeout, deadline - timeout / 4, live, options.maxAge(), options.tenant());
   }
 
   private ScanPlan plan(
@@ -367,6 +472,11 @@ public final class Scatter implements QueryRunner {
             select.keys.hash(scan.params(), select.shape));
     Interval range = select.compiled.timeRange(scan.params());
     long slots = askedSlots.of(table, select.compiled, query, range);
+    Demand demand = demandOf(options, query.live(), deadline);
+    Age age =
+        snapshot.olderMarks().applyTo(table)
+            ? snapshot.olderMarks().of(table, demand, snapshots.freshness().missedLeaderAtNanos())
+            : ages.of(chosen.served(), options.readsThePast() ? null : table, demand);
     return new ScanPlan(
         chosen,
         table,
@@ -375,8 +485,7 @@ public final class Scatter implements QueryRunner {
         Flow.of(query, select.shape),
         range,
         // When no row can match, any one store gives the empty answer its shape.
-        slots == 0 ? Slots.only(0) : slots,
-        deadline);
+        slots == 0 ? Slots.only(0) : slots, deadline, demand, age);
   }
 
   private Prepared prepare(Select select, TableSchema schema) {

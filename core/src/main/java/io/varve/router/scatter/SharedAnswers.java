@@ -158,7 +158,7 @@ final class SharedAnswers {
         answer.commit(),
         plan.chosen().stale(),
         false,
-        plan.lagging(),
+        plan.age(),
         answer.nodes(),
         answer.stats(),
         answer.newest());

@@ -1,5 +1,6 @@
 package io.varve.router.scatter;
 
+import io.varve.router.freshness.OlderMarks;
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
 import io.varve.cluster.api.ScanReply;
@@ -18,16 +19,15 @@ record Snapshot(
     Timeline timeline,
     Map<Long, BucketArray<Long>> coverages,
     Map<Long, LiveRows> liveRows,
-    SealWaits sealWaits) {
-  static final Snapshot EMPTY = new Snapshot(Timeline.EMPTY, Map.of(), Map.of(), SealWaits.NONE);
+    OlderMarks olderMarks) {
+  static final Snapshot EMPTY = new Snapshot(Timeline.EMPTY, Map.of(), Map.of(), OlderMarks.NONE);
 
   /** What every query needs to know of a table's cuts. See {@link TableView#lacksLiveRows}. */
-  record LiveRows(long coverage, boolean lacking, boolean lagging) {
+  record LiveRows(long coverage, boolean lacking) {
     static LiveRows of(TableView table) {
       return new LiveRows(
           ScanReply.coverageOf(table.cuts()),
-          table.lacksLiveRows(),
-          table.lags() || !table.inbox().asides().isEmpty());
+          table.lacksLiveRows());
     }
   }
 
@@ -54,14 +54,14 @@ record Snapshot(
       advanced.put(table.id(), coveragesOf(table).with(changes));
       live.put(table.id(), LiveRows.of(table));
     }
-    return new Snapshot(next, advanced, live, SealWaits.NONE);
+    return new Snapshot(next, advanced, live, OlderMarks.NONE);
   }
 
   /** The same for the snapshot being served, which was still current at some time. */
   Snapshot advancedTo(Timeline next, long currentAtNanos) {
     Snapshot plain = advancedTo(next);
     return new Snapshot(
-        next, plain.coverages, plain.liveRows, sealWaits.advanced(timeline, currentAtNanos, next));
+        next, plain.coverages, plain.liveRows, olderMarks.advanced(timeline, currentAtNanos, next));
   }
 
   LiveRows liveRowsOf(TableView table) {

@@ -1,5 +1,6 @@
 package io.varve.router.scatter;
 
+import io.varve.router.freshness.Served;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
@@ -68,6 +69,12 @@ final class Snapshots {
 
   @Nullable Snapshot serving() {
     return serving;
+  }
+
+  @Nullable Served served() {
+    long currentAt = freshness.confirmedAtNanos();
+    Snapshot snapshot = serving;
+    return snapshot == null ? null : new Served(snapshot.timeline(), currentAt);
   }
 
   /** Those in which a table has yet to reach the snapshot being served. */

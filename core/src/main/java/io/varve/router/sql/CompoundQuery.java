@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.router.freshness.Age;
 import io.varve.query.exec.Limits;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Lexed;
@@ -63,7 +64,7 @@ final class CompoundQuery implements PlanRunner {
             snapshot.timeline().commit(),
             snapshot.stale(),
             partial,
-            parts.stream().anyMatch(part -> part.answer().lagging()),
+            parts.stream().map(part -> part.answer().age()).reduce(snapshot.age(), Age::and),
             parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum(),
             parts.stream().mapToLong(part -> part.answer().stats().fetched()).sum());
     return last.explain() ? Explanation.of(last, result, parts, query, startNanos) : result;

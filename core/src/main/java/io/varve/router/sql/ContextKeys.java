@@ -22,8 +22,7 @@ final class ContextKeys {
           "sqlOuterLimit",
           "sqlQueryId",
           "timeout",
-          "minCommit",
-          "live",
+          "minCommit", "maxAgeMillis", "refuseMarked", "live",
           "replace",
           "snapshot",
           "fastPaths");

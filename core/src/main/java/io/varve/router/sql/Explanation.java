@@ -87,7 +87,7 @@ final class Explanation {
         result.commit(),
         result.stale(),
         result.partial(),
-        result.lagging(),
+        result.age(),
         result.rowsRead(),
         result.fetched());
   }

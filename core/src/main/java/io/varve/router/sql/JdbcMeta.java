@@ -198,7 +198,10 @@ final class JdbcMeta extends MetaImpl {
       LockSupport.parkNanos(pause);
       result = ask(query, options.withTimeout(Duration.ofNanos(left)), sample);
     }
-    if (context.isOn(REFUSE_STALE) && result.stale()) {
+    if (context.refusesMarked(grant)) {
+ result.requireUnmarked();
+ }
+ if (context.isOn(REFUSE_STALE) && result.stale()) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "The answer may lack recent commits. See /v1/status.");
     }

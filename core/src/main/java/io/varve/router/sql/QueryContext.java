@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.http.Grant;
 import io.varve.base.VarveException;
 import io.varve.query.function.Times;
 import io.varve.query.sql.parse.SqlQuery;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 record QueryContext(Map<String, ? extends @Nullable Object> values) {
   private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
   private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
+
+  /** A greater one asks for no more than this, and would overflow in nanoseconds. */
+  private static final long MAX_AGE_MILLIS = Duration.ofDays(365).toMillis();
 
   /** What can be sent back in a header. */
   private static final Pattern QUERY_ID = Pattern.compile("[!-~][ -~]{0,254}");
@@ -54,6 +58,10 @@ record QueryContext(Map<String, ? extends @Nullable Object> values) {
     if (text("snapshot") != null && (text("replace") != null || minCommit() > 0)) {
       throw VarveException.badInput("A query on a snapshot takes neither minCommit nor replace");
     }
+    Duration maxAge = text("maxAgeMillis") == null ? null : Duration.ofMillis(Math.min(number("maxAgeMillis", 0), MAX_AGE_MILLIS));
+    if (maxAge != null && (text("snapshot") != null || text("replace") != null)) {
+      throw VarveException.badInput("A query on a snapshot or a replace reads the past, so it takes no maxAgeMillis");
+    }
     return new QueryOptions(
             minCommit(),
             flag("live"),
@@ -62,7 +70,12 @@ record QueryContext(Map<String, ? extends @Nullable Object> values) {
                 timeout == 0 ? MAX_TIMEOUT_MILLIS : Math.min(timeout, MAX_TIMEOUT_MILLIS)),
             flag("fastPaths"),
             cancellation)
-        .withSnapshot(text("snapshot"));
+        .withSnapshot(text("snapshot")).withMaxAge(maxAge);
+  }
+
+  /** The caller's token decides, unless the query does. */
+  boolean refusesMarked(Grant caller) {
+    return text("refuseMarked") == null ? caller.refusesMarked() : isOn("refuseMarked");
   }
 
   @Nullable String text(String key) {

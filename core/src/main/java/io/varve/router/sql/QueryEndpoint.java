@@ -42,7 +42,7 @@ final class QueryEndpoint {
   private record Call(
       SqlQuery query,
       @Nullable Tenant tenant,
-      ResultWriter.Layout layout,
+      ResultWriter.Layout layout, boolean refusesMarked,
       QueryLog.Caller caller,
       QueryMetrics.Sample sample) {}
 
@@ -88,7 +88,7 @@ final class QueryEndpoint {
         new Call(
             request.toQuery(System.currentTimeMillis()),
             http.tenant(),
-            request.layout(),
+            request.layout(), context.refusesMarked(http.grant()),
             new QueryLog.Caller(id, http.askedBy(), sample::reads),
             sample);
     return context.queryId() == null
@@ -124,9 +124,13 @@ final class QueryEndpoint {
   }
 
   private HttpResponse respond(Call call, SqlResult result, QueryMemory memory) {
-    Map<String, String> headers = new HashMap<>();
+    if (call.refusesMarked()) {
+ result.requireUnmarked();
+ }
+ Map<String, String> headers = new HashMap<>();
     headers.put("X-Varve-Commit", Long.toString(result.commit()));
-    if (result.stale()) {
+    headers.put("X-Varve-Age", result.age().spelled());
+ if (result.stale()) {
       headers.put("X-Varve-Stale", "true");
     }
     if (result.partial()) {

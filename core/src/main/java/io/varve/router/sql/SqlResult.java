@@ -1,5 +1,8 @@
 package io.varve.router.sql;
 
+import io.varve.base.VarveException;
+import io.varve.base.ErrorCode;
+import io.varve.router.freshness.Age;
 import io.varve.query.plan.Select;
 import io.varve.router.scatter.Answer;
 import io.varve.schema.Column;
@@ -20,13 +23,32 @@ record SqlResult(
     long commit,
     boolean stale,
     boolean partial,
-    boolean lagging,
+    Age age,
     long rowsRead,
     long fetched) {
 
   /** One that no store was asked for. */
-  SqlResult(List<Column> columns, List<Select> stages, RowBatch rows, long commit, boolean stale) {
-    this(columns, stages, rows, commit, stale, false, false, 0, 0);
+  SqlResult(List<Column> columns, List<Select> stages, RowBatch rows, long commit, boolean stale, Age age) {
+    this(columns, stages, rows, commit, stale, false, age, 0, 0);
+  }
+
+  boolean lagging() {
+    return age.lagging();
+  }
+
+  /** For clients that would not see a mark. */
+  void requireUnmarked() {
+    String why =
+        stale
+            ? "stale, and may lack recent commits"
+            : partial
+                ? "partial, and may lack live rows"
+                : lagging() ? "lagging, and may lack events that are overdue" : null;
+    if (why != null) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "The answer would be " + why + ". It is refused because of refuseMarked. See /v1/status.");
+    }
   }
 
   static long rowsRead(Answer answer) {

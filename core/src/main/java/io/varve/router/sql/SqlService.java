@@ -1,5 +1,8 @@
 package io.varve.router.sql;
 
+import io.varve.router.scatter.PinnedSnapshot;
+import java.util.Objects;
+import io.varve.router.freshness.Age;
 import io.varve.base.Clock;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
@@ -183,18 +186,23 @@ final class SqlService {
     if (plan.source() instanceof Source.Table) {
       return new TableQuery(execution.afterWaiting(), plan).run();
     }
-    if (plan.source() instanceof Source.Compound) {
+    // Only a pinned snapshot is waited for until it is young enough.
+    if (plan.source() instanceof Source.Compound || execution.options.maxAge() != null) {
       return runCompound(execution.afterWaiting());
     }
     return CompletableFuture.completedFuture(runLocally(execution, plan, timeline));
   }
 
-  private SqlResult runLocally(Execution execution, PlannedQuery plan, Timeline timeline) {
+  private SqlResult runLocally(Execution execution, PlannedQuery plan, Timeline planned) {
+    boolean past = execution.options.snapshot() != null;
+    Age age = past ? Age.UNKNOWN : runner.age();
+    boolean stale = runner.stale();
+    Timeline timeline = past ? planned : Objects.requireNonNullElse(runner.serving(), planned);
     RowBatch rows =
         LocalStages.run(
             plan, 0, systemRows(plan.source(), timeline, execution), execution.limits());
     SqlResult result =
-        new SqlResult(plan.columns(), plan.stages(), rows, timeline.commit(), runner.stale());
+        new SqlResult(plan.columns(), plan.stages(), rows, timeline.commit(), stale, age);
     return plan.explain()
         ? Explanation.of(plan, result, List.of(), execution.query, execution.startNanos)
         : result;
@@ -202,22 +210,30 @@ final class SqlService {
 
   private CompletableFuture<SqlResult> runCompound(Execution execution) {
     compounds.acquire(execution.query.tenant());
-    TenantCores.Share share = cores.shareOf(execution.query.tenant());
     return CompletableFuture.completedFuture(execution.options)
         .thenCompose(runner::pin)
-        .thenCompose(snapshot -> {
-          CompoundQuery query =
-              new CompoundQuery(
-                  snapshot,
-                  lookups,
-                  share,
-                  execution.limits(),
-                  table -> systemRows(table, snapshot.timeline(), execution));
-          return CompletableFuture.completedFuture(execution.query)
-              .thenApplyAsync(lexed -> query.answer(planner, lexed, execution.startNanos), share)
-              .whenComplete((_, _) -> snapshot.close());
-        })
+        .thenCompose(snapshot -> runCompound(execution, snapshot))
         .whenComplete((_, _) -> compounds.release(execution.query.tenant()));
+  }
+
+  private CompletableFuture<SqlResult> runCompound(Execution execution, PinnedSnapshot snapshot) {
+    TenantCores.Share share = cores.shareOf(execution.query.tenant());
+    CompoundQuery query =
+        new CompoundQuery(
+            snapshot,
+            lookups,
+            share,
+            execution.limits(),
+            table -> systemRows(table, snapshot.timeline(), execution));
+    return CompletableFuture.completedFuture(execution.query)
+        .thenApplyAsync(lexed -> query.answer(planner, lexed, execution.startNanos), share)
+        .whenComplete((_, _) -> snapshot.close())
+        .exceptionallyCompose(failure -> {
+          CompletableFuture<PinnedSnapshot> younger = snapshot.successor();
+          return younger == null
+              ? CompletableFuture.failedFuture(failure)
+              : younger.thenCompose(next -> runCompound(execution, next));
+        });
   }
 
   private RowBatch systemRows(Source table, Timeline timeline, Execution execution) {
@@ -329,7 +345,7 @@ final class SqlService {
               answer.commit(),
               answer.stale(),
               answer.partial(),
-              answer.lagging(),
+              answer.age(),
               SqlResult.rowsRead(answer),
               answer.stats().fetched());
       if (!plan.explain()) {

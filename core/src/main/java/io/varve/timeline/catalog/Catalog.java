@@ -109,6 +109,7 @@ public final class Catalog {
   /** Applies one log entry: commands, and the leader's rules and calendar time as it wrote them. */
   public Applied apply(Rules rules, long wallMillis, List<? extends Command> commands) {
     Timeline before = timeline();
+    State earlier = state.copy();
     if (!state.rules.since(Rules.V2) && rules.since(Rules.V2)) {
       records.dropFinishedRequests();
     }
@@ -128,6 +129,7 @@ public final class Catalog {
               ? once(identified.request(), command)
               : attempt(command));
     }
+    new OffsetRules(state, inboxes).publishChangesSince(earlier);
     image = new CatalogImage(state);
     return new Applied(outcomes, Delta.between(before, timeline()), timeline());
   }

@@ -159,8 +159,7 @@ final class TaskRules {
                       null,
                       true,
                       0,
-                      null,
-                      false)));
+                      null, false, null)));
     }
   }
 

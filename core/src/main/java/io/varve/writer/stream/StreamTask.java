@@ -118,7 +118,7 @@ public final class StreamTask {
   private boolean paused;
   private boolean rejectsFull;
   private volatile boolean stalled;
-  private volatile boolean lagging;
+  
 
   /** The caller closes the source once the task has {@link #ended}. */
   public StreamTask(
@@ -246,11 +246,6 @@ public final class StreamTask {
   /** Whether it has stopped hearing where its partitions end. */
   boolean isStalled() {
     return stalled;
-  }
-
-  /** What it last found, whether or not the catalog keeps that. */
-  public boolean lags() {
-    return lagging;
   }
 
   public void stop() {
@@ -563,8 +558,7 @@ public final class StreamTask {
   }
 
   private void reportLag() {
-    lagging = backlog.lags();
-    channel.reportLagging(lagging);
+    channel.reportLagging(backlog.lags());
   }
 
   private void checkCaughtUp() {

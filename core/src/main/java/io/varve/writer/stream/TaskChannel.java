@@ -42,6 +42,10 @@ final class TaskChannel {
   private @Nullable String error;
   private @Nullable List<Long> otherFields;
   private boolean lagging;
+
+  /** Whether routers go by sightings, as they do once the timeline has committed offsets. */
+  private boolean sighted;
+
   private Command.ReportTask reported;
   private boolean reporting;
 
@@ -50,6 +54,7 @@ final class TaskChannel {
     error = task.error();
     otherFields = task.otherFields();
     lagging = task.lagging();
+    sighted = task.committed() != null;
     reported = new Command.ReportTask(task.id(), error, otherFields, lagging);
     this.loop = loop;
     this.metadata = metadata;
@@ -152,12 +157,13 @@ final class TaskChannel {
   }
 
   void reportLagging(boolean now) {
-    lagging = now;
+    lagging = now && !sighted;
     sendReport();
   }
 
   /** A report that was given up for lost may yet be logged, after a later one. */
   void hearLogged(Task own) {
+    sighted = own.committed() != null;
     reported =
         new Command.ReportTask(task, reported.error(), reported.otherFields(), own.lagging());
   }

@@ -6,7 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.LivePace;
-import io.varve.cluster.api.WriterApi.Lags;
+
 import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.cluster.metadata.MetaApi.StreamName;
 import io.varve.cluster.node.StreamKeys;
@@ -189,11 +189,6 @@ public final class TaskRunner implements AutoCloseable {
       known.forEach((partition, end) -> progress.ends().merge(partition, end, Math::max));
       return progress;
     });
-  }
-
-  public Lags lags() {
-    return new Lags(
-        running.values().stream().filter(each -> each.core().lags()).map(Running::table).toList());
   }
 
   /** A stream whose brokers do not answer one of the tasks here. */

@@ -3,6 +3,7 @@ package io.varve.router.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.router.freshness.Age;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -130,7 +131,12 @@ final class SqlServiceTest implements QueryRunner {
   }
 
   @Override
-  public boolean stale() {
+ public Age age() {
+ return Age.UNKNOWN;
+ }
+
+ @Override
+ public boolean stale() {
     return true;
   }
 
