@@ -34,7 +34,7 @@ import tools.jackson.databind.JsonNode;
  * no longer open: teach the code to read the old format, and leave the folder as it is.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
 class FrozenClusterTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
