@@ -19,8 +19,11 @@ public enum Rules {
   V3,
   /** Release 0.4.0. */
   V4,
+  /** Release 0.5.0. */
   @Since(5)
-  V5;
+  V5,
+  @Since(6)
+  V6;
 
   /** The rules of the entries that this release writes, once its upgrade is finalized. */
   public static final Rules CURRENT = values()[Version.PROTOCOL - 1];
