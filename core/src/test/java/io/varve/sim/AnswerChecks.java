@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** Holds one answer to every guarantee of the query API. */
 final class AnswerChecks {
-  static final String LATE_STORMS = "storms in which an unmarked answer lacked old events";
+  
 
   private static final long SECOND = 1_000 * World.MILLI;
 
@@ -70,7 +70,7 @@ final class AnswerChecks {
     } else if (asked.options.replace() == null) {
       checkCommit();
     }
-    if ((healthy && (answer.stale() || (answer.lagging() && !lacksUnsealedRows())))
+    if ((healthy && answer.stale())
         || (answer.partial() && (healthy || ledger.repeats != null))) {
       audit.fail(Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "is marked");
     }
@@ -94,21 +94,6 @@ final class AnswerChecks {
   }
 
   /**
-   * A unique table's rows can be late in calm weather too: seals find files missing, and on remote
-   * storage they take seconds. Its mark must then have such a cause.
-   */
-  private boolean lacksUnsealedRows() {
-    if (ledger.repeats == null) {
-      return false;
-    }
-    long lateBefore = asked.nanos - Timeouts.STREAM_LAGS_AFTER.toNanos();
-    return !log.timelineAt(commit).requireTable(Table.NAME).inbox().asides().isEmpty()
-        || ledger.rows().stream()
-            .anyMatch(
-                row -> !row.pushed() && row.committedAt > commit && row.producedAt < lateBefore);
-  }
-
-  /**
    * After {@link #check}, compares the answer with the same router's earlier ones.
    *
    * @param shownAt when each live row was first in one of them. This answer's are added.
@@ -126,21 +111,11 @@ final class AnswerChecks {
     }
   }
 
-  /** After {@link #check}. Storms that break this are only counted, as the known bug N1560. */
-  void checkLag(Weather weather) {
-    boolean marked = answer.stale() || answer.partial() || answer.lagging();
-    if (marked || !question.live() || question.kind() == Question.Kind.TOP_KEYS) {
-      return;
-    }
-    for (Row row : ledger.rows()) {
-      boolean due = !row.pushed() && asked.nanos - row.producedAt > 5 * SECOND;
-      if (due && row.committedAt > commit && question.selects(row) && !audit.has(row)) {
-        if (weather == Weather.STORM) {
-          world.countOnce(LATE_STORMS);
-          return;
-        }
-        audit.fail(Promise.EVENTS_SHOW_WITHIN_FIVE_SECONDS_UNLESS_MARKED, "lacks " + row);
-      }
+  /** After {@link #check}. Its query reached the router's code at a given time. */
+  void checkAge(Cluster cluster, long arrivedAt) {
+    boolean past = asked.options.snapshot() != null || asked.options.replace() != null;
+    if (!past) {
+      new AgeChecks(cluster, asked, arrivedAt, answer, audit).check();
     }
   }
 

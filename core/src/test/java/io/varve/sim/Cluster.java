@@ -42,7 +42,10 @@ final class Cluster {
   /** Decides which queries may fail or be marked. A script may do anything. */
   Weather weather = Weather.STORM;
 
-  /** A crash or a pause of a store. It may not have ended yet. */
+  /** Until then, users send the topic nothing. */
+ long quietUntilNanos;
+
+ /** A crash or a pause of a store. It may not have ended yet. */
   record Outage(long fromNanos, long toNanos) {}
 
   final List<Outage> storeOutages = new ArrayList<>();

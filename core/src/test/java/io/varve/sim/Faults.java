@@ -28,6 +28,7 @@ final class Faults {
     }
     switch (weather) {
       case CALM -> {}
+ case ROUTINE -> draw(new Delays(cluster, this).routines(), 2_000, true);
       case SINGLE ->
           draw(
               List.of(
@@ -86,8 +87,10 @@ final class Faults {
     kinds.removeIf(_ -> world.chance(0.6));
     kinds.add(sure);
     draw(kinds, world.oneOf(List.of(200, 500, 1_000)), false);
-    if (world.hasRemoteStorage()) {
-      draw(
+    if (Delays.areIn(world)) {
+ draw(new Delays(cluster, this).faults(), 2_000, false);
+ }
+ if (world.hasRemoteStorage()) { draw(
           List.of(this::cutOneFromStorage, this::cutAllFromStorage, this::delayStorage),
           1_000,
           false);
@@ -117,7 +120,7 @@ final class Faults {
     world.trace(() -> "FAULT " + kind + " " + subject);
   }
 
-  private void lasts(String kind, String subject, int millis, Runnable ending) {
+  void lasts(String kind, String subject, int millis, Runnable ending) {
     note(kind, subject + " for " + millis + " ms");
     undos.add(ending);
     world.afterMillis(millis, () -> undo(ending));
@@ -273,7 +276,7 @@ final class Faults {
     lasts("drain and restart", member.host.name, duration(), () -> cluster.start(member.host.name));
   }
 
-  private void regroupTasks() {
+  void regroupTasks() {
     note("new number of tasks", "");
     var _ = cluster.clientMetadata.submit(cluster.putStream(world.between(1, 3)));
   }
@@ -300,7 +303,7 @@ final class Faults {
         .forEach(this::crash);
   }
 
-  private void addPartition() {
+  void addPartition() {
     note("new partition", "");
     cluster.broker.addPartition();
   }

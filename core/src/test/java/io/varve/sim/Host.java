@@ -40,7 +40,10 @@ final class Host implements Loop, Rpc, RpcServer {
   /** How far the calendar is off. */
   long skewMillis;
 
-  /** How much longer than usual a blocking task may take. */
+  /** From then on its clock runs nearly 2% slow. */
+ long slowClockSince = Long.MAX_VALUE;
+
+ /** How much longer than usual a blocking task may take. */
   long slownessMillis;
 
   /** How long each blocking task waits for its thread, as behind a long queue. */
@@ -221,7 +224,7 @@ final class Host implements Loop, Rpc, RpcServer {
     if (slow) {
       world.spend(World.MILLI / 3);
     }
-    return bootNanos + world.now();
+    return bootNanos + world.now() - Math.max(0, world.now() - slowClockSince) / 52;
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.varve.sim;
 
+import static java.util.Objects.requireNonNull;
+import io.varve.timeline.catalog.Rules;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
@@ -77,7 +81,9 @@ final class MetadataService {
   /** What a new follower gets until quorum returns, or null for the latest timeline. */
   @Nullable Timeline fallback;
 
-  private final World world;
+  
+
+ private final World world;
   private final MemoryObjectStore objects;
   private final LogChecks checks;
   private final boolean serializes;
@@ -86,11 +92,13 @@ final class MetadataService {
   private final List<Proposal> waiting = new ArrayList<>();
   private final List<Poll> polls = new ArrayList<>();
   private final List<Delta> history = new ArrayList<>();
-  private final Map<Long, Long> heardAt = new HashMap<>();
+  private final NavigableMap<Long, CatalogImage> images = new TreeMap<>();
+ private final Map<Long, Long> heardAt = new HashMap<>();
   private Catalog catalog = new Catalog();
   private Timeline outline = Timeline.EMPTY;
   private long outlineChangedAt;
   private int outages;
+ private int standstills;
   private long lostAt;
 
   /** With {@code serializes}, commands and deltas pass through their real encoding. */
@@ -124,7 +132,15 @@ final class MetadataService {
     return catalog.image();
   }
 
-  private boolean quorum() {
+  boolean wasFinalizedAt(long commit) {
+ return imageAt(commit).protocol() == Rules.CURRENT.number();
+ }
+
+ CatalogImage imageAt(long commit) {
+ return requireNonNull(images.floorEntry(commit)).getValue();
+ }
+
+ private boolean quorum() {
     return outages == 0;
   }
 
@@ -151,6 +167,16 @@ final class MetadataService {
       propose(new Command.RenewLeases());
       flush();
     }
+  }
+
+  /** Commands wait, while polls are answered. */
+  void stopLog() {
+    standstills++;
+  }
+
+  void resumeLog() {
+    standstills--;
+    flush();
   }
 
   CompletableFuture<Outcome> submit(Command command) {
@@ -231,7 +257,7 @@ final class MetadataService {
   }
 
   private void flush() {
-    if (quorum() && !waiting.isEmpty()) {
+    if (quorum() && standstills == 0 && !waiting.isEmpty()) {
       List<Proposal> batch = List.copyOf(waiting);
       waiting.clear();
       List<Outcome> outcomes = apply(batch.stream().map(Proposal::command).toList());
@@ -245,12 +271,13 @@ final class MetadataService {
   List<Outcome> apply(List<Command> commands) {
     host.skewMillis += racingMillis;
     long wallMillis = host.wallMillis();
-    Catalog.Applied applied = catalog.apply(wallMillis, commands);
+    Catalog.Applied applied = catalog.apply(world.rules, wallMillis, commands);
     checks.applied(commands.stream().map(Command::bare).toList(), applied, host.wallMillis());
     if (world.seed % AUDITED_SHARE == 0) {
       files.applied(wallMillis, commands, catalog.image());
     }
-    history.add(recoded(applied.delta(), Delta.class));
+    images.put(applied.timeline().commit(), catalog.image());
+ history.add(recoded(applied.delta(), Delta.class));
     Timeline next = applied.timeline().outline();
     if (!Delta.between(outline, next).changesNothing()) {
       outlineChangedAt = next.commit();

@@ -33,7 +33,8 @@ final class Repeats {
     final int source;
     final long position;
     final long revision;
-    long pushedAt = Row.NEVER;
+ final long sentAtNanos;
+ long pushedAt = Row.NEVER;
     long sealedAt = Row.NEVER;
     boolean lost;
 
@@ -49,7 +50,8 @@ final class Repeats {
     /** A reset that came after it was read. If it is then lost, it is not read again. */
     long outrankedAt = Row.NEVER;
 
-    Copy(Row row, int source, long position, long revision) {
+    Copy(Row row, int source, long position, long revision, long sentAtNanos) {
+ this.sentAtNanos = sentAtNanos;
       this.row = row;
       this.source = source;
       this.position = position;
@@ -108,7 +110,7 @@ final class Repeats {
             .mapToLong(copy -> copy.revision)
             .findAny()
             .orElse(COPY_STEP * copiesOf(row).count());
-    copies.add(new Copy(row, source, position, revision));
+    copies.add(new Copy(row, source, position, revision, world.now()));
     return row.json(revision);
   }
 
@@ -209,7 +211,7 @@ final class Repeats {
 
   private void makeDueAgain(long commit, Copy copy) {
     copy.succeededAt = commit;
-    copies.add(new Copy(copy.row, copy.source, copy.position, copy.revision));
+    copies.add(new Copy(copy.row, copy.source, copy.position, copy.revision, world.now()));
     copies.getLast().dueAt = commit;
   }
 
@@ -261,7 +263,7 @@ final class Repeats {
 
   void replay(long commit, long request) {
     Row row = requireNonNull(replays.get(request));
-    copies.add(new Copy(row, Row.REPLAYED, row.id, 0));
+    copies.add(new Copy(row, Row.REPLAYED, row.id, 0, world.now()));
     append(commit, Row.REPLAYED, row.id, row.id + 1L);
   }
 
@@ -327,6 +329,14 @@ final class Repeats {
         row.reviseToOneOf(commit, since);
       }
     }
+  }
+
+  /** The rows of the stream's records that were due before some time, and that a commit lacks. */
+  Stream<Row> unsealedAt(long commit, long beforeNanos) {
+    return copies.stream()
+        .filter(copy -> copy.source < Row.FIRST_PRODUCER && copy.sentAtNanos < beforeNanos)
+        .filter(copy -> Math.min(copy.settledAt(), copy.succeededAt) > commit)
+        .map(copy -> copy.row);
   }
 
   boolean allSealed() {

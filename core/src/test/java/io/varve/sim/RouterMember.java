@@ -72,11 +72,11 @@ final class RouterMember extends Member {
     host.onThread(
         0,
         () -> {
-          var _ =
-              scatter
+ long arrivedAt = world.now();
+ var _ = scatter
                   .run(options, _ -> scan)
                   .whenComplete((answer, failure) ->
-                      world.after(0, () -> ended(asked, answer, failure, result)));
+                      world.after(0, () -> ended(asked, arrivedAt, answer, failure, result)));
         });
     long pauses = host.pauses();
     Runnable judge =
@@ -92,12 +92,10 @@ final class RouterMember extends Member {
   }
 
   private void ended(
-      AnswerChecks.Asked asked,
-      Answer answer,
-      @Nullable Throwable failure,
+      AnswerChecks.Asked asked, long arrivedAt, Answer answer, @Nullable Throwable failure,
       CompletableFuture<Answer> result) {
     if (failure == null) {
-      answered(asked, answer);
+      answered(asked, arrivedAt, answer);
       result.complete(answer);
     } else {
       failed(asked, VarveException.of(failure));
@@ -105,7 +103,7 @@ final class RouterMember extends Member {
     }
   }
 
-  private void answered(AnswerChecks.Asked asked, Answer answer) {
+  private void answered(AnswerChecks.Asked asked, long arrivedAt, Answer answer) {
     AnswerChecks checks = new AnswerChecks(world, cluster.ledger, cluster.log, asked, answer);
     world.trace(() ->
         checks.describe()
@@ -113,10 +111,10 @@ final class RouterMember extends Member {
             + answer.commit()
             + " has "
             + answer.rows().rows()
-            + " rows");
+            + " rows and " + answer.age());
     checks.check(cluster.weather == Weather.CALM);
     checks.checkGrowth(shownAt);
-    checks.checkLag(cluster.weather);
+    checks.checkAge(cluster, arrivedAt);
     if (cluster.weather == Weather.OUTAGE && answer.partial()) {
       world.broken(
           Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON,
@@ -154,7 +152,7 @@ final class RouterMember extends Member {
     // Only a leader has named snapshots and a replace's input, which lasts as long as its lock.
     boolean needsLeader = replace != null || asked.options().snapshot() != null;
     boolean excused =
-        (needsLeader && cluster.weather == Weather.OUTAGE)
+        (needsLeader && cluster.weather == Weather.OUTAGE) || (asked.options().maxAge() != null && AgeChecks.maySealLate(cluster))
             || (replace != null && cluster.meta.timeline().lock(replace) == null);
     if (failure.code() == ErrorCode.INTERNAL) {
       world.brokeDown(asked.toString(), failure);

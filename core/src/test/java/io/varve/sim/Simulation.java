@@ -41,7 +41,10 @@ final class Simulation {
   /** And with this, their arrivals learn where the topic ends. */
   static final long NOTING_ENDS = 1L << 38;
 
-  private static final int GRACE_TICKS = 31;
+  /** With this added to any seed, the run is long, and has {@link Delays}. */
+ static final long DELAYING = 1L << 37;
+
+ private static final int GRACE_TICKS = 31;
 
   private final World world;
 
@@ -58,7 +61,7 @@ final class Simulation {
     Users users = new Users(cluster);
     Faults faults = new Faults(cluster, weather);
     Reshuffles reshuffles = world.seed >= FIRST_SPLITTING_SEED ? new Reshuffles(cluster) : null;
-    boolean brief = weather != Weather.OUTAGE && world.chance(0.95);
+    boolean brief = weather != Weather.OUTAGE && !Delays.areIn(world) && world.chance(0.95);
     world.run(brief ? world.between(2_000, 7_000) : world.between(7_000, 25_000));
     faults.stop();
     users.stop();
@@ -119,7 +122,7 @@ final class Simulation {
       if (!world.runUntil(answer::isDone, 1_000) || answer.isCompletedExceptionally()) {
         return router.host.name + " does not answer";
       }
-      if (answer.resultNow().partial() || answer.resultNow().stale()) {
+      if (answer.resultNow().partial() || answer.resultNow().stale() || answer.resultNow().lagging()) {
         return router.host.name + " still marks its answers";
       }
     }

@@ -14,18 +14,12 @@ final class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("sim.first", 0);
   private static final long SEEDS = Long.getLong("sim.seeds", USUAL_SEEDS);
 
-  /** Of the usual seeds. N1560 has made 1 to 4 late, and with no lagging mark about 60 are. */
-  private static final long MOST_LATE_STORMS = 15;
-
   @Test
   void everyPromiseHoldsUnderEverySeed() {
     Seeds.Report report = Seeds.run(FIRST_SEED, SEEDS);
 
     assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
     assumeTrue(SEEDS >= USUAL_SEEDS, "a few seeds need not reach everything");
-    assertThat(report.tally().getOrDefault(AnswerChecks.LATE_STORMS, 0L))
-        .as(AnswerChecks.LATE_STORMS)
-        .isLessThanOrEqualTo(SEEDS * MOST_LATE_STORMS / USUAL_SEEDS);
     assertThat(report.tally())
         .as("what the runs must reach for their passing to mean anything")
         .containsKeys(

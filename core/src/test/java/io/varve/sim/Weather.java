@@ -3,7 +3,9 @@ package io.varve.sim;
 /** How rough a run is. The milder it is, the more is promised. */
 enum Weather {
   CALM,
-  /** One store, writer, worker or leader fails at a time, which must fail no query. */
+  /** Nothing fails, but tasks hand over, routers restart, and the topic grows and falls quiet. */
+ ROUTINE,
+ /** One store, writer, worker or leader fails at a time, which must fail no query. */
   SINGLE,
   /** Quorum is lost for longer than every lease, and routers restart meanwhile. */
   OUTAGE,
@@ -11,6 +13,9 @@ enum Weather {
 
   static Weather random(World world) {
     int draw = world.between(1, 100);
-    return draw <= 5 ? CALM : draw <= 20 ? SINGLE : draw <= 25 ? OUTAGE : STORM;
+    if (Delays.areIn(world)) {
+ return draw <= 35 ? ROUTINE : STORM;
+ }
+ return draw <= 5 ? CALM : draw <= 20 ? SINGLE : draw <= 25 ? OUTAGE : STORM;
   }
 }

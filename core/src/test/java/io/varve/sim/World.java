@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import io.varve.timeline.catalog.Rules;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -28,6 +29,11 @@ final class World {
   final StorageLink storage = new StorageLink(this);
 
   final long seed;
+
+ /** Those of a cluster whose upgrade is not finalized are earlier. */
+ Rules rules = Rules.CURRENT;
+
+
   private final Thread thread = Thread.currentThread();
   private final Queue<Event> events = new PriorityQueue<>();
   private final Map<String, Long> tally = new TreeMap<>();

@@ -262,7 +262,7 @@ class CheckerTest {
       for (int index = dueBy(time - STEP); index < dueBy(time); index++) {
         ledger.acknowledge(row(index).lane(), index + 1, LAYOUT.dueAt(index));
       }
-      ledger.sampleAcknowledged(time);
+      ledger.sampleAcknowledged(() -> time);
       ledger.committed().advance(time, dueBy(time - 2 * SECOND));
     }
 

@@ -37,6 +37,17 @@ class FloorsTest {
     assertThat(new Floors(ledger).firm(stale)).isBetween(8_000, 11_000);
   }
 
+  @Test
+  void anAnswerMustHoldWhatKafkaHadAcknowledgedBeforeItsAge() {
+    ledger.acknowledged().advance(SECONDS.toNanos(19), 19_500);
+    ledger.acknowledged().advance(SECONDS.toNanos(20), 20_500);
+    long at = SECONDS.toNanos(20);
+    Receipt young = new Receipt(at, at, at, null, 20, false, false, 0, false, false, 900);
+
+    assertThat(new Floors(ledger).firm(young)).isEqualTo(19_500);
+    assertThat(new Floors(ledger).firm(answer(20, 20, false))).isEqualTo(15_000);
+  }
+
   private Receipt answer(int second, long commit, boolean stale) {
     long at = SECONDS.toNanos(second);
     Receipt receipt = new Receipt(at, at, at, null, commit, stale, false, 0);

@@ -1,0 +1,92 @@
+package io.varve.sim;
+
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import io.varve.timeline.StreamView;
+import io.varve.router.freshness.Age;
+import io.varve.router.scatter.Answer;
+import io.varve.timeline.catalog.Rules;
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * Holds an answer's age to what the broker really had, and its lagging mark to its age.
+ *
+ * @param audit has been given the answer's rows
+ */
+record AgeChecks(
+    Cluster cluster, AnswerChecks.Asked asked, long arrivedAt, Answer answer, Ledger.Audit audit) {
+  /** The most by which a router's sightings of a task are apart in fair weather, and then 2%. */
+  private static final long SLACK_MILLIS = 1_500;
+
+  void check() {
+    Age age = answer.age();
+    if (age.known()) {
+      cluster.world.count(age.lagging() ? "answers marked lagging" : "answers with an age");
+      checkTruth(arrivedAt - age.millis() * World.MILLI);
+    }
+    // The marks of 0.5.0 apply until tasks have their committed offsets.
+ if (stream() == null || (table().tasks().stream().anyMatch(task -> task.committed() == null) )) {
+      return;
+    }
+    long lateAfter = requireNonNull(stream()).spec().lateAfter().toMillis();
+    Duration maxAge = asked.options().maxAge();
+    if (age.lagging() != (asked.question().live() && age.millis() > lateAfter)
+        || (age.known() && answer.partial())
+        || (maxAge != null && age.millis() > maxAge.toMillis())) {
+      audit.fail(Promise.OLD_ANSWERS_ARE_MARKED_OR_REFUSED, "has " + age + " for " + maxAge);
+    }
+    if (maxAge != null) {
+      cluster.world.count("answers within a greatest age");
+    }
+    if (age.lagging()
+        && (cluster.weather == Weather.CALM || cluster.weather == Weather.ROUTINE)
+        && (!maySealLate(cluster) || !lacksRecordsOlderThan(lateAfter - SLACK_MILLIS))) {
+      audit.fail(Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "is marked lagging, with " + age);
+    }
+  }
+
+  private @Nullable StreamView stream() {
+    return cluster.log.timelineAt(answer.commit()).requireTable(Table.NAME).stream(Table.STREAM);
+ }
+
+  /** Seals lose files or are reset, or wait for remote storage 50 rows at a time. */
+  static boolean maySealLate(Cluster cluster) {
+    return cluster.ledger.repeats != null
+        && (Setbacks.areIn(cluster.world) || cluster.world.hasRemoteStorage());
+  }
+
+  /** By the leader's own books, which routers do not see. */
+  private boolean lacksRecordsOlderThan(long millis) {
+    Map<Integer, Long> sealed =
+        cluster.meta.imageAt(answer.commit()).progress(Table.NAME, Table.STREAM).committed();
+    return IntStream.range(0, cluster.broker.partitions())
+        .anyMatch(partition ->
+            cluster.broker.endAt(partition, arrivedAt - millis * World.MILLI)
+                > sealed.getOrDefault(partition, 0L));
+  }
+
+  private void checkTruth(long watermark) {
+    long commit = answer.commit();
+    Repeats repeats = cluster.ledger.repeats;
+    if (commit < cluster.log.commitAt(watermark - 1)) {
+      audit.fail(Promise.AGES_ARE_TRUE, "has " + answer.age() + ", but was superseded by then");
+    }
+    if (stream() == null) {
+      return;
+    }
+    Stream<Row> lacking =
+        repeats != null
+            ? repeats.unsealedAt(commit, watermark)
+            : cluster.ledger.rows().stream()
+                .filter(row -> !row.pushed() && row.producedAt < watermark)
+                .filter(row -> row.committedAt > commit && !audit.has(row))
+                .filter(asked.question()::selects);
+    lacking
+        .findFirst()
+        .ifPresent(
+            row -> audit.fail(Promise.AGES_ARE_TRUE, "has " + answer.age() + ", but lacks " + row));
+  }
+}
