@@ -129,6 +129,8 @@ public final class WriterNode implements RoleNode {
     TopicProbes topics =
         new TopicProbes(node.config().name(), meta.feed(), node.rpc(), node.streamKeys());
     node.rpcServer().serve(WriterApi.PROBE, topics::probe);
+    node.rpcServer()
+        .serve(WriterApi.SIGHTINGS, _ -> CompletableFuture.completedFuture(tasks.sightings()));
     node.rpcServer().serve(WriterApi.ENDS, topics::ends);
     meta.stepAsideIfCutOff(() -> tasks.strugglingStream().map(topics::topicOf));
     meta.session().subscribe(tasks::onSession);

@@ -5,13 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource;
+import io.varve.writer.source.Sighting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A topic as Kafka keeps one: partitions with gaps and bad records, which only grow. */
 final class Broker {
@@ -24,6 +28,12 @@ final class Broker {
   private final Ledger ledger;
   private final Network network;
   private final List<List<byte[]>> partitions = new ArrayList<>();
+
+  /** Where each partition's open transaction begins. */
+  private final Map<Integer, Long> openFrom = new TreeMap<>();
+
+  /** Under a quota that is used up, replies are empty, and tell nothing of the log. */
+  boolean throttled;
 
   Broker(Ledger ledger, Network network, int count) {
     this.ledger = ledger;
@@ -58,9 +68,23 @@ final class Broker {
     partitions.get(partition).add("{\"ts\":".getBytes(UTF_8));
   }
 
+  /** Nothing from here on can be read until the transaction ends. */
+  void beginTransaction(int partition) {
+    openFrom.putIfAbsent(partition, (long) end(partition));
+  }
+
+  /** Commits it, with a marker that takes an offset. */
+  void endTransaction(int partition) {
+    if (openFrom.remove(partition) != null) {
+      leaveGap(partition);
+    }
+  }
+
   private RecordSource.Topic topic() {
     return new RecordSource.Topic(
-        "topic", partitions.stream().map(log -> new Command.OffsetRange(0, log.size())).toList());
+        "topic",
+        partitions.stream().map(log -> new Command.OffsetRange(0, log.size())).toList(),
+        new TreeMap<>(openFrom));
   }
 
   private RecordSource.Fetch read(
@@ -69,10 +93,14 @@ final class Broker {
       return new RecordSource.TopicChanged();
     }
     var found = new RecordSource.Records(new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
+    if (throttled) {
+      return found;
+    }
     from.forEach((partition, position) -> {
       long first = position.offset();
       List<byte[]> log = partitions.get(partition);
-      long end = Math.min(log.size(), first + most);
+      long stable = Math.max(first, openFrom.getOrDefault(partition, (long) log.size()));
+      long end = Math.min(stable, first + most);
       for (long offset = first; offset < end; offset++) {
         byte[] value = log.get((int) offset);
         if (value.length > 0) {
@@ -84,34 +112,81 @@ final class Broker {
         }
       }
       found.next().put(partition, LogPosition.at(end));
-      found.ends().put(partition, (long) log.size());
+      found.ends().put(partition, stable);
     });
     return found;
   }
 
+  private @Nullable Sighting sight(RecordSource.Topic known, Set<Integer> among, long sentAt) {
+    if (throttled || !known.isLike(topic())) {
+      return null;
+    }
+    SortedMap<Integer, Long> ends = new TreeMap<>();
+    among.forEach(partition -> ends.put(partition, (long) end(partition)));
+    return new Sighting(known.id(), partitions(), ends, sentAt);
+  }
+
   /** A consumer on a host, which gets at most some records of each partition in one fetch. */
   RecordSource consumer(Host host, int most) {
-    return new RecordSource() {
-      @Override
-      public CompletableFuture<Topic> describe() {
-        return network.call(
-            host, NAME, "describe", TIMEOUT, _ -> CompletableFuture.completedFuture(topic()));
-      }
+    return new Consumer(host, most);
+  }
 
-      @Override
-      public CompletableFuture<Fetch> fetch(Topic known, SortedMap<Integer, LogPosition> from) {
-        return network.call(
-            host,
-            NAME,
-            "fetch",
-            TIMEOUT,
-            broker ->
-                CompletableFuture.supplyAsync(
-                    () -> read(known, from, most), task -> broker.afterMillis(FETCH_MILLIS, task)));
-      }
+  private record Reply(RecordSource.Fetch found, @Nullable Sighting sighting) {}
 
-      @Override
-      public void close() {}
-    };
+  private final class Consumer implements RecordSource {
+    private final Host host;
+    private final int most;
+    private @Nullable Sighting latest;
+
+    Consumer(Host host, int most) {
+      this.host = host;
+      this.most = most;
+    }
+
+    @Override
+    public CompletableFuture<Topic> describe() {
+      return network.call(
+          host, NAME, "describe", TIMEOUT, _ -> CompletableFuture.completedFuture(topic()));
+    }
+
+    @Override
+    public CompletableFuture<Fetch> fetch(Topic known, SortedMap<Integer, LogPosition> from) {
+      return ask(known, from, FETCH_MILLIS, most);
+    }
+
+    @Override
+    public CompletableFuture<Void> look(Topic known, SortedMap<Integer, LogPosition> from) {
+      return ask(known, from, 0, 0).thenAccept(_ -> {});
+    }
+
+    /** As in Kafka, the ends are told before the fetch is held. */
+    private CompletableFuture<Fetch> ask(
+        Topic known, SortedMap<Integer, LogPosition> from, int holdMillis, int records) {
+      long sentAt = host.nanos();
+      return network
+          .call(
+              host,
+              NAME,
+              "fetch",
+              TIMEOUT,
+              broker -> {
+                Sighting seen = sight(known, from.keySet(), sentAt);
+                return CompletableFuture.supplyAsync(
+                    () -> new Reply(read(known, from, records), seen),
+                    task -> broker.afterMillis(holdMillis, task));
+              })
+          .thenApply(reply -> {
+            latest = reply.sighting() == null ? latest : reply.sighting();
+            return reply.found();
+          });
+    }
+
+    @Override
+    public @Nullable Sighting sighting() {
+      return latest;
+    }
+
+    @Override
+    public void close() {}
   }
 }

@@ -15,10 +15,13 @@ import io.varve.writer.env.WriterEnv;
 import io.varve.writer.push.Appender;
 import io.varve.writer.push.ScatteredPushForwarder;
 import io.varve.writer.source.RecordSource;
+import io.varve.writer.source.Sighting;
 import io.varve.writer.stream.StreamTask;
 import io.varve.writer.stream.TaskLimits;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -36,6 +39,9 @@ final class WriterMember extends Member {
   private final Cluster cluster;
   private final WriterEnv env;
   private final Map<Long, StreamTask> tasks = new TreeMap<>();
+  private final Map<Long, Reader> readers = new TreeMap<>();
+
+  private record Reader(long tableId, Task task, RecordSource source) {}
 
   WriterMember(Cluster cluster, String name) {
     super(cluster, name, Node.WRITER);
@@ -64,6 +70,7 @@ final class WriterMember extends Member {
     host.serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
     host.serve(WriterApi.LAGS, _ -> CompletableFuture.completedFuture(lags()));
     host.serve(LiveApi.READ_PACK, appender::read);
+    host.serve(WriterApi.SIGHTINGS, _ -> CompletableFuture.completedFuture(sightings()));
     host.serveInParts(LiveApi.POLL, this::poll);
     session.subscribe(_ -> reconcile());
     feed.subscribe(_ -> reconcile());
@@ -80,6 +87,16 @@ final class WriterMember extends Member {
   private WriterApi.Lags lags() {
     return new WriterApi.Lags(
         tasks.values().stream().filter(StreamTask::lags).map(_ -> Table.NAME).toList());
+  }
+
+  private WriterApi.Sightings sightings() {
+    List<WriterApi.TaskSighting> all = new ArrayList<>();
+    for (Reader each : readers.values()) {
+      if (each.source().sighting() instanceof Sighting latest) {
+        all.add(latest.told(each.tableId(), each.task(), host.nanos()));
+      }
+    }
+    return new WriterApi.Sightings(all);
   }
 
   private void reconcile() {
@@ -100,6 +117,7 @@ final class WriterMember extends Member {
       }
     });
     tasks.keySet().retainAll(ours);
+    readers.keySet().retainAll(ours);
   }
 
   private StreamTask start(TableView table, Task task) {
@@ -107,6 +125,7 @@ final class WriterMember extends Member {
     boolean cramped = cluster.shape.cramped();
     long memory = cramped ? world.between(1_000, 8_000) : ROOMY_BYTES;
     RecordSource source = cluster.broker.consumer(host, cramped ? world.between(8, 20) : 1_000);
+    readers.put(task.id(), new Reader(table.id(), task, source));
     StreamTask started =
         new StreamTask(
             host,

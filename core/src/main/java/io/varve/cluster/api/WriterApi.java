@@ -68,6 +68,31 @@ public final class WriterApi {
   @Since(5)
   public record Lags(List<String> tables) {}
 
+  /** Gives the latest sighting of each of the writer's tasks that has one, without waiting. */
+  @Since(6)
+  public static final Method<Empty, Sightings> SIGHTINGS =
+      new Method<>("writer.sightings", Empty.CODEC, Codec.of(Sightings.class));
+
+  @Since(6)
+  public record Sightings(List<TaskSighting> tasks) {}
+
+  /**
+   * Where a task saw its partitions end. All that Kafka had acknowledged in them {@code ageNanos}
+   * before this was made, by the writer's clock, lies below these offsets.
+   *
+   * @param partitions how many the topic had by then, at most
+   * @param ends high watermarks. They lack the partitions that the task cannot read.
+   */
+  @Since(6)
+  public record TaskSighting(
+      long tableId,
+      String stream,
+      long task,
+      String topicId,
+      int partitions,
+      Map<Integer, Long> ends,
+      long ageNanos) {}
+
   /**
    * One pushed batch.
    *

@@ -3,6 +3,7 @@ package io.varve.writer.kafka;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.kafka.ReadMemory.Stage;
 import io.varve.writer.source.RecordSource;
+import io.varve.writer.source.RecordSource.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,8 +71,11 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
   /** In the order of their turns, since a full reply or chunk leaves the last ones out. */
   private final List<PartitionCursor> cursors = new ArrayList<>();
 
-  Fetcher(KafkaLink link, Map<Integer, LogPosition> from, ReadSpans spans) {
+  private final Lookout lookout;
+
+  Fetcher(KafkaLink link, Topic topic, Map<Integer, LogPosition> from, ReadSpans spans) {
     this.link = link;
+    lookout = new Lookout(link, topic, cursors);
     topicId = link.topicId();
     from.forEach((partition, position) ->
         cursors.add(new PartitionCursor(partition, position, link, buffers, this, spans)));
@@ -119,6 +123,10 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
     return cursors;
   }
 
+  Lookout lookout() {
+    return lookout;
+  }
+
   @Nullable String whyDamaged() {
     PartitionCursor first = null;
     for (PartitionCursor cursor : cursors) {
@@ -141,6 +149,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
   /** Asks for what is not asked for yet, and waits at most this long for any broker's answer. */
   void exchange(Pace pace, Duration wait) {
     open.forEach(this::dropIfDeposed);
+    lookout.ask(open::containsKey);
     boolean allAsked = ask(pace);
     Duration longest = allAsked ? wait : KafkaLink.RETRY;
     for (Request request : open.values()) {
@@ -159,7 +168,11 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
   }
 
   private void hear(Duration wait) {
-    link.poll(wait);
+    // Other questions' polls may have brought answers.
+    boolean heard =
+        lookout.hear() || open.values().stream().anyMatch(request -> request.answer().isDone());
+    link.poll(heard ? Duration.ZERO : wait);
+    lookout.hear();
     for (var each = open.values().iterator(); each.hasNext(); ) {
       Request request = each.next();
       if (request.answer().isDone()) {
@@ -256,6 +269,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
     ConsumerConfig config = link.config();
     FetchTopic topic = new FetchTopic().setTopic(link.topic()).setTopicId(topicId);
     for (PartitionCursor cursor : served) {
+      cursor.countFetch();
       topic
           .partitions()
           .add(

@@ -288,6 +288,11 @@ final class KafkaLink implements AutoCloseable {
     return answer;
   }
 
+  /** A broker is not ready for another request until the last has been written. */
+  void flush() {
+    poll(Duration.ZERO);
+  }
+
   /** Waits until something arrives, at most this long. */
   void poll(Duration wait) {
     long start = Time.SYSTEM.milliseconds();

@@ -11,6 +11,7 @@ import io.varve.timeline.command.ReadSpan;
 import io.varve.writer.kafka.Fetcher.Pace;
 import io.varve.writer.kafka.ReadMemory.Stage;
 import io.varve.writer.source.RecordSource;
+import io.varve.writer.source.Sighting;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -41,9 +42,12 @@ public final class KafkaSource implements RecordSource {
 
   /**
    * After a read that found nothing, the broker answers with the first record, and seldom before.
-   * News of partitions waits behind it.
+   * Sightings wait behind it, so no setting makes a hold longer.
    */
-  private static final Duration QUIET_HOLD = Timeouts.STALE_AFTER;
+  private static final Duration QUIET_HOLD = Duration.ofSeconds(1);
+
+  /** A look may have to wait for a held fetch. */
+  private static final Duration LONGEST_LOOK = QUIET_HOLD.plus(Timeouts.PAUSE);
 
   /** Kafka 3.6 and 3.7 give up a read from tiered storage that outlasts the fetch's hold. */
   private static final Duration REMOTE_HOLD = Duration.ofSeconds(2);
@@ -56,10 +60,13 @@ public final class KafkaSource implements RecordSource {
   /** How long a small reply waits for those of other brokers. Each chunk costs every store. */
   private static final Duration GATHERING = Duration.ofMillis(10);
 
-  /** New partitions are noticed within this and a hold. They must be marked within 5 s. */
-  private static final Duration REFRESH_PERIOD = QUIET_HOLD.minus(Timeouts.PAUSE);
+  /** New leaders, and brokers that have all gone silent, are looked for this often. */
+  private static final Duration REFRESH_PERIOD = Duration.ofMillis(1_500);
 
   private static final String ALLOWED_URLS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
+
+  /** What lasts as long as one link does. */
+  private record Reading(Topic topic, Fetcher fetcher, UnknownEnds unknown) {}
 
   private final StreamSpec spec;
   private final Duration chunkPeriod;
@@ -72,9 +79,9 @@ public final class KafkaSource implements RecordSource {
   private volatile @Nullable Long idleSinceNanos;
 
   private @Nullable KafkaLink link;
-  private @Nullable Fetcher fetcher;
-  private @Nullable UnknownEnds unknown;
+  private @Nullable Reading reading;
   private @Nullable String toldUnserved;
+  private volatile @Nullable Sighting sighting;
   private volatile boolean struggling;
   private boolean quiet;
   private long readAtNanos = System.nanoTime();
@@ -109,12 +116,22 @@ public final class KafkaSource implements RecordSource {
 
   @Override
   public CompletableFuture<Topic> describe() {
-    return onThread(() -> new TopicWatch(link()).describe(false));
+    return afresh(() -> new TopicWatch(link()).describe(false));
   }
 
   @Override
   public CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, LogPosition> from) {
-    return onThread(() -> read(topic, from));
+    return afresh(() -> read(topic, from));
+  }
+
+  @Override
+  public @Nullable Sighting sighting() {
+    return sighting;
+  }
+
+  @Override
+  public CompletableFuture<Void> look(Topic topic, SortedMap<Integer, LogPosition> from) {
+    return onThread(() -> renewSighting(topic, from)).thenAccept(_ -> {});
   }
 
   /**
@@ -171,12 +188,19 @@ public final class KafkaSource implements RecordSource {
         .whenComplete((_, _) -> source.close());
   }
 
+  /** For a call by which the task says that it holds no earlier records. */
+  private <T> CompletableFuture<T> afresh(Supplier<T> work) {
+    return onThread(() -> {
+      memory.forgetNeeds();
+      holdOnly(0);
+      return work.get();
+    });
+  }
+
   private <T> CompletableFuture<T> onThread(Supplier<T> work) {
     return CompletableFuture.supplyAsync(
         () -> {
           idleSinceNanos = null;
-          memory.forgetNeeds();
-          holdOnly(0);
           try {
             return work.get();
           } catch (RuntimeException | LinkageError failure) {
@@ -198,22 +222,58 @@ public final class KafkaSource implements RecordSource {
     return link;
   }
 
-  private Fetch read(Topic topic, SortedMap<Integer, LogPosition> all) {
+  /** Goes on with the open connections if they stand at these positions. */
+  private Reading readingAt(Topic topic, SortedMap<Integer, LogPosition> all) {
     SortedMap<Integer, LogPosition> from = new TreeMap<>();
     SortedMap<Integer, LogPosition> others = new TreeMap<>();
     all.forEach((partition, position) ->
         (topic.ranges().get(partition).known() ? from : others).put(partition, position));
-    if (fetcher != null && !fetcher.standsAt(from)) {
+    if (reading != null
+        && !(reading.topic().isLike(topic) && reading.fetcher().standsAt(from))) {
       disconnect();
     }
+    if (reading == null) {
+      reading =
+          new Reading(topic, new Fetcher(link(), topic, from, spans), new UnknownEnds(link(), others));
+    }
+    return reading;
+  }
+
+  /** Says whether it could. */
+  private boolean renewSighting(Topic topic, SortedMap<Integer, LogPosition> all) {
+    long since = System.nanoTime();
+    Fetcher open = readingAt(topic, all).fetcher();
+    open.lookout().renew();
+    while (System.nanoTime() - since < LONGEST_LOOK.toNanos()
+        && new TopicWatch(link()).matches(topic)) {
+      exchange(open, KafkaLink.RETRY);
+      if (sighting instanceof Sighting latest && latest.isSince(since)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void exchange(Fetcher open, Duration wait) {
+    open.exchange(pace(link(), open), wait);
+    noteSighting(open);
+  }
+
+  private void noteSighting(Fetcher open) {
+    if (open.lookout().latest() instanceof Sighting latest) {
+      sighting = latest;
+    }
+  }
+
+  private Fetch read(Topic topic, SortedMap<Integer, LogPosition> all) {
+    Reading current = readingAt(topic, all);
+    Fetcher fetcher = current.fetcher();
+    UnknownEnds unknown = current.unknown();
+    boolean whole = fetcher.cursors().size() == all.size();
     KafkaLink brokers = link();
     long deadline =
         System.nanoTime() + (quiet ? QUIET_HOLD : MAX_SILENCE.plus(chunkPeriod)).toNanos();
     while (new TopicWatch(brokers).matches(topic)) {
-      if (fetcher == null || unknown == null) {
-        fetcher = new Fetcher(brokers, from, spans);
-        unknown = new UnknownEnds(brokers, others);
-      }
       if (unknown.anyIsBack()) {
         break;
       }
@@ -231,11 +291,10 @@ public final class KafkaSource implements RecordSource {
       left = Math.min(left, brokers.refreshIfOlderThan(REFRESH_PERIOD).toNanos());
       brokers.doubtLeaders();
       // The extra moment lets a held fetch and this read end in one wake-up.
-      fetcher.exchange(
-          pace(brokers, fetcher), unknown.patience(Duration.ofNanos(left).plus(KafkaLink.RETRY)));
+      exchange(fetcher, unknown.patience(Duration.ofNanos(left).plus(KafkaLink.RETRY)));
       gather(fetcher);
-      struggling = fetcher.struggles() || !others.isEmpty();
-      ends.hear(fetcher.cursors(), !quiet && others.isEmpty());
+      struggling = fetcher.struggles() || !whole;
+      ends.hear(fetcher.cursors(), !quiet && whole);
     }
     disconnect();
     return new TopicChanged();
@@ -246,6 +305,7 @@ public final class KafkaSource implements RecordSource {
     if (open.cursors().stream().anyMatch(PartitionCursor::hasRecords)
         && memory.held(Stage.REPLY) < MIN_FETCH_BYTES) {
       open.gather(System.nanoTime() + GATHERING.toNanos());
+      noteSighting(open);
     }
   }
 
@@ -253,11 +313,12 @@ public final class KafkaSource implements RecordSource {
   private Pace pace(KafkaLink brokers, Fetcher open) {
     Duration rest = chunkPeriod.minusNanos(System.nanoTime() - readAtNanos);
     Duration hold = quiet ? QUIET_HOLD : rest.isPositive() ? rest : chunkPeriod;
-    if (!quiet && open.isKeptWaiting()) {
-      hold = REMOTE_HOLD;
-    }
+    int millis =
+        brokers.chosen(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) Math.max(1, hold.toMillis()));
     return new Pace(
-        brokers.chosen(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) Math.max(1, hold.toMillis())),
+        open.isKeptWaiting()
+            ? Math.max(millis, (int) REMOTE_HOLD.toMillis())
+            : Math.min(millis, (int) QUIET_HOLD.toMillis()),
         brokers.chosen(
             ConsumerConfig.FETCH_MIN_BYTES_CONFIG,
             quiet ? 1 : MIN_FETCH_BYTES * RecordSource.breadth(open.cursors().size())));
@@ -281,7 +342,7 @@ public final class KafkaSource implements RecordSource {
     if (!memory.isContended()
         && open.cursors().stream().anyMatch(cursor -> cursor.position().offset() < cursor.end())) {
       // On a backlog, the broker works on the next fetch while the task decodes this one.
-      open.exchange(pace(brokers, open), Duration.ZERO);
+      exchange(open, Duration.ZERO);
     }
     return records;
   }
@@ -377,10 +438,9 @@ public final class KafkaSource implements RecordSource {
 
   private void disconnect() {
     try (KafkaLink _ = link;
-        Fetcher _ = fetcher) {
+        Fetcher _ = reading == null ? null : reading.fetcher()) {
       link = null;
-      fetcher = null;
-      unknown = null;
+      reading = null;
       quiet = false;
     } finally {
       memory.keep(Stage.REPLY, 0);

@@ -88,6 +88,7 @@ final class PartitionCursor implements AutoCloseable {
   private long end = UNKNOWN;
   private long highWatermark = UNKNOWN;
   private long endAskedAtNanos;
+  private long fetches;
 
   PartitionCursor(
       int partition,
@@ -151,6 +152,27 @@ final class PartitionCursor implements AutoCloseable {
   /** A follower hears of the log's end a moment after the leader has acknowledged it. */
   boolean readsLeader() {
     return replica == NO_REPLICA;
+  }
+
+  /** How many fetches have been sent for it. */
+  long fetches() {
+    return fetches;
+  }
+
+  void countFetch() {
+    fetches++;
+  }
+
+  /**
+   * Whether the log of this leader, which is ready, is known to lead to the position. A broker may
+   * have restarted behind a new connection.
+   */
+  boolean isCheckedAt(Node leader) {
+    return loss == null
+        && !hasNewLeader()
+        && !needsCheck()
+        && !lookBack.isOn()
+        && (!readsLeader() || connection == link.connectionTo(leader));
   }
 
   boolean lacksBroker() {

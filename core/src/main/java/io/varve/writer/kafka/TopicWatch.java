@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.ClientResponse;
-import org.apache.kafka.clients.Metadata.LeaderAndEpoch;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -121,6 +120,12 @@ record TopicWatch(KafkaLink link) {
         .toList();
   }
 
+  /** Asks one leader that is ready, and does not block. */
+  CompletableFuture<ClientResponse> askForEnds(Node leader, Collection<Integer> partitions) {
+    return ask(
+        leader, partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
+  }
+
   private static boolean tellsAnOffset(ClientResponse answer) {
     return answer.responseBody() instanceof ListOffsetsResponse reply
         && reply.errorCounts().containsKey(Errors.NONE);
@@ -225,33 +230,36 @@ record TopicWatch(KafkaLink link) {
   /** Asks those leaders that can be reached now. */
   private List<CompletableFuture<ClientResponse>> ask(
       List<Integer> partitions, long which, IsolationLevel level) {
-    Map<Node, ListOffsetsTopic> requests = new HashMap<>();
+    Map<Node, List<Integer>> byLeader = new HashMap<>();
     for (int partition : partitions) {
-      LeaderAndEpoch leader = link.leaderOf(partition);
-      ListOffsetsPartition question =
-          new ListOffsetsPartition()
-              .setPartitionIndex(partition)
-              .setCurrentLeaderEpoch(leader.epoch.orElse(LogPosition.NO_EPOCH))
-              .setTimestamp(which);
-      leader
+      link.leaderOf(partition)
           .leader
           .filter(link::isReady)
-          .ifPresent(broker ->
-              requests
-                  .computeIfAbsent(broker, _ -> new ListOffsetsTopic().setName(link.topic()))
-                  .partitions()
-                  .add(question));
+          .ifPresent(
+              broker -> byLeader.computeIfAbsent(broker, _ -> new ArrayList<>()).add(partition));
     }
-    return requests.entrySet().stream()
-        .map(each ->
-            link.sendAside(
-                each.getKey(),
-                ListOffsetsRequest.Builder.forConsumer(false, level)
-                    .setTargetTimes(List.of(each.getValue()))))
+    return byLeader.entrySet().stream()
+        .map(each -> ask(each.getKey(), each.getValue(), which, level))
         .toList();
   }
 
-  private static void addOffsets(ListOffsetsResponse response, Map<Integer, LogPosition> found) {
+  private CompletableFuture<ClientResponse> ask(
+      Node leader, Collection<Integer> partitions, long which, IsolationLevel level) {
+    ListOffsetsTopic topic = new ListOffsetsTopic().setName(link.topic());
+    for (int partition : partitions) {
+      topic
+          .partitions()
+          .add(
+              new ListOffsetsPartition()
+                  .setPartitionIndex(partition)
+                  .setCurrentLeaderEpoch(link.leaderOf(partition).epoch.orElse(LogPosition.NO_EPOCH))
+                  .setTimestamp(which));
+    }
+    return link.sendAside(
+        leader, ListOffsetsRequest.Builder.forConsumer(false, level).setTargetTimes(List.of(topic)));
+  }
+
+  static void addOffsets(ListOffsetsResponse response, Map<Integer, LogPosition> found) {
     for (var topic : response.topics()) {
       for (var partition : topic.partitions()) {
         Errors error = Errors.forCode(partition.errorCode());

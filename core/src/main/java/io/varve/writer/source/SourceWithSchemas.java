@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Gives fetched records their schemas. If the registry fails, so does the fetch. */
 public final class SourceWithSchemas implements RecordSource {
@@ -57,6 +58,16 @@ public final class SourceWithSchemas implements RecordSource {
       endsAtNanos = System.nanoTime();
     }
     return new Records(registry.resolve(read.records(), endsAtNanos), read.next(), read.ends());
+  }
+
+  @Override
+  public @Nullable Sighting sighting() {
+    return source.sighting();
+  }
+
+  @Override
+  public CompletableFuture<Void> look(Topic topic, SortedMap<Integer, LogPosition> from) {
+    return source.look(topic, from);
   }
 
   @Override

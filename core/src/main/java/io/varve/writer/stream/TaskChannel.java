@@ -59,6 +59,10 @@ final class TaskChannel {
     return task;
   }
 
+  long nanos() {
+    return loop.nanos();
+  }
+
   CompletableFuture<Void> ended() {
     return ended;
   }

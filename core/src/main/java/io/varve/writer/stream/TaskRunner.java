@@ -7,7 +7,9 @@ import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.WriterApi.Lags;
+import io.varve.cluster.api.WriterApi.Sightings;
 import io.varve.cluster.api.WriterApi.TaskProgress;
+import io.varve.cluster.api.WriterApi.TaskSighting;
 import io.varve.cluster.metadata.MetaApi.StreamName;
 import io.varve.cluster.node.StreamKeys;
 import io.varve.timeline.Node;
@@ -21,9 +23,12 @@ import io.varve.writer.kafka.KafkaSource;
 import io.varve.writer.kafka.ReadMemory;
 import io.varve.writer.live.LiveLog;
 import io.varve.writer.source.RecordSource;
+import io.varve.writer.source.Sighting;
 import io.varve.writer.source.SourceWithSchemas;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,7 +49,7 @@ public final class TaskRunner implements AutoCloseable {
    */
   private static final Duration PAUSE_AFTER_BREAKDOWN = Duration.ofSeconds(1);
 
-  private record Running(String table, Task task, StreamTask core, KafkaSource source, Loop loop) {}
+  private record Running(long tableId, String table, Task task, StreamTask core, KafkaSource source, Loop loop) {}
 
   private final WriterEnv env;
   private final StreamKeys keys;
@@ -143,7 +148,7 @@ public final class TaskRunner implements AutoCloseable {
           loop.schedule(PAUSE_AFTER_BREAKDOWN, () -> handOn(task, loop, release));
         });
     core.start();
-    return new Running(table.name(), task, core, source, loop);
+    return new Running(table.id(), table.name(), task, core, source, loop);
   }
 
   private TaskLimits limitsOf(Task task) {
@@ -194,6 +199,16 @@ public final class TaskRunner implements AutoCloseable {
   public Lags lags() {
     return new Lags(
         running.values().stream().filter(each -> each.core().lags()).map(Running::table).toList());
+  }
+
+  public Sightings sightings() {
+    List<TaskSighting> all = new ArrayList<>();
+    for (Running each : running.values()) {
+      if (each.source().sighting() instanceof Sighting latest) {
+        all.add(latest.told(each.tableId(), each.task(), each.loop().nanos()));
+      }
+    }
+    return new Sightings(all);
   }
 
   /** A stream whose brokers do not answer one of the tasks here. */
