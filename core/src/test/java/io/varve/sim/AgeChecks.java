@@ -28,7 +28,7 @@ record AgeChecks(
       checkTruth(arrivedAt - age.millis() * World.MILLI);
     }
     // The marks of 0.5.0 apply until tasks have their committed offsets.
- if (stream() == null || (table().tasks().stream().anyMatch(task -> task.committed() == null) )) {
+ if (stream() == null || !cluster.meta.wasFinalizedAt(answer.commit())) {
       return;
     }
     long lateAfter = requireNonNull(stream()).spec().lateAfter().toMillis();
