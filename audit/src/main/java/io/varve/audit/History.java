@@ -74,9 +74,10 @@ final class History {
       String error,
       long commit,
       boolean stale,
-      boolean partial, long ageMillis, List<Row> rows) {
- static final long UNKNOWN_AGE = -1;
-
+      boolean partial,
+      long ageMillis,
+      List<Row> rows) {
+    static final long UNKNOWN_AGE = -1;
 
     Report.Query outline() {
       return new Report.Query(call.sent, call.received, status != 200, stale, partial);
@@ -88,7 +89,9 @@ final class History {
           .formatted(
               call,
               status,
-              commit, ageMillis, stale ? " stale" : "",
+              commit,
+              ageMillis,
+              stale ? " stale" : "",
               partial ? " partial" : "",
               mode,
               table,

@@ -44,7 +44,9 @@ final class Node {
     }
 
     long ageMillis() {
-      return header("X-Varve-Age").matches("[0-9]+") ? Long.parseLong(header("X-Varve-Age")) : History.Answer.UNKNOWN_AGE;
+      return header("X-Varve-Age").matches("[0-9]+")
+          ? Long.parseLong(header("X-Varve-Age"))
+          : History.Answer.UNKNOWN_AGE;
     }
 
     String outcome() {

@@ -120,10 +120,15 @@ final class Queries {
             answered ? "" : reply.body(),
             answered && !locked ? Long.parseLong(reply.header("X-Varve-Commit")) : commit,
             reply.stale(),
-            reply.partial(), reply.ageMillis(),
+            reply.partial(),
+            reply.ageMillis(),
             answered ? rows(question, reply.body()) : List.of());
     session.history.answers.add(answer);
-    if (!answered || answer.stale() || answer.partial() || reply.lagging() || call.received() - sent > 1000) {
+    if (!answered
+        || answer.stale()
+        || answer.partial()
+        || reply.lagging()
+        || call.received() - sent > 1000) {
       lastBlemish = call.received();
     }
     return answer;

@@ -172,7 +172,9 @@ final class RowChecks {
       long watermark = call.sent() - answer.ageMillis() - 1;
       long[] inKafka = floor(Progress.IN_KAFKA, watermark);
       long[] acknowledged = floor(Progress.ACKNOWLEDGED, watermark);
-      bounds.add(new Bound(Promise.AGE_IS_TRUE, eachLane(lane -> Math.max(inKafka[lane], acknowledged[lane]))));
+      bounds.add(
+          new Bound(
+              Promise.AGE_IS_TRUE, eachLane(lane -> Math.max(inKafka[lane], acknowledged[lane]))));
     }
     // A stale answer may stand still, but only from the moment at which its router lost touch.
     long known =

@@ -87,7 +87,18 @@ class LedgerChecksTest {
     History history = new History(new ArrayDeque<>());
     Call call = new Call("r", 0, 10_000, 10_010, 0);
     history.answers.add(
-        new Answer("t", Ledger.BY_BATCH, mode, call, 200, "", commit, false, false, Answer.UNKNOWN_AGE, List.of(rows)));
+        new Answer(
+            "t",
+            Ledger.BY_BATCH,
+            mode,
+            call,
+            200,
+            "",
+            commit,
+            false,
+            false,
+            Answer.UNKNOWN_AGE,
+            List.of(rows)));
     return new Verdict().judge(ledger, history, account).broken();
   }
 }

@@ -43,8 +43,8 @@ class VerdictTest {
     long commit = 30;
     boolean stale;
     boolean partial;
- long age = Answer.UNKNOWN_AGE;
- int[] rows = {5500, 500, 1000};
+    long age = Answer.UNKNOWN_AGE;
+    int[] rows = {5500, 500, 1000};
     IntUnaryOperator copies = _ -> 1;
     IntUnaryOperator gen = _ -> 9;
 
@@ -131,7 +131,9 @@ class VerdictTest {
               "",
               commit,
               stale,
-              partial, age, List.copyOf(groups.values())));
+              partial,
+              age,
+              List.copyOf(groups.values())));
     }
   }
 

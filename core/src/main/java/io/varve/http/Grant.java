@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param refusesMarked whether its queries fail rather than get a marked answer
  * @param digest tells apart the tokens of one name
  */
-public record Grant(String name, Access access, @Nullable Tenant tenant, boolean refusesMarked, String digest) {
+public record Grant(
+    String name, Access access, @Nullable Tenant tenant, boolean refusesMarked, String digest) {
   /** For no token in particular. */
   public Grant(String name, Access access, @Nullable Tenant tenant) {
     this(name, access, tenant, false, "");

@@ -36,7 +36,7 @@ public final class RouterNode implements RoleNode {
             RandomGenerator.getDefault(),
             node.metrics());
     queries.fallBackOn(meta::gone);
-    
+
     node.routes().explainWith(meta::forUsers);
     queries.hearSuspicions(node.rpcServer());
     IngestRoutes.register(node, meta, queries::awaitVisible, queries::serving);

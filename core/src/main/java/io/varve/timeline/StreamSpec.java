@@ -28,7 +28,7 @@ public record StreamSpec(
     @Nullable Long maxRejectedBytes,
     @Nullable Registry registry,
     Map<Integer, Long> startOffsets,
- @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lateAfterMillis) {
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lateAfterMillis) {
   /** The number of tasks follows the stream's rate. */
   public static final int BY_RATE = 0;
 
@@ -48,7 +48,15 @@ public record StreamSpec(
     this(topic, consumer, format, tasks, startAt, null, null, Map.of());
   }
 
-  public StreamSpec(String topic, Map<String, String> consumer, String format, int tasks, StartAt startAt, @Nullable Long maxRejectedBytes, @Nullable Registry registry, Map<Integer, Long> startOffsets) {
+  public StreamSpec(
+      String topic,
+      Map<String, String> consumer,
+      String format,
+      int tasks,
+      StartAt startAt,
+      @Nullable Long maxRejectedBytes,
+      @Nullable Registry registry,
+      Map<Integer, Long> startOffsets) {
     this(topic, consumer, format, tasks, startAt, maxRejectedBytes, registry, startOffsets, null);
   }
 

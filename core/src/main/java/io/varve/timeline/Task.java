@@ -70,7 +70,8 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        lagging, committed);
+        lagging,
+        committed);
   }
 
   public Task withError(@Nullable String other) {
@@ -85,13 +86,25 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        lagging, committed);
+        lagging,
+        committed);
   }
 
   public Task knowing(Collection<Long> fields) {
     List<Long> kept = fields.isEmpty() ? null : fields.stream().limit(MAX_OTHER_FIELDS).toList();
     return new Task(
-        id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, kept, lagging, committed);
+        id,
+        stream,
+        session,
+        partitions,
+        inherits,
+        error,
+        notice,
+        standsIn,
+        leaveBy,
+        kept,
+        lagging,
+        committed);
   }
 
   /** The {@link #otherFields} of any of some tasks. */
@@ -115,7 +128,8 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        lagging, committed);
+        lagging,
+        committed);
   }
 
   public Task leavingBy(long deadline) {
@@ -130,7 +144,8 @@ public record Task(
         standsIn,
         deadline,
         otherFields,
-        lagging, committed);
+        lagging,
+        committed);
   }
 
   /** One that is leaving only waits a moment for other tasks to hand over. */
@@ -150,11 +165,24 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        now, committed);
+        now,
+        committed);
   }
 
   public Task withCommitted(List<Long> offsets) {
-    return new Task(id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, otherFields, lagging, offsets);
+    return new Task(
+        id,
+        stream,
+        session,
+        partitions,
+        inherits,
+        error,
+        notice,
+        standsIn,
+        leaveBy,
+        otherFields,
+        lagging,
+        offsets);
   }
 
   /** Whether its owner vouches that no record waits for long. */

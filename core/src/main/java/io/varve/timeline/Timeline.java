@@ -161,7 +161,7 @@ public record Timeline(
     return delta.applyTo(this);
   }
 
-  Index<String, TableView> tableIndex() {
+  public Index<String, TableView> tableIndex() {
     return Index.of(TableView.ORDER, tables);
   }
 

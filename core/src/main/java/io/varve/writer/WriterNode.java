@@ -108,7 +108,7 @@ public final class WriterNode implements RoleNode {
     node.rpcServer().serve(LiveApi.READ_PACK, appender::read);
     node.rpcServer().serve(WriterApi.REPLAY, rejects::replay);
     node.rpcServer().serve(WriterApi.PROGRESS, tasks::progress);
-    
+
     node.rpcServer().serve(WriterApi.APPEND, appender::append);
     node.rpcServer().serve(ScatteredPushForwarder.GATHER, appender::gather);
     node.rpcServer().serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));

@@ -1,15 +1,15 @@
 package io.varve.sim;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import io.varve.timeline.StreamView;
+
 import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
-import io.varve.timeline.catalog.Rules;
+import io.varve.timeline.StreamView;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds an answer's age to what the broker really had, and its lagging mark to its age.
@@ -28,7 +28,7 @@ record AgeChecks(
       checkTruth(arrivedAt - age.millis() * World.MILLI);
     }
     // The marks of 0.5.0 apply until tasks have their committed offsets.
- if (stream() == null || !cluster.meta.wasFinalizedAt(answer.commit())) {
+    if (stream() == null || !cluster.meta.wasFinalizedAt(answer.commit())) {
       return;
     }
     long lateAfter = requireNonNull(stream()).spec().lateAfter().toMillis();
@@ -50,7 +50,7 @@ record AgeChecks(
 
   private @Nullable StreamView stream() {
     return cluster.log.timelineAt(answer.commit()).requireTable(Table.NAME).stream(Table.STREAM);
- }
+  }
 
   /** Seals lose files or are reset, or wait for remote storage 50 rows at a time. */
   static boolean maySealLate(Cluster cluster) {

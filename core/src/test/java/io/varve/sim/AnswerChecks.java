@@ -1,6 +1,5 @@
 package io.varve.sim;
 
-import io.varve.cluster.api.Timeouts;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.segment.column.RowBatch;
@@ -14,7 +13,6 @@ import java.util.stream.IntStream;
 
 /** Holds one answer to every guarantee of the query API. */
 final class AnswerChecks {
-  
 
   private static final long SECOND = 1_000 * World.MILLI;
 
@@ -70,8 +68,7 @@ final class AnswerChecks {
     } else if (asked.options.replace() == null) {
       checkCommit();
     }
-    if ((healthy && answer.stale())
-        || (answer.partial() && (healthy || ledger.repeats != null))) {
+    if ((healthy && answer.stale()) || (answer.partial() && (healthy || ledger.repeats != null))) {
       audit.fail(Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "is marked");
     }
     if (question.kind() == Question.Kind.TOP_KEYS) {

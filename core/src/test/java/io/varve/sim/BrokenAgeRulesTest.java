@@ -14,31 +14,67 @@ final class BrokenAgeRulesTest {
 
   enum Break {
     AN_AGE_COUNTS_FROM_ITS_ARRIVAL(
-        Promise.AGES_ARE_TRUE, "router/freshness/Lookout", "note(each, askedAt)", "note(each, loop.nanos())"),
+        Promise.AGES_ARE_TRUE,
+        "router/freshness/Lookout",
+        "note(each, askedAt)",
+        "note(each, loop.nanos())"),
     A_SIGHTING_HAS_NO_AGE(
-        Promise.AGES_ARE_TRUE, "router/freshness/Lookout", "Drift.mostNanosIn(seen.ageNanos())", "0"),
+        Promise.AGES_ARE_TRUE,
+        "router/freshness/Lookout",
+        "Drift.mostNanosIn(seen.ageNanos())",
+        "0"),
     PARTITIONS_ARE_NOT_COUNTED(
-        Promise.AGES_ARE_TRUE, "router/freshness/Sighting", "if (partitions <= visible.length)", "reached.set(visible.length); if (partitions <= visible.length)"),
+        Promise.AGES_ARE_TRUE,
+        "router/freshness/Sighting",
+        "if (partitions <= visible.length)",
+        "reached.set(visible.length); if (partitions <= visible.length)"),
     NO_SIGHTING_MEANS_NO_LAG(
-        Promise.AGES_ARE_TRUE, "router/freshness/TopicSightings", "return Watermark.NEVER;", "return Long.MAX_VALUE / 2;"),
+        Promise.AGES_ARE_TRUE,
+        "router/freshness/TopicSightings",
+        "return Watermark.NEVER;",
+        "return Long.MAX_VALUE / 2;"),
     THE_FEED_SETS_NO_BOUND(
-        Promise.AGES_ARE_TRUE, "router/freshness/Watermark", "served.currentAtNanos()", "Long.MAX_VALUE / 2"),
+        Promise.AGES_ARE_TRUE,
+        "router/freshness/Watermark",
+        "served.currentAtNanos()",
+        "Long.MAX_VALUE / 2"),
     LIVE_ROWS_COUNT_FOR_EVERY_ANSWER(
         Promise.AGES_ARE_TRUE, "router/freshness/Watermark", "live && cut != null", "cut != null"),
     THE_NEWEST_COMMIT_JUDGES_AN_OLDER_ANSWER(
-        Promise.AGES_ARE_TRUE, "router/scatter/Scatter", "options.readsThePast() ? null : table", "options.readsThePast() ? null : feed.current().requireTable(table.name())"),
+        Promise.AGES_ARE_TRUE,
+        "router/scatter/Scatter",
+        "options.readsThePast() ? null : table",
+        "options.readsThePast() ? null : feed.current().requireTable(table.name())"),
     UNIQUE_ROWS_COUNT_BEFORE_THEIR_SEAL(
-        Promise.AGES_ARE_TRUE, "router/freshness/Watermark", "table.schema().hasIdentity()", "false"),
+        Promise.AGES_ARE_TRUE,
+        "router/freshness/Watermark",
+        "table.schema().hasIdentity()",
+        "false"),
     A_PARTIAL_ANSWER_HAS_AN_AGE(
-        Promise.AGES_ARE_TRUE, "router/scatter/Attempt", "partial ? Ages.ofPartial(plan.table()) : plan.age()", "plan.age()"),
+        Promise.AGES_ARE_TRUE,
+        "router/scatter/Attempt",
+        "partial ? Ages.ofPartial(plan.table()) : plan.age()",
+        "plan.age()"),
     ONLY_THE_NEWEST_SIGHTING_IS_KEPT(
-        Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "router/freshness/TopicSightings", "more.add(each);", "if (each.task != latest.task) { more.add(each); }"),
+        Promise.HEALTHY_ANSWERS_ARE_UNMARKED,
+        "router/freshness/TopicSightings",
+        "more.add(each);",
+        "if (each.task != latest.task) { more.add(each); }"),
     A_NEW_ROUTER_MARKS_WHAT_IT_HAS_YET_TO_SIGHT(
-        Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "router/freshness/Ages", "&& hasRoom(query);", "&& false;"),
+        Promise.HEALTHY_ANSWERS_ARE_UNMARKED,
+        "router/freshness/Ages",
+        "&& hasRoom(query);",
+        "&& false;"),
     RECORDS_WITHOUT_ROWS_ARE_NEVER_PASSED(
-        Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "router/freshness/Watermark", "task.committed(), List.of()", "null, List.<Long>of()"),
+        Promise.HEALTHY_ANSWERS_ARE_UNMARKED,
+        "router/freshness/Watermark",
+        "task.committed(), List.of()",
+        "null, List.<Long>of()"),
     UNIQUE_RECORDS_WITHOUT_ROWS_WAIT_FOR_A_SEAL(
-        Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "timeline/catalog/OffsetRules", "inboxes.publishOffsets(name);", "");
+        Promise.HEALTHY_ANSWERS_ARE_UNMARKED,
+        "timeline/catalog/OffsetRules",
+        "inboxes.publishOffsets(name);",
+        "");
 
     private final Promise promise;
     private final Mutant.Patch patch;
@@ -54,7 +90,8 @@ final class BrokenAgeRulesTest {
   void theSimulationNotices(Break broken, @TempDir Path folder)
       throws IOException, ReflectiveOperationException {
     long first =
-        Simulation.DELAYING + (broken.name().startsWith("UNIQUE") ? Simulation.FIRST_UNIQUE_SEED : 0);
+        Simulation.DELAYING
+            + (broken.name().startsWith("UNIQUE") ? Simulation.FIRST_UNIQUE_SEED : 0);
     try (Mutant mutant = Mutant.of(broken.patch, folder)) {
       String violation = mutant.firstViolationOf(broken.promise, first, SEEDS);
 

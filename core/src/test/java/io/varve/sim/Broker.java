@@ -1,10 +1,9 @@
 package io.varve.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static java.util.Objects.requireNonNull;
+
 import io.varve.cluster.api.WriterApi;
-import java.util.NavigableMap;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,10 +29,10 @@ final class Broker {
   private static final byte[] GAP = new byte[0];
 
   private final World world;
- private final Ledger ledger;
+  private final Ledger ledger;
   private final Network network;
   private final List<List<byte[]>> partitions = new ArrayList<>();
- private final List<NavigableMap<Long, Integer>> endsByTime = new ArrayList<>();
+  private final List<NavigableMap<Long, Integer>> endsByTime = new ArrayList<>();
 
   /** Where each partition's open transaction begins. */
   private final Map<Integer, Long> openFrom = new TreeMap<>();
@@ -41,7 +41,7 @@ final class Broker {
   boolean throttled;
 
   Broker(World world, Ledger ledger, Network network, int count) {
- this.world = world;
+    this.world = world;
     this.ledger = ledger;
     this.network = network;
     IntStream.range(0, count).forEach(_ -> addPartition());
@@ -71,14 +71,16 @@ final class Broker {
 
   /** What a writer finds by asking all in-sync replicas. */
   CompletableFuture<WriterApi.TopicEnds> ends(Host writer) {
-    return consumer(writer, 0).describe().thenApply(topic -> {
-      Map<Integer, Long> ends = new TreeMap<>();
-      for (int partition = 0; partition < topic.ranges().size(); partition++) {
-        ends.put(partition, topic.ranges().get(partition).latest());
-      }
-      ends.values().removeIf(end -> end == 0);
-      return new WriterApi.TopicEnds(topic.id(), ends, topic.openFrom());
-    });
+    return consumer(writer, 0)
+        .describe()
+        .thenApply(topic -> {
+          Map<Integer, Long> ends = new TreeMap<>();
+          for (int partition = 0; partition < topic.ranges().size(); partition++) {
+            ends.put(partition, topic.ranges().get(partition).latest());
+          }
+          ends.values().removeIf(end -> end == 0);
+          return new WriterApi.TopicEnds(topic.id(), ends, topic.openFrom());
+        });
   }
 
   void produce(int partition, int hour, int rows) {

@@ -43,9 +43,9 @@ final class Cluster {
   Weather weather = Weather.STORM;
 
   /** Until then, users send the topic nothing. */
- long quietUntilNanos;
+  long quietUntilNanos;
 
- /** A crash or a pause of a store. It may not have ended yet. */
+  /** A crash or a pause of a store. It may not have ended yet. */
   record Outage(long fromNanos, long toNanos) {}
 
   final List<Outage> storeOutages = new ArrayList<>();

@@ -2,20 +2,19 @@ package io.varve.sim;
 
 import io.varve.cluster.api.WriterApi;
 import io.varve.timeline.command.Command;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * The ways in which events come late without any node's being lost, for long enough to need a
- * mark. Beside them are the routine changes, which must give none.
+ * The ways in which events come late without any node's being lost, for long enough to need a mark.
+ * Beside them are the routine changes, which must give none.
  */
 record Delays(Cluster cluster, Faults faults) {
   static boolean areIn(World world) {
     return (Math.abs(world.seed) & Simulation.DELAYING) != 0;
   }
 
-  List<Runnable> faults() {
+  List<Runnable> causes() {
     return List.of(
         this::stopTheLog,
         () -> hold("hung broker", message -> message.from().equals(Broker.NAME)),
@@ -62,7 +61,7 @@ record Delays(Cluster cluster, Faults faults) {
 
   private void throttle() {
     cluster.broker.throttled = true;
-faults.lasts("throttled broker", "", length(), () -> cluster.broker.throttled = false);
+    faults.lasts("throttled broker", "", length(), () -> cluster.broker.throttled = false);
   }
 
   private void openTransaction(int millis) {

@@ -28,7 +28,7 @@ final class Faults {
     }
     switch (weather) {
       case CALM -> {}
- case ROUTINE -> draw(new Delays(cluster, this).routines(), 2_000, true);
+      case ROUTINE -> draw(new Delays(cluster, this).routines(), 2_000, true);
       case SINGLE ->
           draw(
               List.of(
@@ -88,9 +88,10 @@ final class Faults {
     kinds.add(sure);
     draw(kinds, world.oneOf(List.of(200, 500, 1_000)), false);
     if (Delays.areIn(world)) {
- draw(new Delays(cluster, this).faults(), 2_000, false);
- }
- if (world.hasRemoteStorage()) { draw(
+      draw(new Delays(cluster, this).causes(), 2_000, false);
+    }
+    if (world.hasRemoteStorage()) {
+      draw(
           List.of(this::cutOneFromStorage, this::cutAllFromStorage, this::delayStorage),
           1_000,
           false);

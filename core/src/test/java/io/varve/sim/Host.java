@@ -41,9 +41,9 @@ final class Host implements Loop, Rpc, RpcServer {
   long skewMillis;
 
   /** From then on its clock runs nearly 2% slow. */
- long slowClockSince = Long.MAX_VALUE;
+  long slowClockSince = Long.MAX_VALUE;
 
- /** How much longer than usual a blocking task may take. */
+  /** How much longer than usual a blocking task may take. */
   long slownessMillis;
 
   /** How long each blocking task waits for its thread, as behind a long queue. */

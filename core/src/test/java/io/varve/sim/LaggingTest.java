@@ -1,8 +1,8 @@
 package io.varve.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.util.Objects.requireNonNull;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi;
@@ -179,8 +179,16 @@ final class LaggingTest {
   @Test
   void aStreamSaysWhenItIsLate() {
     var spec =
-        new StreamSpec("topic", Map.of("bootstrap.servers", "none:1"), "json", 1,
-            StreamSpec.StartAt.EARLIEST, null, null, Map.of(), 20_000L);
+        new StreamSpec(
+            "topic",
+            Map.of("bootstrap.servers", "none:1"),
+            "json",
+            1,
+            StreamSpec.StartAt.EARLIEST,
+            null,
+            null,
+            Map.of(),
+            20_000L);
     cluster.apply(new Command.PutStream(1, Table.NAME, Table.STREAM, spec));
     keepEventsWaiting(Cause.A_TRANSACTION_IS_OPEN);
 

@@ -1,9 +1,7 @@
 package io.varve.sim;
 
 import static java.util.Objects.requireNonNull;
-import io.varve.timeline.catalog.Rules;
-import java.util.TreeMap;
-import java.util.NavigableMap;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
@@ -22,6 +20,7 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.catalog.FileAudit;
+import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.io.ByteArrayInputStream;
@@ -33,6 +32,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +82,7 @@ final class MetadataService {
   /** What a new follower gets until quorum returns, or null for the latest timeline. */
   @Nullable Timeline fallback;
 
-  
-
- private final World world;
+  private final World world;
   private final MemoryObjectStore objects;
   private final LogChecks checks;
   private final boolean serializes;
@@ -93,12 +92,12 @@ final class MetadataService {
   private final List<Poll> polls = new ArrayList<>();
   private final List<Delta> history = new ArrayList<>();
   private final NavigableMap<Long, CatalogImage> images = new TreeMap<>();
- private final Map<Long, Long> heardAt = new HashMap<>();
+  private final Map<Long, Long> heardAt = new HashMap<>();
   private Catalog catalog = new Catalog();
   private Timeline outline = Timeline.EMPTY;
   private long outlineChangedAt;
   private int outages;
- private int standstills;
+  private int standstills;
   private long lostAt;
 
   /** With {@code serializes}, commands and deltas pass through their real encoding. */
@@ -133,14 +132,14 @@ final class MetadataService {
   }
 
   boolean wasFinalizedAt(long commit) {
- return imageAt(commit).protocol() == Rules.CURRENT.number();
- }
+    return imageAt(commit).protocol() == Rules.CURRENT.number();
+  }
 
- CatalogImage imageAt(long commit) {
- return requireNonNull(images.floorEntry(commit)).getValue();
- }
+  CatalogImage imageAt(long commit) {
+    return requireNonNull(images.floorEntry(commit)).getValue();
+  }
 
- private boolean quorum() {
+  private boolean quorum() {
     return outages == 0;
   }
 
@@ -277,7 +276,7 @@ final class MetadataService {
       files.applied(wallMillis, commands, catalog.image());
     }
     images.put(applied.timeline().commit(), catalog.image());
- history.add(recoded(applied.delta(), Delta.class));
+    history.add(recoded(applied.delta(), Delta.class));
     Timeline next = applied.timeline().outline();
     if (!Delta.between(outline, next).changesNothing()) {
       outlineChangedAt = next.commit();

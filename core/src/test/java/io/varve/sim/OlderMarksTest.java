@@ -1,16 +1,15 @@
 package io.varve.sim;
 
+import static io.varve.sim.LaggingTest.assertLagsUntilOpened;
+import static io.varve.sim.LaggingTest.isMarked;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.varve.sim.LaggingTest.isMarked;
-import static io.varve.sim.LaggingTest.assertLagsUntilOpened;
+import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
-import java.time.Duration;
 import io.varve.timeline.Task;
 import io.varve.timeline.catalog.Rules;
-import io.varve.known.KnownBug;
-import io.varve.router.scatter.Answer;
 import io.varve.timeline.command.Command;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

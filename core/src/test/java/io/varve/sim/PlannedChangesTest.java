@@ -49,7 +49,7 @@ final class PlannedChangesTest {
         world.run(50);
         Answer answer = script.ask(1, Question.EVERYTHING);
         assertThat(answer.partial()).as("partial").isFalse();
- assertThat(answer.lagging()).as("lagging").isFalse();
+        assertThat(answer.lagging()).as("lagging").isFalse();
         assertThat(answer.rows().rows()).isGreaterThanOrEqualTo(shown);
         shown = answer.rows().rows();
         cluster.table().tasks().forEach(task -> tasks.add(task.id()));

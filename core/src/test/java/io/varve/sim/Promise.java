@@ -34,7 +34,10 @@ enum Promise {
   LIVE_ROWS_SHOW_WITHIN_A_SECOND,
   /** An answer has every event and commit that was acknowledged before the age that it gives. */
   AGES_ARE_TRUE,
-  /** A live answer is marked if its age is unknown or over five seconds, and none exceeds its query's bound. */
+  /**
+   * A live answer is marked if its age is unknown or over five seconds, and none exceeds its
+   * query's bound.
+   */
   OLD_ANSWERS_ARE_MARKED_OR_REFUSED,
   ONE_FAULT_FAILS_NO_QUERY,
   QUERIES_END_BY_THEIR_DEADLINE,

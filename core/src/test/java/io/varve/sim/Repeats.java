@@ -33,8 +33,8 @@ final class Repeats {
     final int source;
     final long position;
     final long revision;
- final long sentAtNanos;
- long pushedAt = Row.NEVER;
+    final long sentAtNanos;
+    long pushedAt = Row.NEVER;
     long sealedAt = Row.NEVER;
     boolean lost;
 
@@ -51,7 +51,7 @@ final class Repeats {
     long outrankedAt = Row.NEVER;
 
     Copy(Row row, int source, long position, long revision, long sentAtNanos) {
- this.sentAtNanos = sentAtNanos;
+      this.sentAtNanos = sentAtNanos;
       this.row = row;
       this.source = source;
       this.position = position;

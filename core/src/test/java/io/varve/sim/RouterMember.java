@@ -72,8 +72,9 @@ final class RouterMember extends Member {
     host.onThread(
         0,
         () -> {
- long arrivedAt = world.now();
- var _ = scatter
+          long arrivedAt = world.now();
+          var _ =
+              scatter
                   .run(options, _ -> scan)
                   .whenComplete((answer, failure) ->
                       world.after(0, () -> ended(asked, arrivedAt, answer, failure, result)));
@@ -92,7 +93,10 @@ final class RouterMember extends Member {
   }
 
   private void ended(
-      AnswerChecks.Asked asked, long arrivedAt, Answer answer, @Nullable Throwable failure,
+      AnswerChecks.Asked asked,
+      long arrivedAt,
+      Answer answer,
+      @Nullable Throwable failure,
       CompletableFuture<Answer> result) {
     if (failure == null) {
       answered(asked, arrivedAt, answer);
@@ -111,7 +115,8 @@ final class RouterMember extends Member {
             + answer.commit()
             + " has "
             + answer.rows().rows()
-            + " rows and " + answer.age());
+            + " rows and "
+            + answer.age());
     checks.check(cluster.weather == Weather.CALM);
     checks.checkGrowth(shownAt);
     checks.checkAge(cluster, arrivedAt);
@@ -152,7 +157,8 @@ final class RouterMember extends Member {
     // Only a leader has named snapshots and a replace's input, which lasts as long as its lock.
     boolean needsLeader = replace != null || asked.options().snapshot() != null;
     boolean excused =
-        (needsLeader && cluster.weather == Weather.OUTAGE) || (asked.options().maxAge() != null && AgeChecks.maySealLate(cluster))
+        (needsLeader && cluster.weather == Weather.OUTAGE)
+            || (asked.options().maxAge() != null && AgeChecks.maySealLate(cluster))
             || (replace != null && cluster.meta.timeline().lock(replace) == null);
     if (failure.code() == ErrorCode.INTERNAL) {
       world.brokeDown(asked.toString(), failure);

@@ -37,11 +37,11 @@ final class Script {
   }
 
   Script(long seed, Shape shape) {
- this(new World(seed), shape);
- }
+    this(new World(seed), shape);
+  }
 
- Script(World world, Shape shape) {
- this.world = world;
+  Script(World world, Shape shape) {
+    this.world = world;
     cluster = new Cluster(world, shape);
     cluster.broker.produce(0, HOUR, 100);
     world.run(2_000);

@@ -42,9 +42,9 @@ final class Simulation {
   static final long NOTING_ENDS = 1L << 38;
 
   /** With this added to any seed, the run is long, and has {@link Delays}. */
- static final long DELAYING = 1L << 37;
+  static final long DELAYING = 1L << 37;
 
- private static final int GRACE_TICKS = 31;
+  private static final int GRACE_TICKS = 31;
 
   private final World world;
 
@@ -122,7 +122,9 @@ final class Simulation {
       if (!world.runUntil(answer::isDone, 1_000) || answer.isCompletedExceptionally()) {
         return router.host.name + " does not answer";
       }
-      if (answer.resultNow().partial() || answer.resultNow().stale() || answer.resultNow().lagging()) {
+      if (answer.resultNow().partial()
+          || answer.resultNow().stale()
+          || answer.resultNow().lagging()) {
         return router.host.name + " still marks its answers";
       }
     }

@@ -1,10 +1,10 @@
 package io.varve.sim;
 
-import java.time.Duration;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.command.Command;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -39,9 +39,9 @@ final class Users {
     producers.forEach(producer -> repeat(700, () -> push(producer)));
     repeat(120, this::query);
     repeat(100, this::queryNewRollups);
- if (Delays.areIn(world)) {
- repeat(700, this::queryWithMaxAge);
- }
+    if (Delays.areIn(world)) {
+      repeat(700, this::queryWithMaxAge);
+    }
     repeat(world.oneOf(List.of(700, 2_000)), this::replace);
     if (world.chance(0.25)) {
       repeat(2_000, this::alterTable);
@@ -93,9 +93,9 @@ final class Users {
   }
 
   private void stream() {
- if (world.now() < cluster.quietUntilNanos) {
- return;
- }
+    if (world.now() < cluster.quietUntilNanos) {
+      return;
+    }
     int partition = world.between(0, cluster.broker.partitions() - 1);
     cluster.broker.produce(partition, hour(), world.between(1, burst));
     if (world.chance(0.05)) {
@@ -138,7 +138,10 @@ final class Users {
   private void queryWithMaxAge() {
     Question question = Question.random(world);
     Duration maxAge = Duration.ofMillis(world.oneOf(List.of(0, 0, 500, 3_000)));
-    var _ = cluster.any(RouterMember.class).ask(question, RouterMember.options(question, 0, null).withMaxAge(maxAge));
+    var _ =
+        cluster
+            .any(RouterMember.class)
+            .ask(question, RouterMember.options(question, 0, null).withMaxAge(maxAge));
   }
 
   /** As dashboards do: much the same question again and again, with other ends. */

@@ -30,9 +30,8 @@ final class World {
 
   final long seed;
 
- /** Those of a cluster whose upgrade is not finalized are earlier. */
- Rules rules = Rules.CURRENT;
-
+  /** Those of a cluster whose upgrade is not finalized are earlier. */
+  Rules rules = Rules.CURRENT;
 
   private final Thread thread = Thread.currentThread();
   private final Queue<Event> events = new PriorityQueue<>();

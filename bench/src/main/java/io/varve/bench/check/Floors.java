@@ -36,19 +36,23 @@ final class Floors {
   }
 
   /**
-   * Below this an answer is wrong, even one marked partial: those rows were committed, or its age says that it has them.
+   * Below this an answer is wrong, even one marked partial: those rows were committed, or its age
+   * says that it has them.
    */
   int firm(Receipt receipt) {
     int byItsAge =
         receipt.ageMillis() == Receipt.UNKNOWN_AGE
             ? 0
-            : ledger.acknowledged().at(receipt.sent() - Duration.ofMillis(receipt.ageMillis()).toNanos());
+            : ledger
+                .acknowledged()
+                .at(receipt.sent() - Duration.ofMillis(receipt.ageMillis()).toNanos());
     return Math.max(byItsAge, committed(receipt));
   }
 
   /**
-   * A stale answer is held to what was committed when its snapshot, or an earlier one, was last known to be
-   * current. When it was first served says nothing, since a router may get it late from a peer.
+   * A stale answer is held to what was committed when its snapshot, or an earlier one, was last
+   * known to be current. When it was first served says nothing, since a router may get it late from
+   * a peer.
    */
   private int committed(Receipt receipt) {
     if (!receipt.stale()) {

@@ -1,6 +1,5 @@
 package io.varve.bench.check;
 
-import java.util.function.LongSupplier;
 import io.varve.base.Interval;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Query;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -97,10 +97,10 @@ public final class Ledger {
   }
 
   /** Moves the acknowledged watermark up to the slowest lane, as of no earlier than it looked. */
- public void sampleAcknowledged(LongSupplier clock) {
+  public void sampleAcknowledged(LongSupplier clock) {
     IntStream lanes = IntStream.range(0, laneAcknowledged.length());
     int slowest = lanes.map(laneAcknowledged::get).min().orElseThrow();
- acknowledged.advance(clock.getAsLong(), slowest);
+    acknowledged.advance(clock.getAsLong(), slowest);
   }
 
   public Watermark acknowledged() {

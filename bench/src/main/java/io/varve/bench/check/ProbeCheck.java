@@ -137,8 +137,7 @@ final class ProbeCheck {
           Flaw.DOUBLED,
           "rows are doubled: only " + strand.countBelow(receipt.rowsSent()) + " were sent");
     } else if (row.count() < strand.countBelow(firm)) {
-      return new Fault(
-          Flaw.MISSING, "rows are lost: " + strand.countBelow(firm) + " were due");
+      return new Fault(Flaw.MISSING, "rows are lost: " + strand.countBelow(firm) + " were due");
     }
     int count = (int) row.count();
     if (row.ids() != strand.ids.getLong(count)) {

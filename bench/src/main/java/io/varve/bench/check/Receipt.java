@@ -21,14 +21,16 @@ public record Receipt(
     boolean stale,
     boolean partial,
     int rowsSent,
-    boolean fetched, boolean lagging, long ageMillis) {
+    boolean fetched,
+    boolean lagging,
+    long ageMillis) {
 
   /** How the error starts when the client gave up waiting. */
   public static final String NO_ANSWER = "no answer";
 
   public static final long UNKNOWN_AGE = -1;
 
- public Receipt(
+  public Receipt(
       long due,
       long sent,
       long done,

@@ -279,7 +279,7 @@ public final class Load implements AutoCloseable {
 
   private void sample(boolean acknowledgedIsCommitted) {
     ledger.sampleAcknowledged(clock::now);
- long now = clock.now();
+    long now = clock.now();
     if (acknowledgedIsCommitted) {
       ledger.committed().advance(now, ledger.acknowledged().latest());
     }

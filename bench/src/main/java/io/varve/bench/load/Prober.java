@@ -111,7 +111,11 @@ final class Prober {
               error,
               reply.commit(),
               reply.stale(),
-              reply.partial(), ledger.sent(), false, reply.lagging(), Receipt.ageOf(reply.age())),
+              reply.partial(),
+              ledger.sent(),
+              false,
+              reply.lagging(),
+              Receipt.ageOf(reply.age())),
           reply.body().getBytes(UTF_8));
     } catch (UncheckedIOException e) {
       return new Asked(

@@ -159,7 +159,17 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
     Ledger ledger = shared.ledger();
     var receipt =
         new Receipt(
-            call.due, call.sent, done, null, commit, stale, partial, ledger.sent(), fetched, headers.contains("X-Varve-Lagging"), Receipt.ageOf(headers.get("X-Varve-Age")));
+            call.due,
+            call.sent,
+            done,
+            null,
+            commit,
+            stale,
+            partial,
+            ledger.sent(),
+            fetched,
+            headers.contains("X-Varve-Lagging"),
+            Receipt.ageOf(headers.get("X-Varve-Age")));
     if (router.wentBack(call.seen, commit)) {
       ledger
           .findings()

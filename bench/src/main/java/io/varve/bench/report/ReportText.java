@@ -375,7 +375,8 @@ public final class ReportText {
         phase.refused(),
         phase.failed() - phase.refused(),
         phase.stale(),
-        phase.partial(), phase.lagging(),
+        phase.partial(),
+        phase.lagging(),
         phase.late());
   }
 

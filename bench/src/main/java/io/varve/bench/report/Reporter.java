@@ -163,7 +163,7 @@ public final class Reporter {
         receipts(span).filter(Receipt::refused).count(),
         all.stream().filter(Receipt::stale).count(),
         all.stream().filter(Receipt::partial).count(),
- all.stream().filter(Receipt::lagging).count(),
+        all.stream().filter(Receipt::lagging).count(),
         ofAll(ledger -> ledger.findings().late()).filter(ruled).count(),
         Math.round(events / span.seconds()),
         visibility.percentileMillis(50),

@@ -49,7 +49,7 @@ public record Verdict(int eventsPerSecond, int tasks, boolean underFaults) {
     boolean late = phase.late() > 0 || phase.visibleMax() > Ledger.VISIBLE_WITHIN.toMillis();
     add(faults, late, "events were not visible in 5 s");
     add(faults, phase.stale() + phase.partial() > 0, "answers were marked stale or partial");
- add(faults, phase.lagging() > 0, "answers were marked lagging");
+    add(faults, phase.lagging() > 0, "answers were marked lagging");
     add(faults, phase.eventsPerSecond() < MIN_EVENT_SHARE * eventsPerSecond, "events fell behind");
     return faults;
   }

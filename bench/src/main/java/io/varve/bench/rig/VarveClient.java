@@ -1,6 +1,5 @@
 package io.varve.bench.rig;
 
-import org.jspecify.annotations.Nullable;
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -105,7 +105,8 @@ public record StreamKeys(List<Path> files) {
         spec.startAt(),
         spec.maxRejectedBytes(),
         registry,
-        spec.startOffsets(), spec.lateAfterMillis());
+        spec.startOffsets(),
+        spec.lateAfterMillis());
   }
 
   private String seal(String password) {

@@ -34,7 +34,7 @@ public record TokenFile(
       List<String> tokens,
       @Nullable String access,
       @Nullable Map<String, String> tables,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refuseMarked) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refuseMarked) {
     public Named {
       if (name == null || name.isBlank() || tokens == null) {
         throw VarveException.badInput("Each entry of 'named' needs 'name' and 'tokens'");
@@ -43,8 +43,8 @@ public record TokenFile(
 
     private Grant grant() {
       boolean refuses = Boolean.TRUE.equals(refuseMarked);
- if (tables == null) {
- return new Grant(name, level(), null, refuses, "");
+      if (tables == null) {
+        return new Grant(name, level(), null, refuses, "");
       }
       if (access != null) {
         throw VarveException.badInput(name + " has 'tables', so it can have no 'access'");

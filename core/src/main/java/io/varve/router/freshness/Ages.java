@@ -30,7 +30,8 @@ public final class Ages {
   /** For each tenant. They may all go to the stores at once. */
   private static final int MAX_WAITING = 1_024;
 
-  private record Waiter(@Nullable String table, Demand query, long notBeforeNanos, CompletableFuture<Void> over) {}
+  private record Waiter(
+      @Nullable String table, Demand query, long notBeforeNanos, CompletableFuture<Void> over) {}
 
   private final Loop loop;
   private final Supplier<@Nullable Served> served;
@@ -101,8 +102,8 @@ public final class Ages {
   }
 
   /**
-   * Ends when the query is worth planning again, but not before a pause. It fails if the query
-   * has a greatest age, and that is not met in time.
+   * Ends when the query is worth planning again, but not before a pause. It fails if the query has
+   * a greatest age, and that is not met in time.
    */
   public CompletableFuture<Void> await(@Nullable TableView table, Demand query, Duration pause) {
     if (query.maxAge() != null && !hasRoom(query)) {
@@ -111,7 +112,12 @@ public final class Ages {
               ErrorCode.UNAVAILABLE,
               MAX_WAITING + " queries already wait on this router to meet their maxAgeMillis."));
     }
-    var waiter = new Waiter(table == null ? null : table.name(), query, loop.nanos() + pause.toNanos(), new CompletableFuture<>());
+    var waiter =
+        new Waiter(
+            table == null ? null : table.name(),
+            query,
+            loop.nanos() + pause.toNanos(),
+            new CompletableFuture<>());
     waitingByTenant.merge(query.tenant(), 1, Integer::sum);
     loop.execute(() -> {
       if (waiters.isEmpty()) {

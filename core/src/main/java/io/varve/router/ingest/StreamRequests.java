@@ -2,8 +2,6 @@ package io.varve.router.ingest;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.time.format.DateTimeParseException;
-import java.time.Duration;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.input.KafkaSettings;
@@ -13,6 +11,8 @@ import io.varve.timeline.command.Command.ResetStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,7 +42,8 @@ final class StreamRequests {
       @Nullable Integer tasks,
       @Nullable JsonNode startAt,
       @Nullable Long maxRejectedBytes,
-      @Nullable Registry registry, @Nullable String lateAfter) {
+      @Nullable Registry registry,
+      @Nullable String lateAfter) {
     /** The catalog lists a file for every few MiB. */
     private static final long LARGEST_REJECTED_BYTES = 16L << 30;
 
@@ -81,20 +82,23 @@ final class StreamRequests {
           startingEnd(),
           maxRejectedBytes,
           registry == null ? null : registry.toSpec(),
-          startOffsets(), lateAfter == null ? null : lateAfterMillis(lateAfter));
+          startOffsets(),
+          lateAfter == null ? null : lateAfterMillis(lateAfter));
     }
 
     /** The default is not stored, so that a stream's status can be put back before finalizing. */
     private static @Nullable Long lateAfterMillis(String text) {
       try {
         Duration length = Duration.parse(text);
-        if (length.compareTo(Duration.ofSeconds(1)) >= 0 && length.compareTo(Duration.ofDays(1)) <= 0) {
+        if (length.compareTo(Duration.ofSeconds(1)) >= 0
+            && length.compareTo(Duration.ofDays(1)) <= 0) {
           return length.equals(StreamSpec.USUALLY_LATE_AFTER) ? null : length.toMillis();
         }
       } catch (DateTimeParseException _) {
         // Refused below, as one that is out of range is.
       }
-      throw VarveException.badInput("'lateAfter' must be a length from PT1S to P1D, such as PT30S, not '" + text + "'");
+      throw VarveException.badInput(
+          "'lateAfter' must be a length from PT1S to P1D, such as PT30S, not '" + text + "'");
     }
 
     private boolean statesStart() {

@@ -52,7 +52,8 @@ final class StreamStatusReader {
       StreamSpec.@Nullable Registry registry,
       @Nullable Integer tasks,
       int runningTasks,
-      Object startAt, String lateAfter) {}
+      Object startAt,
+      String lateAfter) {}
 
   /** Each figure is a next offset. The end is null while no writer can tell it. */
   record Partition(
@@ -218,6 +219,7 @@ final class StreamStatusReader {
         spec.registry() == null ? null : spec.registry().masked(),
         spec.followsRate() ? null : spec.tasks(),
         (int) table.tasksOf(stream.name()).stream().filter(task -> task.session() != 0).count(),
-        StreamRequests.startOf(spec), spec.lateAfter().toString());
+        StreamRequests.startOf(spec),
+        spec.lateAfter().toString());
   }
 }

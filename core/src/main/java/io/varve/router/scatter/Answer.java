@@ -1,7 +1,7 @@
 package io.varve.router.scatter;
 
-import io.varve.router.freshness.Age;
 import io.varve.query.exec.ScanStats;
+import io.varve.router.freshness.Age;
 import io.varve.segment.column.RowBatch;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package io.varve.router.scatter;
 
-import io.varve.router.freshness.Ages;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
@@ -12,6 +11,7 @@ import io.varve.cluster.api.ScanRequest.Want;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.exec.ScanStats;
+import io.varve.router.freshness.Ages;
 import io.varve.segment.column.RowBatch;
 import java.util.Collection;
 import java.util.List;

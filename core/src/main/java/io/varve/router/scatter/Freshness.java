@@ -3,11 +3,11 @@ package io.varve.router.scatter;
 import static io.varve.cluster.api.Timeouts.PAUSE;
 import static io.varve.cluster.api.Timeouts.STALE_AFTER;
 
-import io.varve.router.freshness.OlderMarks;
-import io.varve.router.freshness.Served;
 import io.varve.base.Loop;
 import io.varve.cluster.api.Timeouts;
 import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.router.freshness.OlderMarks;
+import io.varve.router.freshness.Served;
 import io.varve.timeline.Timeline;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -73,7 +73,6 @@ final class Freshness {
     awakeSince = loop.nanos();
     tickedAt = awakeSince;
     confirmedAt = awakeSince - 2 * STALE_AFTER.toNanos();
-    
   }
 
   State stateFor(long askedAtNanos) {

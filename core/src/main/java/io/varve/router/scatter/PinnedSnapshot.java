@@ -1,9 +1,9 @@
 package io.varve.router.scatter;
 
-import org.jspecify.annotations.Nullable;
 import io.varve.router.freshness.Age;
 import io.varve.timeline.Timeline;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One snapshot, for a query that makes several scans. Stores keep it until it is closed. */
 public interface PinnedSnapshot extends AutoCloseable {

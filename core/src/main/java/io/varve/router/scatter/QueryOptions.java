@@ -46,12 +46,22 @@ public record QueryOptions(
         cancellation,
         QueryMemory.UNCOUNTED,
         null,
-        "", null);
+        "",
+        null);
   }
 
   public QueryOptions chargedTo(QueryMemory account) {
     return new QueryOptions(
-        minCommit, live, replace, timeout, fastPaths, cancellation, account, snapshot, tenant, maxAge);
+        minCommit,
+        live,
+        replace,
+        timeout,
+        fastPaths,
+        cancellation,
+        account,
+        snapshot,
+        tenant,
+        maxAge);
   }
 
   public QueryOptions withTimeout(Duration other) {
@@ -75,7 +85,8 @@ public record QueryOptions(
   }
 
   public QueryOptions withMaxAge(@Nullable Duration age) {
-    return new QueryOptions(minCommit, live, replace, timeout, fastPaths, cancellation, memory, snapshot, tenant, age);
+    return new QueryOptions(
+        minCommit, live, replace, timeout, fastPaths, cancellation, memory, snapshot, tenant, age);
   }
 
   public static QueryOptions within(Duration timeout) {

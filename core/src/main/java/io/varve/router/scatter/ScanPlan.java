@@ -1,11 +1,11 @@
 package io.varve.router.scatter;
 
-import io.varve.router.freshness.Demand;
-import io.varve.router.freshness.Age;
 import io.varve.base.Interval;
 import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
+import io.varve.router.freshness.Age;
+import io.varve.router.freshness.Demand;
 import io.varve.schema.ShardRange;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.TableView;
@@ -25,7 +25,9 @@ record ScanPlan(
     Flow flow,
     Interval range,
     long slots,
-    long deadlineNanos, Demand demand, Age age) {
+    long deadlineNanos,
+    Demand demand,
+    Age age) {
 
   Snapshot snapshot() {
     return chosen.snapshot();
@@ -39,7 +41,16 @@ record ScanPlan(
   ScanPlan without(List<Long> rollups) {
     long all = slots | select.keyFilter(query.params(), table.schema().keyColumn()).slotsToRead();
     return new ScanPlan(
-        chosen, table, select, query.without(rollups), flow, range, all, deadlineNanos, demand, age);
+        chosen,
+        table,
+        select,
+        query.without(rollups),
+        flow,
+        range,
+        all,
+        deadlineNanos,
+        demand,
+        age);
   }
 
   /** Whether its answer is partial whatever the stores have. */

@@ -1,9 +1,5 @@
 package io.varve.router.scatter;
 
-import io.varve.router.freshness.Served;
-import io.varve.router.freshness.Demand;
-import io.varve.router.freshness.Ages;
-import io.varve.router.freshness.Age;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -23,6 +19,10 @@ import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Select;
+import io.varve.router.freshness.Age;
+import io.varve.router.freshness.Ages;
+import io.varve.router.freshness.Demand;
+import io.varve.router.freshness.Served;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;
 import io.varve.rpc.RpcServer;
@@ -38,11 +38,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -95,7 +93,7 @@ public final class Scatter implements QueryRunner {
     snapshots = new Snapshots(loop, rpc, zone, feed, metadata::latestCommit);
     shared = new SharedAnswers(metrics);
     lostShards = new LostShards(loop, snapshots);
-    
+
     nextId = new AtomicLong(random.nextLong());
     context =
         new ScatterContext(
@@ -403,7 +401,8 @@ public final class Scatter implements QueryRunner {
   }
 
   private CompletableFuture<Answer> start(
- ScanPlan plan, QueryOptions options,
+      ScanPlan plan,
+      QueryOptions options,
       Supplier<ChosenSnapshot> latest,
       Function<ChosenSnapshot, ScanPlan> planner) {
     CompletableFuture<?> cancellation = options.cancellation();
@@ -416,7 +415,7 @@ public final class Scatter implements QueryRunner {
             cancellation::isDone,
             options.fastPaths());
     RunningQuery query = new RunningQuery(context, latest, planner, limits, options.readsThePast());
-    
+
     return options.readsThePast()
         ? query.start(plan, cancellation)
         : shared.get(plan, cancellation, () -> query.start(plan, cancellation));
@@ -485,7 +484,10 @@ public final class Scatter implements QueryRunner {
         Flow.of(query, select.shape),
         range,
         // When no row can match, any one store gives the empty answer its shape.
-        slots == 0 ? Slots.only(0) : slots, deadline, demand, age);
+        slots == 0 ? Slots.only(0) : slots,
+        deadline,
+        demand,
+        age);
   }
 
   private Prepared prepare(Select select, TableSchema schema) {

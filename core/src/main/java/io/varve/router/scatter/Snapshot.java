@@ -1,9 +1,9 @@
 package io.varve.router.scatter;
 
-import io.varve.router.freshness.OlderMarks;
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
 import io.varve.cluster.api.ScanReply;
+import io.varve.router.freshness.OlderMarks;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.util.HashMap;
@@ -25,9 +25,7 @@ record Snapshot(
   /** What every query needs to know of a table's cuts. See {@link TableView#lacksLiveRows}. */
   record LiveRows(long coverage, boolean lacking) {
     static LiveRows of(TableView table) {
-      return new LiveRows(
-          ScanReply.coverageOf(table.cuts()),
-          table.lacksLiveRows());
+      return new LiveRows(ScanReply.coverageOf(table.cuts()), table.lacksLiveRows());
     }
   }
 

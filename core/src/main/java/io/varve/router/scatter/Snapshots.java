@@ -1,11 +1,11 @@
 package io.varve.router.scatter;
 
-import io.varve.router.freshness.Served;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.Timeouts;
 import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.router.freshness.Served;
 import io.varve.router.scatter.Freshness.State;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Timeline;

@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.router.freshness.Age;
 import io.varve.query.exec.Limits;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Lexed;
@@ -10,6 +9,7 @@ import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
+import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.segment.column.RowBatch;

@@ -22,7 +22,10 @@ final class ContextKeys {
           "sqlOuterLimit",
           "sqlQueryId",
           "timeout",
-          "minCommit", "maxAgeMillis", "refuseMarked", "live",
+          "minCommit",
+          "maxAgeMillis",
+          "refuseMarked",
+          "live",
           "replace",
           "snapshot",
           "fastPaths");

@@ -199,9 +199,9 @@ final class JdbcMeta extends MetaImpl {
       result = ask(query, options.withTimeout(Duration.ofNanos(left)), sample);
     }
     if (context.refusesMarked(grant)) {
- result.requireUnmarked();
- }
- if (context.isOn(REFUSE_STALE) && result.stale()) {
+      result.requireUnmarked();
+    }
+    if (context.isOn(REFUSE_STALE) && result.stale()) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "The answer may lack recent commits. See /v1/status.");
     }

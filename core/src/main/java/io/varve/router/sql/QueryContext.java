@@ -1,7 +1,7 @@
 package io.varve.router.sql;
 
-import io.varve.http.Grant;
 import io.varve.base.VarveException;
+import io.varve.http.Grant;
 import io.varve.query.function.Times;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
@@ -58,9 +58,13 @@ record QueryContext(Map<String, ? extends @Nullable Object> values) {
     if (text("snapshot") != null && (text("replace") != null || minCommit() > 0)) {
       throw VarveException.badInput("A query on a snapshot takes neither minCommit nor replace");
     }
-    Duration maxAge = text("maxAgeMillis") == null ? null : Duration.ofMillis(Math.min(number("maxAgeMillis", 0), MAX_AGE_MILLIS));
+    Duration maxAge =
+        text("maxAgeMillis") == null
+            ? null
+            : Duration.ofMillis(Math.min(number("maxAgeMillis", 0), MAX_AGE_MILLIS));
     if (maxAge != null && (text("snapshot") != null || text("replace") != null)) {
-      throw VarveException.badInput("A query on a snapshot or a replace reads the past, so it takes no maxAgeMillis");
+      throw VarveException.badInput(
+          "A query on a snapshot or a replace reads the past, so it takes no maxAgeMillis");
     }
     return new QueryOptions(
             minCommit(),
@@ -70,7 +74,8 @@ record QueryContext(Map<String, ? extends @Nullable Object> values) {
                 timeout == 0 ? MAX_TIMEOUT_MILLIS : Math.min(timeout, MAX_TIMEOUT_MILLIS)),
             flag("fastPaths"),
             cancellation)
-        .withSnapshot(text("snapshot")).withMaxAge(maxAge);
+        .withSnapshot(text("snapshot"))
+        .withMaxAge(maxAge);
   }
 
   /** The caller's token decides, unless the query does. */

@@ -42,7 +42,8 @@ final class QueryEndpoint {
   private record Call(
       SqlQuery query,
       @Nullable Tenant tenant,
-      ResultWriter.Layout layout, boolean refusesMarked,
+      ResultWriter.Layout layout,
+      boolean refusesMarked,
       QueryLog.Caller caller,
       QueryMetrics.Sample sample) {}
 
@@ -88,7 +89,8 @@ final class QueryEndpoint {
         new Call(
             request.toQuery(System.currentTimeMillis()),
             http.tenant(),
-            request.layout(), context.refusesMarked(http.grant()),
+            request.layout(),
+            context.refusesMarked(http.grant()),
             new QueryLog.Caller(id, http.askedBy(), sample::reads),
             sample);
     return context.queryId() == null
@@ -125,12 +127,12 @@ final class QueryEndpoint {
 
   private HttpResponse respond(Call call, SqlResult result, QueryMemory memory) {
     if (call.refusesMarked()) {
- result.requireUnmarked();
- }
- Map<String, String> headers = new HashMap<>();
+      result.requireUnmarked();
+    }
+    Map<String, String> headers = new HashMap<>();
     headers.put("X-Varve-Commit", Long.toString(result.commit()));
     headers.put("X-Varve-Age", result.age().spelled());
- if (result.stale()) {
+    if (result.stale()) {
       headers.put("X-Varve-Stale", "true");
     }
     if (result.partial()) {

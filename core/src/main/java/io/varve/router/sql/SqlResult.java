@@ -1,9 +1,9 @@
 package io.varve.router.sql;
 
-import io.varve.base.VarveException;
 import io.varve.base.ErrorCode;
-import io.varve.router.freshness.Age;
+import io.varve.base.VarveException;
 import io.varve.query.plan.Select;
+import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
 import io.varve.schema.Column;
 import io.varve.segment.column.RowBatch;
@@ -28,7 +28,13 @@ record SqlResult(
     long fetched) {
 
   /** One that no store was asked for. */
-  SqlResult(List<Column> columns, List<Select> stages, RowBatch rows, long commit, boolean stale, Age age) {
+  SqlResult(
+      List<Column> columns,
+      List<Select> stages,
+      RowBatch rows,
+      long commit,
+      boolean stale,
+      Age age) {
     this(columns, stages, rows, commit, stale, false, age, 0, 0);
   }
 
@@ -47,7 +53,9 @@ record SqlResult(
     if (why != null) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
-          "The answer would be " + why + ". It is refused because of refuseMarked. See /v1/status.");
+          "The answer would be "
+              + why
+              + ". It is refused because of refuseMarked. See /v1/status.");
     }
   }
 

@@ -1,8 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.router.scatter.PinnedSnapshot;
-import java.util.Objects;
-import io.varve.router.freshness.Age;
 import io.varve.base.Clock;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
@@ -19,7 +16,9 @@ import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.relation.TimelineTables;
+import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
+import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.TableScan;
@@ -28,6 +27,7 @@ import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;

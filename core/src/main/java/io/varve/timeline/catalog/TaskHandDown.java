@@ -45,7 +45,9 @@ final class TaskHandDown {
     justCreated.add(task.id());
     return state.rules.since(Rules.V5)
         ? task.knowing(otherFieldsOf(table, task))
-            .withLagging(!state.rules.since(Rules.V6) && !level.getOrDefault(List.of(table, task.stream()), false))
+            .withLagging(
+                !state.rules.since(Rules.V6)
+                    && !level.getOrDefault(List.of(table, task.stream()), false))
         : task;
   }
 

@@ -159,7 +159,9 @@ final class TaskRules {
                       null,
                       true,
                       0,
-                      null, false, null)));
+                      null,
+                      false,
+                      null)));
     }
   }
 

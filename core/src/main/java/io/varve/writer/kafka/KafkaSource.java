@@ -228,13 +228,13 @@ public final class KafkaSource implements RecordSource {
     SortedMap<Integer, LogPosition> others = new TreeMap<>();
     all.forEach((partition, position) ->
         (topic.ranges().get(partition).known() ? from : others).put(partition, position));
-    if (reading != null
-        && !(reading.topic().isLike(topic) && reading.fetcher().standsAt(from))) {
+    if (reading != null && !(reading.topic().isLike(topic) && reading.fetcher().standsAt(from))) {
       disconnect();
     }
     if (reading == null) {
       reading =
-          new Reading(topic, new Fetcher(link(), topic, from, spans), new UnknownEnds(link(), others));
+          new Reading(
+              topic, new Fetcher(link(), topic, from, spans), new UnknownEnds(link(), others));
     }
     return reading;
   }

@@ -195,8 +195,9 @@ final class PartitionReader {
   }
 
   /**
-   * Gets a sighting of all the task's partitions that dates from after this call, and goes on trying
-   * while that is wanted. Every record that {@link #read} has given before lies below its ends.
+   * Gets a sighting of all the task's partitions that dates from after this call, and goes on
+   * trying while that is wanted. Every record that {@link #read} has given before lies below its
+   * ends.
    */
   void sight(BooleanSupplier wanted, Consumer<Sighting> then) {
     if (!wanted.getAsBoolean()) {
@@ -230,7 +231,9 @@ final class PartitionReader {
 
   /** The source takes one call at a time, and each begins where the last one's outcome has led. */
   private <T> void inTurn(
-      Supplier<CompletableFuture<T>> call, Consumer<T> onValue, Consumer<VarveException> onFailure) {
+      Supplier<CompletableFuture<T>> call,
+      Consumer<T> onValue,
+      Consumer<VarveException> onFailure) {
     calls.add(() ->
         channel.await(
             call.get(),

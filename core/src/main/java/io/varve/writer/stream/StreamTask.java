@@ -118,7 +118,6 @@ public final class StreamTask {
   private boolean paused;
   private boolean rejectsFull;
   private volatile boolean stalled;
-  
 
   /** The caller closes the source once the task has {@link #ended}. */
   public StreamTask(

@@ -6,8 +6,6 @@ import io.varve.base.VarveException;
 import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.LivePace;
-
-
 import io.varve.cluster.api.WriterApi.Sightings;
 import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.cluster.api.WriterApi.TaskSighting;
@@ -50,7 +48,8 @@ public final class TaskRunner implements AutoCloseable {
    */
   private static final Duration PAUSE_AFTER_BREAKDOWN = Duration.ofSeconds(1);
 
-  private record Running(long tableId, String table, Task task, StreamTask core, KafkaSource source, Loop loop) {}
+  private record Running(
+      long tableId, String table, Task task, StreamTask core, KafkaSource source, Loop loop) {}
 
   private final WriterEnv env;
   private final StreamKeys keys;

@@ -17,7 +17,8 @@ final class StreamProblemsTest {
     var spec = new StreamSpec("new", Map.of(), "json", 1, StreamSpec.StartAt.EARLIEST);
     var stream = new StreamView("s", spec, StreamView.State.RUNNING, "id", 1, null);
     var reader = new Task(1, "s", 7, List.of(0), false, null);
-    var standIn = new Task(2, "s", 0, List.of(), true, "It owes rows.", null, true, 0, null, false, null);
+    var standIn =
+        new Task(2, "s", 0, List.of(), true, "It owes rows.", null, true, 0, null, false, null);
     var table =
         new TableView(
             1,

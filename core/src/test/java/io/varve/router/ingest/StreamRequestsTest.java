@@ -25,7 +25,7 @@ class StreamRequestsTest {
           null);
 
   private static void put(String topic, @Nullable String format, @Nullable JsonNode startAt) {
-    new StreamRequests.Put(topic, null, format, 2, startAt, null, null).requireStated(CURRENT);
+    new StreamRequests.Put(topic, null, format, 2, startAt, null, null, null).requireStated(CURRENT);
   }
 
   @Test

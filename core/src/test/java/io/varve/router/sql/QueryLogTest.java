@@ -6,6 +6,7 @@ import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.router.freshness.Age;
 import io.varve.segment.column.RowBatch;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class QueryLogTest {
   private static final SqlQuery QUERY = new SqlQuery("SELECT 1", List.of(), "UTC", 0);
   private static final SqlResult RESULT =
-      new SqlResult(List.of(), List.of(), RowBatch.of(1, List.of()), 7, false);
+      new SqlResult(List.of(), List.of(), RowBatch.of(1, List.of()), 7, false, Age.UNKNOWN);
 
   private long nanos;
   private final QueryLog log =

@@ -3,7 +3,6 @@ package io.varve.router.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.router.freshness.Age;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -11,6 +10,7 @@ import io.varve.base.VirtualLoop;
 import io.varve.cluster.link.MemoryMetadata;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.router.scatter.QueryOptions;
@@ -131,12 +131,12 @@ final class SqlServiceTest implements QueryRunner {
   }
 
   @Override
- public Age age() {
- return Age.UNKNOWN;
- }
+  public Age age() {
+    return Age.UNKNOWN;
+  }
 
- @Override
- public boolean stale() {
+  @Override
+  public boolean stale() {
     return true;
   }
 
