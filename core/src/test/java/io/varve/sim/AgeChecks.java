@@ -58,13 +58,17 @@ record AgeChecks(
         && (Setbacks.areIn(cluster.world) || cluster.world.hasRemoteStorage());
   }
 
-  /** By the leader's own books, which routers do not see. */
+  /**
+   * By the leader's own books, which routers do not see. Records from before the first sighting
+   * could be of any age, so a query must have waited for them.
+   */
   private boolean lacksRecordsOlderThan(long millis) {
+    long before = (answer.age().known() ? arrivedAt : cluster.world.now()) - millis * World.MILLI;
     Map<Integer, Long> sealed =
         cluster.meta.imageAt(answer.commit()).progress(Table.NAME, Table.STREAM).committed();
     return IntStream.range(0, cluster.broker.partitions())
         .anyMatch(partition ->
-            cluster.broker.endAt(partition, arrivedAt - millis * World.MILLI)
+            cluster.broker.endAt(partition, before)
                 > sealed.getOrDefault(partition, 0L));
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import io.varve.base.Mappers;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamSpec.StartAt;
@@ -49,6 +50,16 @@ class StreamRequestsTest {
     assertThat(spec.followsRate()).isTrue();
     assertThat(StreamRequests.startOf(parse("'startAt': null"))).isEqualTo("earliest");
     assertThat(StreamRequests.startOf(parse("'startAt': 'LATEST'"))).isEqualTo("latest");
+  }
+
+  @Test
+  void lateAfterIsALengthOfTime() {
+    assertThat(parse("'lateAfter': 'PT1M30S'").lateAfter()).hasSeconds(90);
+    assertThat(parse("'lateAfter': null").lateAfter()).hasSeconds(5);
+    assertThat(parse("'lateAfter': 'PT5S'")).isEqualTo(parse("'lateAfter': null"));
+    for (String bad : List.of("'30'", "'PT0.5S'", "'-PT9S'", "'P2D'", "'P1M'")) {
+      assertThatThrownBy(() -> parse("'lateAfter': " + bad)).hasMessageContaining("such as PT30S");
+    }
   }
 
   @Test
