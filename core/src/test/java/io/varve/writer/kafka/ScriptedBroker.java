@@ -8,7 +8,10 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.Uuid;
@@ -21,6 +24,7 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -50,6 +54,25 @@ final class ScriptedBroker implements AutoCloseable {
 
   volatile Set<Integer> fenced = Set.of();
   volatile boolean withholdsEndOfPartition0;
+  volatile int partitions = 2;
+
+  /** Where an open transaction begins. */
+  volatile long openFrom = Long.MAX_VALUE;
+
+  /** The time of every record, so that changing it puts other records in their place. */
+  volatile long recordMillis;
+
+  /** The replica to which it sends readers, or a negative number. */
+  volatile int nearest = -1;
+
+  /** Whether it holds a fetch that finds nothing for as long as that asks. */
+  volatile boolean holds;
+
+  final AtomicInteger connections = new AtomicInteger();
+  final AtomicInteger fetches = new AtomicInteger();
+
+  /** Answers a request of this kind with a pause, during which it reads no other, as Kafka does. */
+  final Map<ApiKeys, Duration> throttles = new ConcurrentHashMap<>();
 
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final List<Socket> clients = new CopyOnWriteArrayList<>();
@@ -69,6 +92,7 @@ final class ScriptedBroker implements AutoCloseable {
   private void serve() {
     try (Socket client = listener.accept()) {
       clients.add(client);
+      connections.incrementAndGet();
       Thread.startVirtualThread(this::serve);
       var in = new DataInputStream(client.getInputStream());
       while (!hangsUp) {
@@ -82,21 +106,24 @@ final class ScriptedBroker implements AutoCloseable {
                     asked.apiKey(), asked.apiVersion(), new ByteBufferAccessor(bytes))
                 .request;
         var header = asked.toResponseHeader();
+        Duration pause = throttles.getOrDefault(asked.apiKey(), Duration.ZERO);
+        ApiMessage answer = answer(request.data(), (int) pause.toMillis());
         ByteBuffer reply =
-            RequestUtils.serialize(
-                header.data(), header.headerVersion(), answer(request.data()), asked.apiVersion());
+            RequestUtils.serialize(header.data(), header.headerVersion(), answer, asked.apiVersion());
         ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + reply.remaining());
         client.getOutputStream().write(frame.putInt(reply.remaining()).put(reply).array());
+        Thread.sleep(pause);
       }
-    } catch (IOException _) {
+    } catch (IOException | InterruptedException _) {
       // One side has hung up.
     }
   }
 
-  private ApiMessage answer(ApiMessage request) {
+  private ApiMessage answer(ApiMessage request, int pause) {
     return switch (request) {
-      case MetadataRequestData _ -> metadata();
-      case ListOffsetsRequestData asked -> offsets(asked);
+      case MetadataRequestData _ -> metadata().setThrottleTimeMs(pause);
+      case ListOffsetsRequestData asked -> offsets(asked).setThrottleTimeMs(pause);
+      case FetchRequestData _ when pause > 0 -> new FetchResponseData().setThrottleTimeMs(pause);
       case FetchRequestData asked -> records(asked);
       default ->
           new ApiVersionsResponseData()
@@ -104,7 +131,7 @@ final class ScriptedBroker implements AutoCloseable {
     };
   }
 
-  private ApiMessage metadata() {
+  private MetadataResponseData metadata() {
     var reply = new MetadataResponseData();
     for (ScriptedBroker each : cluster) {
       if (fenced.contains(cluster.indexOf(each))) {
@@ -122,7 +149,7 @@ final class ScriptedBroker implements AutoCloseable {
     var topic =
         new MetadataResponseData.MetadataResponseTopic().setName(TOPIC).setTopicId(TOPIC_ID);
     int toldEpoch = epoch; // Read first, since a test sets it last.
-    for (int partition = 0; partition < 2; partition++) {
+    for (int partition = 0; partition < partitions; partition++) {
       topic
           .partitions()
           .add(
@@ -137,8 +164,9 @@ final class ScriptedBroker implements AutoCloseable {
     return reply;
   }
 
-  private ApiMessage offsets(ListOffsetsRequestData request) {
+  private ListOffsetsResponseData offsets(ListOffsetsRequestData request) {
     var topic = new ListOffsetsResponseData.ListOffsetsTopicResponse().setName(TOPIC);
+    long last = request.isolationLevel() == 0 ? end : stableEnd();
     for (var asked : request.topics().getFirst().partitions()) {
       boolean latest = asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP;
       boolean withheld = latest && asked.partitionIndex() == 0 && withholdsEndOfPartition0;
@@ -150,13 +178,21 @@ final class ScriptedBroker implements AutoCloseable {
                   .setPartitionIndex(asked.partitionIndex())
                   .setErrorCode((withheld ? Errors.OFFSET_NOT_AVAILABLE : Errors.NONE).code())
                   .setLeaderEpoch(epoch)
-                  .setOffset(latest ? end : start));
+                  .setOffset(latest ? last : start));
     }
     return new ListOffsetsResponseData().setTopics(List.of(topic));
   }
 
+  private long stableEnd() {
+    return Math.min(end, openFrom);
+  }
+
   private ApiMessage records(FetchRequestData request) {
-    LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    fetches.incrementAndGet();
+    boolean nothing =
+        request.topics().getFirst().partitions().stream()
+            .allMatch(asked -> asked.fetchOffset() >= stableEnd());
+    LockSupport.parkNanos(Duration.ofMillis(holds && nothing ? request.maxWaitMs() : 20).toNanos());
     var topic = new FetchResponseData.FetchableTopicResponse().setTopicId(TOPIC_ID);
     for (var asked : request.topics().getFirst().partitions()) {
       topic
@@ -165,15 +201,16 @@ final class ScriptedBroker implements AutoCloseable {
               new FetchResponseData.PartitionData()
                   .setPartitionIndex(asked.partition())
                   .setHighWatermark(end)
-                  .setLastStableOffset(end)
+                  .setLastStableOffset(stableEnd())
+.setPreferredReadReplica(nearest)
                   .setRecords(
-                      asked.fetchOffset() < 0 || asked.fetchOffset() >= end
+                      asked.fetchOffset() < 0 || asked.fetchOffset() >= stableEnd()
                           ? MemoryRecords.EMPTY
                           : MemoryRecords.withRecords(
                               asked.fetchOffset(),
                               Compression.NONE,
                               -1,
-                              new SimpleRecord(0, new byte[1]))));
+                              new SimpleRecord(recordMillis, new byte[1]))));
     }
     return new FetchResponseData().setResponses(List.of(topic));
   }
@@ -181,6 +218,10 @@ final class ScriptedBroker implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+    dropConnections();
+  }
+
+  void dropConnections() throws IOException {
     for (Socket client : clients) {
       client.close();
     }
