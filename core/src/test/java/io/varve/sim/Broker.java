@@ -118,7 +118,7 @@ final class Broker {
   }
 
   private @Nullable Sighting sight(RecordSource.Topic known, Set<Integer> among, long sentAt) {
-    if (throttled || !known.isLike(topic())) {
+    if (throttled || known.ranges().size() != partitions()) {
       return null;
     }
     SortedMap<Integer, Long> ends = new TreeMap<>();
@@ -151,17 +151,7 @@ final class Broker {
 
     @Override
     public CompletableFuture<Fetch> fetch(Topic known, SortedMap<Integer, LogPosition> from) {
-      return ask(known, from, FETCH_MILLIS, most);
-    }
-
-    @Override
-    public CompletableFuture<Void> look(Topic known, SortedMap<Integer, LogPosition> from) {
-      return ask(known, from, 0, 0).thenAccept(_ -> {});
-    }
-
-    /** As in Kafka, the ends are told before the fetch is held. */
-    private CompletableFuture<Fetch> ask(
-        Topic known, SortedMap<Integer, LogPosition> from, int holdMillis, int records) {
+      // As in Kafka, the ends are told before the fetch is held.
       long sentAt = host.nanos();
       return network
           .call(
@@ -172,8 +162,8 @@ final class Broker {
               broker -> {
                 Sighting seen = sight(known, from.keySet(), sentAt);
                 return CompletableFuture.supplyAsync(
-                    () -> new Reply(read(known, from, records), seen),
-                    task -> broker.afterMillis(holdMillis, task));
+                    () -> new Reply(read(known, from, most), seen),
+                    task -> broker.afterMillis(FETCH_MILLIS, task));
               })
           .thenApply(reply -> {
             latest = reply.sighting() == null ? latest : reply.sighting();

@@ -3,7 +3,6 @@ package io.varve.writer.kafka;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.kafka.ReadMemory.Stage;
 import io.varve.writer.source.RecordSource;
-import io.varve.writer.source.RecordSource.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,9 +72,9 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
 
   private final Lookout lookout;
 
-  Fetcher(KafkaLink link, Topic topic, Map<Integer, LogPosition> from, ReadSpans spans) {
+  Fetcher(KafkaLink link, Lookout lookout, Map<Integer, LogPosition> from, ReadSpans spans) {
     this.link = link;
-    lookout = new Lookout(link, topic, cursors);
+    this.lookout = lookout;
     topicId = link.topicId();
     from.forEach((partition, position) ->
         cursors.add(new PartitionCursor(partition, position, link, buffers, this, spans)));
@@ -123,10 +122,6 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
     return cursors;
   }
 
-  Lookout lookout() {
-    return lookout;
-  }
-
   @Nullable String whyDamaged() {
     PartitionCursor first = null;
     for (PartitionCursor cursor : cursors) {
@@ -149,7 +144,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
   /** Asks for what is not asked for yet, and waits at most this long for any broker's answer. */
   void exchange(Pace pace, Duration wait) {
     open.forEach(this::dropIfDeposed);
-    lookout.ask(open::containsKey);
+    lookout.ask(cursors, open::containsKey);
     boolean allAsked = ask(pace);
     Duration longest = allAsked ? wait : KafkaLink.RETRY;
     for (Request request : open.values()) {

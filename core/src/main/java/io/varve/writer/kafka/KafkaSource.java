@@ -3,7 +3,6 @@ package io.varve.writer.kafka;
 import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
-import io.varve.cluster.api.Timeouts;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
@@ -42,12 +41,9 @@ public final class KafkaSource implements RecordSource {
 
   /**
    * After a read that found nothing, the broker answers with the first record, and seldom before.
-   * Sightings wait behind it, so no setting makes a hold longer.
+   * Sightings wait behind it, so no setting makes it longer.
    */
   private static final Duration QUIET_HOLD = Duration.ofSeconds(1);
-
-  /** A look may have to wait for a held fetch. */
-  private static final Duration LONGEST_LOOK = QUIET_HOLD.plus(Timeouts.PAUSE);
 
   /** Kafka 3.6 and 3.7 give up a read from tiered storage that outlasts the fetch's hold. */
   private static final Duration REMOTE_HOLD = Duration.ofSeconds(2);
@@ -65,9 +61,6 @@ public final class KafkaSource implements RecordSource {
 
   private static final String ALLOWED_URLS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
 
-  /** What lasts as long as one link does. */
-  private record Reading(Topic topic, Fetcher fetcher, UnknownEnds unknown) {}
-
   private final StreamSpec spec;
   private final Duration chunkPeriod;
   private final ExecutorService thread;
@@ -79,7 +72,8 @@ public final class KafkaSource implements RecordSource {
   private volatile @Nullable Long idleSinceNanos;
 
   private @Nullable KafkaLink link;
-  private @Nullable Reading reading;
+  private @Nullable Fetcher fetcher;
+  private @Nullable UnknownEnds unknown;
   private @Nullable String toldUnserved;
   private volatile @Nullable Sighting sighting;
   private volatile boolean struggling;
@@ -116,22 +110,17 @@ public final class KafkaSource implements RecordSource {
 
   @Override
   public CompletableFuture<Topic> describe() {
-    return afresh(() -> new TopicWatch(link()).describe(false));
+    return onThread(() -> new TopicWatch(link()).describe(false));
   }
 
   @Override
   public CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, LogPosition> from) {
-    return afresh(() -> read(topic, from));
+    return onThread(() -> read(topic, from));
   }
 
   @Override
   public @Nullable Sighting sighting() {
     return sighting;
-  }
-
-  @Override
-  public CompletableFuture<Void> look(Topic topic, SortedMap<Integer, LogPosition> from) {
-    return onThread(() -> renewSighting(topic, from)).thenAccept(_ -> {});
   }
 
   /**
@@ -188,19 +177,12 @@ public final class KafkaSource implements RecordSource {
         .whenComplete((_, _) -> source.close());
   }
 
-  /** For a call by which the task says that it holds no earlier records. */
-  private <T> CompletableFuture<T> afresh(Supplier<T> work) {
-    return onThread(() -> {
-      memory.forgetNeeds();
-      holdOnly(0);
-      return work.get();
-    });
-  }
-
   private <T> CompletableFuture<T> onThread(Supplier<T> work) {
     return CompletableFuture.supplyAsync(
         () -> {
           idleSinceNanos = null;
+          memory.forgetNeeds();
+          holdOnly(0);
           try {
             return work.get();
           } catch (RuntimeException | LinkageError failure) {
@@ -222,58 +204,22 @@ public final class KafkaSource implements RecordSource {
     return link;
   }
 
-  /** Goes on with the open connections if they stand at these positions. */
-  private Reading readingAt(Topic topic, SortedMap<Integer, LogPosition> all) {
+  private Fetch read(Topic topic, SortedMap<Integer, LogPosition> all) {
     SortedMap<Integer, LogPosition> from = new TreeMap<>();
     SortedMap<Integer, LogPosition> others = new TreeMap<>();
     all.forEach((partition, position) ->
         (topic.ranges().get(partition).known() ? from : others).put(partition, position));
-    if (reading != null
-        && !(reading.topic().isLike(topic) && reading.fetcher().standsAt(from))) {
+    if (fetcher != null && !fetcher.standsAt(from)) {
       disconnect();
     }
-    if (reading == null) {
-      reading =
-          new Reading(topic, new Fetcher(link(), topic, from, spans), new UnknownEnds(link(), others));
-    }
-    return reading;
-  }
-
-  /** Says whether it could. */
-  private boolean renewSighting(Topic topic, SortedMap<Integer, LogPosition> all) {
-    long since = System.nanoTime();
-    Fetcher open = readingAt(topic, all).fetcher();
-    open.lookout().renew();
-    while (System.nanoTime() - since < LONGEST_LOOK.toNanos()
-        && new TopicWatch(link()).matches(topic)) {
-      exchange(open, KafkaLink.RETRY);
-      if (sighting instanceof Sighting latest && latest.isSince(since)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void exchange(Fetcher open, Duration wait) {
-    open.exchange(pace(link(), open), wait);
-    noteSighting(open);
-  }
-
-  private void noteSighting(Fetcher open) {
-    if (open.lookout().latest() instanceof Sighting latest) {
-      sighting = latest;
-    }
-  }
-
-  private Fetch read(Topic topic, SortedMap<Integer, LogPosition> all) {
-    Reading current = readingAt(topic, all);
-    Fetcher fetcher = current.fetcher();
-    UnknownEnds unknown = current.unknown();
-    boolean whole = fetcher.cursors().size() == all.size();
     KafkaLink brokers = link();
     long deadline =
         System.nanoTime() + (quiet ? QUIET_HOLD : MAX_SILENCE.plus(chunkPeriod)).toNanos();
     while (new TopicWatch(brokers).matches(topic)) {
+      if (fetcher == null || unknown == null) {
+        fetcher = new Fetcher(brokers, new Lookout(brokers, topic, seen -> sighting = seen), from, spans);
+        unknown = new UnknownEnds(brokers, others);
+      }
       if (unknown.anyIsBack()) {
         break;
       }
@@ -291,10 +237,11 @@ public final class KafkaSource implements RecordSource {
       left = Math.min(left, brokers.refreshIfOlderThan(REFRESH_PERIOD).toNanos());
       brokers.doubtLeaders();
       // The extra moment lets a held fetch and this read end in one wake-up.
-      exchange(fetcher, unknown.patience(Duration.ofNanos(left).plus(KafkaLink.RETRY)));
+      fetcher.exchange(
+          pace(brokers, fetcher), unknown.patience(Duration.ofNanos(left).plus(KafkaLink.RETRY)));
       gather(fetcher);
-      struggling = fetcher.struggles() || !whole;
-      ends.hear(fetcher.cursors(), !quiet && whole);
+      struggling = fetcher.struggles() || !others.isEmpty();
+      ends.hear(fetcher.cursors(), !quiet && others.isEmpty());
     }
     disconnect();
     return new TopicChanged();
@@ -305,7 +252,6 @@ public final class KafkaSource implements RecordSource {
     if (open.cursors().stream().anyMatch(PartitionCursor::hasRecords)
         && memory.held(Stage.REPLY) < MIN_FETCH_BYTES) {
       open.gather(System.nanoTime() + GATHERING.toNanos());
-      noteSighting(open);
     }
   }
 
@@ -342,7 +288,7 @@ public final class KafkaSource implements RecordSource {
     if (!memory.isContended()
         && open.cursors().stream().anyMatch(cursor -> cursor.position().offset() < cursor.end())) {
       // On a backlog, the broker works on the next fetch while the task decodes this one.
-      exchange(open, Duration.ZERO);
+      open.exchange(pace(brokers, open), Duration.ZERO);
     }
     return records;
   }
@@ -438,9 +384,10 @@ public final class KafkaSource implements RecordSource {
 
   private void disconnect() {
     try (KafkaLink _ = link;
-        Fetcher _ = reading == null ? null : reading.fetcher()) {
+        Fetcher _ = fetcher) {
       link = null;
-      reading = null;
+      fetcher = null;
+      unknown = null;
       quiet = false;
     } finally {
       memory.keep(Stage.REPLY, 0);

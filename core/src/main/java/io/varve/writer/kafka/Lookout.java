@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
@@ -44,7 +45,7 @@ final class Lookout {
 
   private final KafkaLink link;
   private final Topic topic;
-  private final List<PartitionCursor> cursors;
+  private final Consumer<Sighting> onSighting;
   private final Map<Integer, Inquiry> inquiries = new HashMap<>();
   private final Map<Integer, Asked> asked = new HashMap<>();
   private final Map<Integer, Seen> seen = new HashMap<>();
@@ -55,22 +56,11 @@ final class Lookout {
 
   private @Nullable Long listingSentAtNanos;
   private @Nullable Long listedAtNanos;
-  private long wantedSinceNanos = System.nanoTime();
-  private @Nullable Sighting latest;
 
-  Lookout(KafkaLink link, Topic topic, List<PartitionCursor> cursors) {
+  Lookout(KafkaLink link, Topic topic, Consumer<Sighting> onSighting) {
     this.link = link;
     this.topic = topic;
-    this.cursors = cursors;
-  }
-
-  @Nullable Sighting latest() {
-    return latest;
-  }
-
-  /** Asks everything again, without waiting for its turn. */
-  void renew() {
-    wantedSinceNanos = System.nanoTime();
+    this.onSighting = onSighting;
   }
 
   /**
@@ -78,7 +68,7 @@ final class Lookout {
    *
    * @param busy whether a broker has a fetch, behind which a question would grow old
    */
-  void ask(IntPredicate busy) {
+  void ask(List<PartitionCursor> cursors, IntPredicate busy) {
     Map<Node, List<PartitionCursor>> byLeader = new HashMap<>();
     for (PartitionCursor cursor : cursors) {
       Node leader = isDue(cursor) ? link.leaderOf(cursor.partition()).leader.orElse(null) : null;
@@ -99,12 +89,11 @@ final class Lookout {
   private boolean isDue(PartitionCursor cursor) {
     Asked last = asked.get(cursor.partition());
     return last == null
-        || last.atNanos() - wantedSinceNanos < 0
         || (isOld(last.atNanos()) && cursor.fetches() > last.fetches());
   }
 
-  private boolean isOld(long nanos) {
-    return nanos - wantedSinceNanos < 0 || System.nanoTime() - nanos >= EVERY.toNanos();
+  private static boolean isOld(long nanos) {
+    return System.nanoTime() - nanos >= EVERY.toNanos();
   }
 
   private void inquire(Node leader, List<PartitionCursor> led) {
@@ -141,14 +130,14 @@ final class Lookout {
   boolean hear() {
     boolean news =
         inquiries.values().removeIf(this::takeEnds) | listings.removeIf(this::takeListing);
-    if (news && listedAtNanos != null && seen.size() == cursors.size()) {
+    if (news && listedAtNanos != null && !seen.isEmpty()) {
       long oldest = listedAtNanos;
       SortedMap<Integer, Long> ends = new TreeMap<>();
       for (var each : seen.entrySet()) {
         ends.put(each.getKey(), each.getValue().end());
         oldest += Math.min(0, each.getValue().atNanos() - oldest);
       }
-      latest = new Sighting(topic.id(), topic.ranges().size(), ends, oldest);
+      onSighting.accept(new Sighting(topic.id(), topic.ranges().size(), ends, oldest));
     }
     return news;
   }

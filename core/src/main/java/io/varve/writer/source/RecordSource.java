@@ -40,11 +40,6 @@ public interface RecordSource extends AutoCloseable {
       this(id, ranges, Map.of());
     }
 
-    /** Whether it is the same topic, with the same partitions. */
-    public boolean isLike(Topic other) {
-      return id.equals(other.id) && ranges.size() == other.ranges.size();
-    }
-
     /** How far a partition can be read. Negative if that is not known. */
     public long readableEnd(int partition) {
       return openFrom.getOrDefault(partition, ranges.get(partition).latest());
@@ -169,14 +164,6 @@ public interface RecordSource extends AutoCloseable {
   /** The latest, which reading renews at least once a second. Any thread may call it. */
   default @Nullable Sighting sighting() {
     return null;
-  }
-
-  /**
-   * Tries for a moment to renew the {@link #sighting}, and takes no records. If that can't be done,
-   * the next fetch tells why.
-   */
-  default CompletableFuture<Void> look(Topic topic, SortedMap<Integer, LogPosition> from) {
-    return CompletableFuture.completedFuture(null);
   }
 
   /**

@@ -14,10 +14,6 @@ import java.util.SortedMap;
  */
 public record Sighting(
     String topicId, int partitions, SortedMap<Integer, Long> ends, long atNanos) {
-  public boolean isSince(long nanos) {
-    return atNanos - nanos >= 0;
-  }
-
   /** As a router is told of it now. */
   public TaskSighting told(long tableId, Task task, long nowNanos) {
     return new TaskSighting(

@@ -66,11 +66,6 @@ public final class SourceWithSchemas implements RecordSource {
   }
 
   @Override
-  public CompletableFuture<Void> look(Topic topic, SortedMap<Integer, LogPosition> from) {
-    return source.look(topic, from);
-  }
-
-  @Override
   public void holdOnly(long bytes) {
     source.holdOnly(bytes);
   }

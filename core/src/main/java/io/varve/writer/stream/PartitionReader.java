@@ -17,11 +17,8 @@ import io.varve.writer.source.RecordSource.Stranger;
 import io.varve.writer.source.RecordSource.Topic;
 import io.varve.writer.source.RecordSource.TopicChanged;
 import io.varve.writer.source.RecordSource.Unserved;
-import io.varve.writer.source.Sighting;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +26,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 
 /**
  * Gets a task its next records, through whatever happens to the source. It waits out failures, and
@@ -41,7 +35,6 @@ import java.util.function.Supplier;
  */
 final class PartitionReader {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
-  private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
   private static final String SOURCE = "reading";
 
   private final TaskChannel channel;
@@ -61,9 +54,6 @@ final class PartitionReader {
 
   /** Those among them that have met such trouble. */
   private final Set<Integer> parked = new HashSet<>();
-
-  /** The call that the source is working on, and those that wait for it. */
-  private final Deque<Runnable> calls = new ArrayDeque<>();
 
   private ShownMarks shown = new ShownMarks(Map.of());
   private Topic topic = new Topic("", List.of());
@@ -85,8 +75,8 @@ final class PartitionReader {
    * it knows, and fences the task if that matters.
    */
   void announceTopic(Runnable then) {
-    inTurn(
-        source::describe,
+    channel.await(
+        source.describe(),
         found ->
             channel.submit(
                 new Command.StartTask(channel.task(), found.id(), found.ranges()),
@@ -182,71 +172,12 @@ final class PartitionReader {
   }
 
   void read(Consumer<Records> then) {
-    inTurn(
-        () -> source.fetch(topic, readable()),
-        fetch -> onFetch(fetch, then),
-        failure -> retry(failure, () -> read(then)));
-  }
-
-  private SortedMap<Integer, LogPosition> readable() {
     SortedMap<Integer, LogPosition> from = new TreeMap<>(next);
     from.keySet().removeAll(parked);
-    return from;
-  }
-
-  /**
-   * Gets a sighting of all the task's partitions that dates from after this call, and goes on trying
-   * while that is wanted. Every record that {@link #read} has given before lies below its ends.
-   */
-  void sight(BooleanSupplier wanted, Consumer<Sighting> then) {
-    if (!wanted.getAsBoolean()) {
-      return;
-    }
-    Runnable again = () -> channel.schedule(LOOK_AGAIN, () -> sight(wanted, then));
-    if (next.isEmpty() || !stopped.isEmpty()) {
-      again.run();
-      return;
-    }
-    long since = channel.nanos();
-    inTurn(
-        () -> source.look(topic, readable()),
-        _ -> {
-          if (source.sighting() instanceof Sighting seen && seen.isSince(since) && covers(seen)) {
-            then.accept(seen);
-          } else {
-            again.run();
-          }
-        },
-        _ -> again.run());
-  }
-
-  private boolean covers(Sighting seen) {
-    return stopped.isEmpty()
-        && next.entrySet().stream()
-            .allMatch(each ->
-                seen.ends().get(each.getKey()) instanceof Long end
-                    && end >= each.getValue().offset());
-  }
-
-  /** The source takes one call at a time, and each begins where the last one's outcome has led. */
-  private <T> void inTurn(
-      Supplier<CompletableFuture<T>> call, Consumer<T> onValue, Consumer<VarveException> onFailure) {
-    calls.add(() ->
-        channel.await(
-            call.get(),
-            value -> endCall(() -> onValue.accept(value)),
-            failure -> endCall(() -> onFailure.accept(failure))));
-    if (calls.size() == 1) {
-      calls.getFirst().run();
-    }
-  }
-
-  private void endCall(Runnable outcome) {
-    outcome.run();
-    calls.removeFirst();
-    if (!calls.isEmpty()) {
-      calls.getFirst().run();
-    }
+    channel.await(
+        source.fetch(topic, from),
+        fetch -> onFetch(fetch, then),
+        failure -> retry(failure, () -> read(then)));
   }
 
   private void onFetch(Fetch fetch, Consumer<Records> then) {

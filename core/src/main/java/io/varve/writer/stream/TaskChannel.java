@@ -59,10 +59,6 @@ final class TaskChannel {
     return task;
   }
 
-  long nanos() {
-    return loop.nanos();
-  }
-
   CompletableFuture<Void> ended() {
     return ended;
   }

@@ -97,21 +97,8 @@ class LookoutTest {
     leader.recordMillis = 7;
     long since = System.nanoTime();
 
-    reader.source.look(reader.topic, reader.next).join();
     reader.readUntil(RecordSource.Diverged.class::isInstance);
     assertThat(isSightedSince(since)).isFalse();
-  }
-
-  @Test
-  void aLookTakesNoRecordsAndLosesNone() {
-    leader.end = 3;
-    long since = System.nanoTime();
-
-    reader.source.look(reader.topic, reader.next).join();
-    assertThat(isSightedSince(since)).isTrue();
-    assertThat(reader.source.sighting().ends()).isEqualTo(Map.of(0, 3L, 1, 3L));
-    reader.readUntil(fetch ->
-        fetch instanceof RecordSource.Records first && first.records().getFirst().offset() == 0);
   }
 
   private Sighting readUntilSighted() {
@@ -121,6 +108,6 @@ class LookoutTest {
   }
 
   private boolean isSightedSince(long nanos) {
-    return reader.source.sighting() instanceof Sighting seen && seen.isSince(nanos);
+    return reader.source.sighting() instanceof Sighting seen && seen.atNanos() - nanos >= 0;
   }
 }

@@ -6,7 +6,6 @@ import io.varve.base.Loop;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource;
-import io.varve.writer.source.Sighting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +16,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A topic in memory, which answers each fetch after a chunk period. */
 final class FakeTopic implements RecordSource {
@@ -41,7 +39,6 @@ final class FakeTopic implements RecordSource {
 
   private final Map<Integer, Long> starts = new TreeMap<>();
   private int incarnation;
-  private @Nullable Sighting sighting;
 
   FakeTopic(Loop loop, int partitions) {
     this.loop = loop;
@@ -90,28 +87,8 @@ final class FakeTopic implements RecordSource {
   @Override
   public CompletableFuture<Fetch> fetch(Topic known, SortedMap<Integer, LogPosition> from) {
     CompletableFuture<Fetch> fetch = new CompletableFuture<>();
-    sight(known, from);
     loop.schedule(Duration.ofMillis(100), () -> fetch.complete(read(known, from)));
     return fetch;
-  }
-
-  @Override
-  public @Nullable Sighting sighting() {
-    return sighting;
-  }
-
-  @Override
-  public CompletableFuture<Void> look(Topic known, SortedMap<Integer, LogPosition> from) {
-    sight(known, from);
-    return CompletableFuture.completedFuture(null);
-  }
-
-  private void sight(Topic known, SortedMap<Integer, LogPosition> from) {
-    if (known.isLike(topic())) {
-      SortedMap<Integer, Long> ends = new TreeMap<>();
-      from.keySet().forEach(partition -> ends.put(partition, range(partition).latest()));
-      sighting = new Sighting(known.id(), logs.size(), ends, loop.nanos());
-    }
   }
 
   private Fetch read(Topic known, SortedMap<Integer, LogPosition> from) {
