@@ -217,7 +217,8 @@ public final class KafkaSource implements RecordSource {
         System.nanoTime() + (quiet ? QUIET_HOLD : MAX_SILENCE.plus(chunkPeriod)).toNanos();
     while (new TopicWatch(brokers).matches(topic)) {
       if (fetcher == null || unknown == null) {
-        fetcher = new Fetcher(brokers, new Lookout(brokers, topic, seen -> sighting = seen), from, spans);
+        fetcher =
+            new Fetcher(brokers, new Lookout(brokers, topic, seen -> sighting = seen), from, spans);
         unknown = new UnknownEnds(brokers, others);
       }
       if (unknown.anyIsBack()) {

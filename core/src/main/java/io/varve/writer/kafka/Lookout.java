@@ -88,8 +88,7 @@ final class Lookout {
   /** Fetches come first, or a quota on requests could leave room for none. */
   private boolean isDue(PartitionCursor cursor) {
     Asked last = asked.get(cursor.partition());
-    return last == null
-        || (isOld(last.atNanos()) && cursor.fetches() > last.fetches());
+    return last == null || (isOld(last.atNanos()) && cursor.fetches() > last.fetches());
   }
 
   private static boolean isOld(long nanos) {

@@ -252,11 +252,13 @@ record TopicWatch(KafkaLink link) {
           .add(
               new ListOffsetsPartition()
                   .setPartitionIndex(partition)
-                  .setCurrentLeaderEpoch(link.leaderOf(partition).epoch.orElse(LogPosition.NO_EPOCH))
+                  .setCurrentLeaderEpoch(
+                      link.leaderOf(partition).epoch.orElse(LogPosition.NO_EPOCH))
                   .setTimestamp(which));
     }
     return link.sendAside(
-        leader, ListOffsetsRequest.Builder.forConsumer(false, level).setTargetTimes(List.of(topic)));
+        leader,
+        ListOffsetsRequest.Builder.forConsumer(false, level).setTargetTimes(List.of(topic)));
   }
 
   static void addOffsets(ListOffsetsResponse response, Map<Integer, LogPosition> found) {

@@ -49,7 +49,8 @@ public final class TaskRunner implements AutoCloseable {
    */
   private static final Duration PAUSE_AFTER_BREAKDOWN = Duration.ofSeconds(1);
 
-  private record Running(long tableId, String table, Task task, StreamTask core, KafkaSource source, Loop loop) {}
+  private record Running(
+      long tableId, String table, Task task, StreamTask core, KafkaSource source, Loop loop) {}
 
   private final WriterEnv env;
   private final StreamKeys keys;

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
@@ -109,7 +109,8 @@ final class ScriptedBroker implements AutoCloseable {
         Duration pause = throttles.getOrDefault(asked.apiKey(), Duration.ZERO);
         ApiMessage answer = answer(request.data(), (int) pause.toMillis());
         ByteBuffer reply =
-            RequestUtils.serialize(header.data(), header.headerVersion(), answer, asked.apiVersion());
+            RequestUtils.serialize(
+                header.data(), header.headerVersion(), answer, asked.apiVersion());
         ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + reply.remaining());
         client.getOutputStream().write(frame.putInt(reply.remaining()).put(reply).array());
         Thread.sleep(pause);
@@ -202,7 +203,7 @@ final class ScriptedBroker implements AutoCloseable {
                   .setPartitionIndex(asked.partition())
                   .setHighWatermark(end)
                   .setLastStableOffset(stableEnd())
-.setPreferredReadReplica(nearest)
+                  .setPreferredReadReplica(nearest)
                   .setRecords(
                       asked.fetchOffset() < 0 || asked.fetchOffset() >= stableEnd()
                           ? MemoryRecords.EMPTY
