@@ -92,7 +92,8 @@ final class WriterMember extends Member {
   private WriterApi.Sightings sightings() {
     List<WriterApi.TaskSighting> all = new ArrayList<>();
     for (Reader each : readers.values()) {
-      if (each.source().sighting() instanceof Sighting latest) {
+      Sighting latest = each.source().sighting();
+      if (latest != null) {
         all.add(latest.told(each.tableId(), each.task(), host.nanos()));
       }
     }

@@ -154,7 +154,8 @@ final class Lookout {
         .positions()
         .forEach((partition, position) -> {
           // A log that ends before what was read is not the one that was checked.
-          if (ends.get(partition) instanceof LogPosition end && end.offset() >= position) {
+          LogPosition end = ends.get(partition);
+          if (end != null && end.offset() >= position) {
             seen.put(partition, new Seen(question.sentAtNanos(), end.offset()));
           }
         });

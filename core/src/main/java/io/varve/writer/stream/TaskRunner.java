@@ -205,7 +205,8 @@ public final class TaskRunner implements AutoCloseable {
   public Sightings sightings() {
     List<TaskSighting> all = new ArrayList<>();
     for (Running each : running.values()) {
-      if (each.source().sighting() instanceof Sighting latest) {
+      Sighting latest = each.source().sighting();
+      if (latest != null) {
         all.add(latest.told(each.tableId(), each.task(), each.loop().nanos()));
       }
     }

@@ -108,6 +108,7 @@ class LookoutTest {
   }
 
   private boolean isSightedSince(long nanos) {
-    return reader.source.sighting() instanceof Sighting seen && seen.atNanos() - nanos >= 0;
+    Sighting seen = reader.source.sighting();
+    return seen != null && seen.atNanos() - nanos >= 0;
   }
 }
