@@ -127,8 +127,8 @@ final class Lookout {
 
   /** Takes the answers that have come, and says whether there were any. */
   boolean hear() {
-    boolean news =
-        inquiries.values().removeIf(this::takeEnds) | listings.removeIf(this::takeListing);
+    boolean news = inquiries.values().removeIf(this::takeEnds);
+    news |= listings.removeIf(this::takeListing);
     if (news && listedAtNanos != null && !seen.isEmpty()) {
       long oldest = listedAtNanos;
       SortedMap<Integer, Long> ends = new TreeMap<>();
