@@ -47,9 +47,9 @@ final class StringFunctions {
         text("RIGHT", StringFunctions::right, STRING, LONG),
         text("LPAD", in -> pad(in, true), STRING, LONG, STRING).requiring(2),
         text("RPAD", in -> pad(in, false), STRING, LONG, STRING).requiring(2),
-        text("BTRIM", in -> trim(in, true, true), STRING, STRING).requiring(1).acceptingNulls(),
-        text("LTRIM", in -> trim(in, true, false), STRING, STRING).requiring(1).acceptingNulls(),
-        text("RTRIM", in -> trim(in, false, true), STRING, STRING).requiring(1).acceptingNulls(),
+        text("BTRIM", in -> trim(in, true, true), STRING, STRING).requiring(1),
+        text("LTRIM", in -> trim(in, true, false), STRING, STRING).requiring(1),
+        text("RTRIM", in -> trim(in, false, true), STRING, STRING).requiring(1),
         text("REPLACE", StringFunctions::replace, STRING, STRING, STRING),
         text("REPEAT", StringFunctions::repeat, STRING, LONG),
         text("DECODE_BASE64_UTF8", StringFunctions::decodeBase64, STRING),
@@ -161,13 +161,9 @@ final class StringFunctions {
     return left ? padding + text : text + padding;
   }
 
-  /** Null for the characters trims nothing. */
-  private static @Nullable String trim(Arguments in, boolean leading, boolean trailing) {
-    if (in.isNull(0)) {
-      return null;
-    }
+  private static String trim(Arguments in, boolean leading, boolean trailing) {
     String text = in.getString(0);
-    String unwanted = in.count() == 1 ? " " : in.isNull(1) ? "" : in.getString(1);
+    String unwanted = in.count() == 1 ? " " : in.getString(1);
     int start = 0;
     int end = text.length();
     int trimmed = 0;

@@ -250,9 +250,6 @@ record FunctionBinder(ExprBinder exprs) {
           case LEADING -> "LTRIM";
           case TRAILING -> "RTRIM";
         };
-    Expr characters = exprs.bind(operands.get(1));
-    return Exprs.isNull(characters)
-        ? Exprs.nullOf(ColumnType.STRING)
-        : call(function, List.of(exprs.bind(operands.get(2)), characters));
+    return call(function, exprs.bindAll(List.of(operands.get(2), operands.get(1))));
   }
 }

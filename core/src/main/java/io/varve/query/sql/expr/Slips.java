@@ -34,10 +34,12 @@ public record Slips(Coercion coercion) {
     if (value.type() == ColumnType.BOOLEAN && isChecked(value)) {
       throw SqlErrors.invalid("A BOOLEAN is no time, and cannot be compared with one");
     }
-    if (isUnlikely(value, 1)) {
-      throw SqlErrors.invalid(
-          "The number %s is no likely time in epoch milliseconds: put a date in quotes, as in '2026-11-01', or write MILLIS_TO_TIMESTAMP(%1$s)"
-              .formatted(shown(value)));
+    for (Expr number : Outcomes.of(value)) {
+      if (isUnlikely(number, 1)) {
+        throw SqlErrors.invalid(
+            "The number %s is no likely time in epoch milliseconds: put a date in quotes, as in '2026-11-01', or write MILLIS_TO_TIMESTAMP(%1$s)"
+                .formatted(shown(number)));
+      }
     }
   }
 
@@ -46,9 +48,14 @@ public record Slips(Coercion coercion) {
     if (EpochCount.isPlain(number)) {
       checkForDate(value);
     }
-    if (coercion.use() != Coercion.Use.WRITE || !Exprs.isConstant(value)) {
-      return;
+    if (coercion.use() == Coercion.Use.WRITE) {
+      Outcomes.of(value).stream()
+          .filter(Exprs::isConstant)
+          .forEach(constant -> checkUnit(number, constant));
     }
+  }
+
+  private void checkUnit(Expr number, Expr value) {
     Expr given =
         Labels.isText(value) ? new Expr.Cast(Labels.bare(value), ColumnType.DOUBLE) : value;
     OptionalDouble unit = new EpochCount(coercion).unitMillisOf(number);
@@ -98,11 +105,18 @@ public record Slips(Coercion coercion) {
   /** Also for one that is parsed as a time: 2026-11-01 is 2014, and 11/01/2026 is 0. */
   public void checkForDate(Expr value) {
     if (coercion.use() != Coercion.Use.STORED_DEFINITION
-        && value instanceof Expr.Arithmetic numbers
-        && readsAsDate(numbers)) {
+        && Outcomes.of(value).stream().anyMatch(this::isMadeOfDate)) {
       throw SqlErrors.invalid(
           "A date needs quotes, as in '2026-11-01': without them it is arithmetic on its numbers");
     }
+  }
+
+  /** Whether a constant has a date in it, and nothing of a time's size. */
+  private boolean isMadeOfDate(Expr value) {
+    return Exprs.isConstant(value)
+        && Exprs.contains(value, part -> part instanceof Expr.Arithmetic sum && readsAsDate(sum))
+        && isGivenNumber(value)
+        && hasSize(value, 0, MOST_OF_A_DATE);
   }
 
   private boolean readsAsDate(Expr.Arithmetic numbers) {
@@ -115,8 +129,7 @@ public record Slips(Coercion coercion) {
       case Expr.Param first -> isMonthBeside(first, last) || isMonthBeside(last, first);
       case Expr.Arithmetic start ->
           start.op() == op
-              && start.children().stream().allMatch(Expr.Param.class::isInstance)
-              && hasSize(numbers, 0, MOST_OF_A_DATE);
+              && start.children().stream().allMatch(Expr.Param.class::isInstance);
       default -> false;
     };
   }
