@@ -71,8 +71,8 @@ class NullArgumentsTest {
     return Stream.concat(
         FORMS.stream(),
         Functions.names().stream()
-            .filter(
-                name -> !name.startsWith("$") && !SKIPPING.contains(name) && !REBOUND.contains(name))
+            .filter(name ->
+                !name.startsWith("$") && !SKIPPING.contains(name) && !REBOUND.contains(name))
             .sorted()
             .flatMap(name -> Functions.overloads(name).stream())
             .flatMap(NullArgumentsTest::callsOf));

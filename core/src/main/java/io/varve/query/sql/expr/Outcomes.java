@@ -5,7 +5,9 @@ import io.varve.schema.ColumnType;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A choice among numbers takes the type that its place needs, and so does each of those numbers. */
+/**
+ * A choice among numbers takes the type that its place needs, and so does each of those numbers.
+ */
 final class Outcomes {
   private Outcomes() {}
 

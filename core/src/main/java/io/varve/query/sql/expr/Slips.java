@@ -128,8 +128,7 @@ public record Slips(Coercion coercion) {
     return switch (numbers.left()) {
       case Expr.Param first -> isMonthBeside(first, last) || isMonthBeside(last, first);
       case Expr.Arithmetic start ->
-          start.op() == op
-              && start.children().stream().allMatch(Expr.Param.class::isInstance);
+          start.op() == op && start.children().stream().allMatch(Expr.Param.class::isInstance);
       default -> false;
     };
   }
