@@ -68,8 +68,7 @@ record AgeChecks(
         cluster.meta.imageAt(answer.commit()).progress(Table.NAME, Table.STREAM).committed();
     return IntStream.range(0, cluster.broker.partitions())
         .anyMatch(partition ->
-            cluster.broker.endAt(partition, before)
-                > sealed.getOrDefault(partition, 0L));
+            cluster.broker.endAt(partition, before) > sealed.getOrDefault(partition, 0L));
   }
 
   private void checkTruth(long watermark) {

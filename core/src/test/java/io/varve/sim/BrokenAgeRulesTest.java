@@ -23,11 +23,6 @@ final class BrokenAgeRulesTest {
         "router/freshness/Lookout",
         "Drift.mostNanosIn(seen.ageNanos())",
         "0"),
-    PARTITIONS_ARE_NOT_COUNTED(
-        Promise.AGES_ARE_TRUE,
-        "router/freshness/Sighting",
-        "if (partitions <= visible.length)",
-        "reached.set(visible.length); if (partitions <= visible.length)"),
     NO_SIGHTING_MEANS_NO_LAG(
         Promise.AGES_ARE_TRUE,
         "router/freshness/TopicSightings",

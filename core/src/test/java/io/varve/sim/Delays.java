@@ -72,8 +72,10 @@ record Delays(Cluster cluster, Faults faults) {
 
   /** The last that the topic gets may be a record that gives no row. */
   private void fallQuiet() {
-    cluster.broker.leaveGap(cluster.world.between(0, cluster.broker.partitions() - 1));
-    cluster.quietUntilNanos = cluster.world.now() + length() * World.MILLI;
+    int partition = cluster.world.between(0, cluster.broker.partitions() - 1);
+    cluster.world.afterMillis(
+        cluster.world.between(0, 3_000), () -> cluster.broker.leaveGap(partition));
+    cluster.quietUntilNanos = cluster.world.now() + 2L * length() * World.MILLI;
     cluster.world.count("quiet spells");
   }
 

@@ -64,10 +64,6 @@ final class TaskChannel {
     return task;
   }
 
-  long nanos() {
-    return loop.nanos();
-  }
-
   CompletableFuture<Void> ended() {
     return ended;
   }

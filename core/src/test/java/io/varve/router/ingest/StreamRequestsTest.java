@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import io.varve.base.Mappers;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamSpec.StartAt;
 import io.varve.timeline.StreamView;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -26,7 +26,8 @@ class StreamRequestsTest {
           null);
 
   private static void put(String topic, @Nullable String format, @Nullable JsonNode startAt) {
-    new StreamRequests.Put(topic, null, format, 2, startAt, null, null, null).requireStated(CURRENT);
+    new StreamRequests.Put(topic, null, format, 2, startAt, null, null, null)
+        .requireStated(CURRENT);
   }
 
   @Test
