@@ -1,5 +1,6 @@
 package io.varve.writer;
 
+import java.util.List;
 import io.micrometer.core.instrument.Gauge;
 import io.varve.base.Budget;
 import io.varve.base.Pools;
@@ -131,7 +132,8 @@ public final class WriterNode implements RoleNode {
     node.rpcServer().serve(WriterApi.PROBE, topics::probe);
     node.rpcServer()
         .serve(WriterApi.SIGHTINGS, _ -> CompletableFuture.completedFuture(tasks.sightings()));
-    node.rpcServer().serve(WriterApi.ENDS, topics::ends);
+    node.rpcServer().serve(WriterApi.LAGS, _ -> CompletableFuture.completedFuture(new WriterApi.Lags(List.of())));
+ node.rpcServer().serve(WriterApi.ENDS, topics::ends);
     meta.stepAsideIfCutOff(() -> tasks.strugglingStream().map(topics::topicOf));
     meta.session().subscribe(tasks::onSession);
     meta.feed().subscribe(tasks::onTimeline);

@@ -59,6 +59,14 @@ public final class WriterApi {
           Codec.of((task, out) -> out.writeLong(task), ByteBuf::readLong),
           Codec.of(TaskProgress::write, TaskProgress::read));
 
+  /** A router of 0.5.0 may ask as it starts. The timeline tells it all, so no table is named. */
+  @Since(5)
+  public static final Method<Empty, Lags> LAGS =
+      new Method<>("writer.lags", Empty.CODEC, Codec.of(Lags.class));
+
+  @Since(5)
+  public record Lags(List<String> tables) {}
+
   /** Gives the latest sighting of each of the writer's tasks that has one, without waiting. */
   @Since(6)
   public static final Method<Empty, Sightings> SIGHTINGS =

@@ -3,6 +3,9 @@ package io.varve.cluster.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import io.varve.http.Grant;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.varve.http.JsonBody;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,5 +34,14 @@ final class TokenFileTest {
     assertThatThrownBy(() -> JsonBody.parse(file, TokenFile.class).toTokens())
         .hasMessageContaining(reason)
         .hasMessageNotContaining(TOKEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'access': 'read'", "'tables': {}"})
+  void anEntryMayRefuseMarkedAnswers(String rights) {
+    String json = "{'named': [{'name': 'a', 'tokens': ['%s'], %s, 'refuseMarked': true}]}";
+    byte[] file = json.formatted(TOKEN, rights).replace('\'', '"').getBytes(UTF_8);
+
+    assertThat(JsonBody.parse(file, TokenFile.class).toTokens().anyGrant("a", Grant::refusesMarked)).isTrue();
   }
 }
