@@ -28,6 +28,7 @@
     <build.folder>target</build.folder>
     <skip.core>false</skip.core>
     <skip.bench>false</skip.bench>
+    <test.jvm/>
     <surefire.runOrder>alphabetical</surefire.runOrder>
   </properties>
 
@@ -117,7 +118,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <properties>

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.base.Version;
 import io.varve.transport.Protocols;
 import io.varve.transport.Transport;
 import io.varve.transport.ZoneMeter;
@@ -18,14 +19,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class MixedProtocolsTest {
   private static final Duration LONG = Duration.ofMinutes(1);
+  private static final int OLD = Version.OLDEST_PROTOCOL;
+  private static final int NEW = Version.PROTOCOL;
 
   /** Each writer signs the text, and only its own reader can read it. */
   private static final Codec<String> SIGNED =
-      Codec.<String>of((text, out) -> Wire.writeString(out, text + "4"), Wire::readString)
+      Codec.<String>of((text, out) -> Wire.writeString(out, text + "o"), Wire::readString)
           .changedIn(
-              5,
+              NEW,
               Codec.of(
-                  (text, out) -> Wire.writeString(out.writeInt(-1), text + "5"),
+                  (text, out) -> Wire.writeString(out.writeInt(-1), text + "n"),
                   in -> Wire.readString(in.skipBytes(Integer.BYTES))));
 
   private static final Method<String, String> ECHO = new Method<>("echo", SIGNED, SIGNED);
@@ -42,12 +45,12 @@ final class MixedProtocolsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4,4,44", "4,5,44", "5,4,44", "5,5,55"})
+  @CsvSource({"0,0,oo", "0,1,oo", "1,0,oo", "1,1,nn"})
   void twoNodesUseTheNewestVersionThatBothSpeak(int caller, int server, String signatures) {
-    String address = serve(new Protocols(4, server));
-    Rpc rpc = client(new Protocols(4, caller));
+    String address = serve(new Protocols(OLD, OLD + server));
+    Rpc rpc = client(new Protocols(OLD, OLD + caller));
 
-    assertThat(rpc.call(address, ECHO, "", LONG).join()).as("before the greeting").isEqualTo("44");
+    assertThat(rpc.call(address, ECHO, "", LONG).join()).as("before the greeting").isEqualTo("oo");
     assertThat(rpc.call(address, ECHO, "", LONG).join()).isEqualTo(signatures);
   }
 
@@ -56,29 +59,30 @@ final class MixedProtocolsTest {
     var grown = Method.of("note", GrownNote.class, GrownNote.class);
 
     var reply =
-        client(new Protocols(4, 5))
-            .call(serve(new Protocols(4, 4)), grown, new GrownNote("a", "b", 7), LONG);
+        client(new Protocols(OLD, NEW))
+            .call(serve(new Protocols(OLD, OLD)), grown, new GrownNote("a", "b", 7), LONG);
 
     assertThat(reply.join()).isEqualTo(new GrownNote("a", null, 0));
   }
 
   @Test
   void finalizingCutsOffAnOldNodeThatWasConnected() {
-    var upgraded = new Protocols(4, 5);
-    var old = new Protocols(4, 4);
+    var upgraded = new Protocols(OLD, NEW);
+    var old = new Protocols(OLD, OLD);
     String address = serve(upgraded);
     Rpc rpc = client(old);
-    Rpc unaware = client(new Protocols(4, 5));
+    Rpc unaware = client(new Protocols(OLD, NEW));
     rpc.call(address, ECHO, "", LONG).join();
 
-    upgraded.raiseTo(5);
+    upgraded.raiseTo(NEW);
 
     assertThatThrownBy(rpc.call(address, ECHO, "", LONG)::join)
         .hasMessageContaining("Cannot reach");
     assertThatThrownBy(rpc.call(address, ECHO, "", LONG)::join)
-        .hasMessageContaining("it speaks protocols 5 to 5, and this node 4 to 4");
+        .hasMessageContaining(
+            "it speaks protocols %d to %d, and this node %d to %d", NEW, NEW, OLD, OLD);
     assertThat(old.metLater()).isTrue();
-    assertThat(unaware.call(address, ECHO, "", LONG).join()).isEqualTo("44");
+    assertThat(unaware.call(address, ECHO, "", LONG).join()).isEqualTo("oo");
   }
 
   private String serve(Protocols protocols) {

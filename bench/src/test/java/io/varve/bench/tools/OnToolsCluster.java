@@ -62,6 +62,7 @@ abstract class OnToolsCluster {
             "--dir=cluster",
             "--meta=1",
             "--writers=1",
+            "--set=warmUpMillis=0",
             "--set=lake.locations=" + dir.resolve("lake").toUri(),
             "--port=" + Processes.freePorts(24))
         .succeeded();
