@@ -18,3 +18,19 @@ has no literals or parameters, because a log file outlives a final erasure. `sys
 
 `EXPLAIN` works out on the router why a projection was passed over, by asking the stores' own rewriter. Stores report nothing new, so
 if a projection would do but was not read, the reason given is the likely one and not an observed one.
+
+## Costs are counted, and not read from the rings (N2140)
+
+The runbook summed `sys.queries` to find the costliest client. At 1,500 queries a second the ring holds 1.4 s, so a sum "over five minutes" named whoever had asked last.
+
+| Option | Verdict |
+| --- | --- |
+| A longer ring | Five minutes at 40,000 a second are 12 million entries. Not built. |
+| Rows in `sys.queries` that stand for many queries | `SUM` is then right, and `COUNT(*)` still wrong. Not built. |
+| Mark the answer partial | A mark is a header, and this one would be set on nearly every listing. Not built. |
+| Counters in a table of their own, and a refusal where the rings could undercount | Chosen. |
+
+The log keeps, for each tenant, the start of the latest query that it has lost. The scan's own analysis of time filters says whether a query reaches that far back.
+
+Keeping the first shapes of a period would let a flood of one-off statements hide the costly one. So the cheaper half is folded into a row without a shape whenever there are 2,000,
+and 100 stay when the period ends. Totals by tenant and table stay exact. Shapes are not labels of metrics, since clients choose them.

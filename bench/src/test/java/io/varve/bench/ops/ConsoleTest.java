@@ -408,6 +408,16 @@ class ConsoleTest {
     run("SELECT * FROM (SELECT name, n, COUNT(*), SUM(n) AS total FROM keyed GROUP BY 1, 2)");
     browser.await("#chart .bar", "a, 7\ntotal: 21");
 
+    String ids =
+        LongStream.range(100_030, 100_070)
+            .mapToObj(id -> row(START, "id", id))
+            .collect(joining("\n"));
+    admin.putTable("wide_labels", TABLE);
+    admin.append("wide_labels", ids);
+    run("SELECT n, COUNT(*) AS c FROM wide_labels GROUP BY 1");
+    browser.await("#chart .bar", "100061\nc: 1");
+    assertThat(browser.texts("#chart .bar text")).hasSize(40).contains("100061");
+
     run("SELECT __time, n FROM keyed");
     browser.await("#chart", "Several rows have the same time");
     assertThat(browser.texts("#chart polyline")).isEmpty();
@@ -624,6 +634,10 @@ class ConsoleTest {
 
     show("timeline/heir");
     browser.await("#history tr", "undone by job " + undo.path("job"));
+    assertThat(browser.texts("#history tr"))
+        .filteredOn(event -> event.contains("undone by"))
+        .as("a drop's time is not its undo's")
+        .allMatch(event -> event.startsWith("unknown"));
     assertThat(browser.texts("#history tr"))
         .filteredOn(event -> event.contains("dry run"))
         .as("dry runs, without job %s", foreign)

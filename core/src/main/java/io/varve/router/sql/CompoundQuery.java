@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -31,6 +32,7 @@ final class CompoundQuery implements PlanRunner {
   private final TenantCores.Share cores;
   private final Limits limits;
   private final Function<Source, RowBatch> systemTables;
+  private final Consumer<PlannedQuery> onRead;
 
   /** Each system table is read once, so that all parts see the same rows. */
   private final Map<Source, RowBatch> systemRows = new HashMap<>();
@@ -43,7 +45,9 @@ final class CompoundQuery implements PlanRunner {
       LookupCache lookups,
       TenantCores.Share cores,
       Limits limits,
-      Function<Source, RowBatch> systemTables) {
+      Function<Source, RowBatch> systemTables,
+      Consumer<PlannedQuery> onRead) {
+    this.onRead = onRead;
     this.systemTables = systemTables;
     this.snapshot = snapshot;
     this.lookups = lookups;
@@ -79,15 +83,21 @@ final class CompoundQuery implements PlanRunner {
     if (!(plan.source() instanceof Source.Table(String name))) {
       return CompletableFuture.completedFuture(
           plan.source() instanceof Source.SystemTable
-              ? LocalStages.run(
-                  plan, 0, systemRows.computeIfAbsent(plan.source(), systemTables), limits)
+              ? readSystemTable(plan)
               : LocalStages.runAll(plan, limits));
     }
+    onRead.accept(plan);
     TableView table = snapshot.timeline().requireTable(name);
     boolean settled = lookup && table.streams().isEmpty();
     return settled && limits.fastPaths()
         ? lookups.get(table, plan, () -> scan(table, plan, false))
         : scan(table, plan, !settled);
+  }
+
+  private RowBatch readSystemTable(PlannedQuery plan) {
+    RowBatch rows = systemRows.computeIfAbsent(plan.source(), systemTables);
+    onRead.accept(plan);
+    return LocalStages.run(plan, 0, rows, limits);
   }
 
   private CompletableFuture<RowBatch> scan(TableView table, PlannedQuery plan, boolean live) {

@@ -3,11 +3,14 @@ package io.varve.router.sql;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Lookup;
 import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatch;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Finds the columns of a result that tell its groups apart. */
 final class GroupingKeys {
@@ -63,17 +66,35 @@ final class GroupingKeys {
   private static Map<Integer, Source> sourcesOf(List<Expr> exprs, Map<Integer, Source> input) {
     Map<Integer, Source> sources = new HashMap<>();
     for (int index = 0; index < exprs.size(); index++) {
-      BitSet read = Exprs.columnsOf(exprs.get(index));
+      Expr expr = withoutEcho(exprs.get(index));
+      BitSet read = Exprs.columnsOf(expr);
       List<Source> parts =
           read.stream().boxed().filter(input::containsKey).map(input::get).toList();
       if (!parts.isEmpty() && parts.size() == read.cardinality()) {
         BitSet keys = new BitSet();
         parts.forEach(part -> keys.or(part.keys()));
-        boolean plain = exprs.get(index) instanceof Expr.ColumnRef && parts.getFirst().plain();
+        boolean plain = expr instanceof Expr.ColumnRef && parts.getFirst().plain();
         sources.put(index, new Source(keys, plain));
       }
     }
     return sources;
+  }
+
+  /** A join looks up its right side's key by the left's, and that gives the same value back. */
+  private static Expr withoutEcho(Expr expr) {
+    if (!Lookup.isCall(expr)) {
+      return expr;
+    }
+    RowBatch rows = Lookup.tableOf(expr).rows();
+    List<Expr> keys = Lookup.keysOf(expr);
+    return IntStream.range(0, rows.width() > keys.size() ? keys.size() : 0)
+        .filter(key ->
+            IntStream.range(0, rows.rows())
+                .allMatch(row ->
+                    Lookup.literal(rows, key, row).equals(Lookup.literal(rows, keys.size(), row))))
+        .mapToObj(keys::get)
+        .findFirst()
+        .orElse(expr);
   }
 
   private static BitSet plainIn(Map<Integer, Source> columns) {

@@ -7,12 +7,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * {@code sys.queries}: the one system table that comes from the router, and not from a snapshot.
- */
+/** {@code sys.queries}, one of the {@link RouterTables}. */
 final class QueriesTable {
-  private static final double NANOS_IN_MILLI = 1e6;
-
   /** An entry as it was at one moment. The rows that stores read may include other tenants'. */
   record Row(QueryLog.Entry query, @Nullable Outcome outcome, long nanos, boolean showsRowsRead) {
     @Nullable Object answer(Function<Outcome, Object> figure) {
@@ -25,7 +21,7 @@ final class QueriesTable {
           .showingTenants((row, tenant) -> row.query.tenant.equals(tenant.name()))
           .text("query_id", row -> row.query.caller.queryId())
           .with("started", ColumnType.TIMESTAMP, row -> row.query.startMillis)
-          .with("duration_ms", ColumnType.DOUBLE, row -> (double) row.nanos / NANOS_IN_MILLI)
+          .with("duration_ms", ColumnType.DOUBLE, row -> RouterTables.millis(row.nanos))
           .text(
               "status",
               row ->

@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Texts;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
@@ -24,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One router's running and recent queries, for {@code sys.queries}. Thread-safe, and takes no lock
- * for a query that is quick and succeeds.
+ * One router's running and recent queries, for {@code sys.queries}, and the {@link QueryCosts} of
+ * all. Thread-safe.
  *
  * <p>Every query enters a ring, which a busy router goes round in seconds. One that is running, was
  * slow or failed when its place is taken moves to a second ring, and so is kept for much longer.
@@ -74,12 +76,37 @@ final class QueryLog {
     /** Null after an erasure, and then its error is not shown either. */
     volatile @Nullable String sql;
 
+    private volatile QueryCosts.@Nullable Shape shape;
+
+    /** Those that it has scanned, in order and with commas between. */
+    private volatile String tables = "";
+
     private Entry(Caller caller, String tenant, String sql, Clock clock) {
       this.caller = caller;
       this.tenant = tenant;
       this.sql = Texts.abbreviate(sql, MAX_SQL_CHARS);
       this.startMillis = clock.wallMillis();
       this.startNanos = clock.nanos();
+    }
+
+    private void forget() {
+      sql = null;
+      shape = null;
+    }
+
+    Lexed shaped(Lexed query) {
+      shape = QueryCosts.Shape.of(query);
+      return query;
+    }
+
+    synchronized void reads(String table) {
+      tables =
+          tables.isEmpty()
+              ? table
+              : Stream.concat(Stream.of(tables.split(",")), Stream.of(table))
+                  .distinct()
+                  .sorted()
+                  .collect(Collectors.joining(","));
     }
   }
 
@@ -101,6 +128,12 @@ final class QueryLog {
     }
   }
 
+  final QueryCosts costs;
+  private final CostMeters meters;
+
+  /** By tenant, the time from which none of its queries has left the rings. */
+  private final Map<String, AtomicLong> completeFrom = new ConcurrentHashMap<>();
+
   private final Clock clock;
   private final long slowNanos;
   private final Ring recent = new Ring(RECENT);
@@ -108,7 +141,9 @@ final class QueryLog {
   private final AtomicLong lastLineNanos;
   private List<Job> jobs = List.of();
 
-  QueryLog(Clock clock, Duration slow) {
+  QueryLog(Clock clock, Duration slow, MeterRegistry registry) {
+    this.costs = new QueryCosts(clock);
+    this.meters = new CostMeters(registry);
     this.clock = clock;
     this.slowNanos = slow.toNanos();
     this.lastLineNanos = new AtomicLong(clock.nanos() - NANOS_BETWEEN_LINES);
@@ -117,10 +152,23 @@ final class QueryLog {
   Entry start(Caller caller, String tenant, SqlQuery query) {
     Entry entry = new Entry(caller, tenant, query.sql(), clock);
     Entry oldest = recent.add(entry);
-    if (oldest != null && isNotable(oldest.outcome)) {
-      notable.add(oldest);
+    Entry lost = oldest != null && isNotable(oldest.outcome) ? notable.add(oldest) : oldest;
+    if (lost != null) {
+      AtomicLong from = completeFrom.computeIfAbsent(lost.tenant, _ -> new AtomicLong());
+      if (from.get() <= lost.startMillis) {
+        from.accumulateAndGet(lost.startMillis + 1, Math::max);
+      }
     }
     return entry;
+  }
+
+  /** Each query that a tenant may see, and that started at this time or later, is still here. */
+  long completeFrom(String tenant) {
+    return completeFrom.entrySet().stream()
+        .filter(each -> tenant.isEmpty() || each.getKey().equals(tenant))
+        .mapToLong(each -> each.getValue().get())
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   /** Refusals come by the thousand, and would push out the queries that caused them. */
@@ -162,7 +210,8 @@ final class QueryLog {
   void onTimeline(Timeline timeline) {
     if (timeline.jobs() != jobs) {
       if (!erasuresIn(jobs).containsAll(erasuresIn(timeline.jobs()))) {
-        visibleTo("").forEach(entry -> entry.sql = null);
+        visibleTo("").forEach(Entry::forget);
+        costs.forgetShapes();
       }
       jobs = timeline.jobs();
     }
@@ -190,6 +239,14 @@ final class QueryLog {
 
   /** A log outlives an erasure, so it gets none of a query's values. */
   private void end(Entry entry, SqlQuery query, Outcome outcome) {
+    // One whose answer could not be sent ends a second time.
+    if (entry.outcome == null) {
+      boolean parsed = outcome.failure != ErrorCode.SQL_SYNTAX;
+      var key = new QueryCosts.Key(entry.tenant, entry.tables, parsed ? entry.shape : null);
+      var cost = QueryCosts.Cost.of(outcome);
+      costs.add(key, cost);
+      meters.add(key, cost);
+    }
     entry.outcome = outcome;
     if (outcome.nanos >= slowNanos && outcome.failure != ErrorCode.SQL_SYNTAX && mayWriteLine()) {
       LOG.warn(

@@ -47,7 +47,8 @@ public final class SqlRoutes {
     QueryLog log =
         new QueryLog(
             Clock.SYSTEM,
-            Duration.ofMillis(node.config().setting("query.slowMillis", SLOW_MILLIS)));
+            Duration.ofMillis(node.config().setting("query.slowMillis", SLOW_MILLIS)),
+            node.metrics());
     feed.subscribe(log::onTimeline);
     SqlService service = new SqlService(runner, cores, memory, log);
     service.warmUp();

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +67,7 @@ final class SqlService {
     QueryLog.Entry entry = log.start(caller, options.tenant(), query);
     QueryMemory account = memory.open();
     return CompletableFuture.completedFuture(options.chargedTo(account))
-        .thenCompose(charged -> execute(Lexed.of(query, tenant), charged, caller.onTable()))
+        .thenCompose(charged -> execute(entry.shaped(Lexed.of(query, tenant)), charged, entry))
         .thenCompose(result -> {
           log.answered(entry, query, result);
           return use.apply(result, account);
@@ -82,8 +81,8 @@ final class SqlService {
   }
 
   private CompletableFuture<SqlResult> execute(
-      Lexed query, QueryOptions options, Consumer<String> onTable) {
-    Execution first = Execution.of(query, options, onTable);
+      Lexed query, QueryOptions options, QueryLog.Entry entry) {
+    Execution first = Execution.of(query, options, entry);
     return CompletableFuture.completedFuture(first)
         .thenCompose(this::execute)
         .exceptionallyCompose(failure ->
@@ -190,9 +189,9 @@ final class SqlService {
   }
 
   private SqlResult runLocally(Execution execution, PlannedQuery plan, Timeline timeline) {
-    RowBatch rows =
-        LocalStages.run(
-            plan, 0, systemRows(plan.source(), timeline, execution), execution.limits());
+    RowBatch input = systemRows(plan.source(), timeline, execution);
+    RouterTables.requireComplete(plan, true, log, execution.options.tenant());
+    RowBatch rows = LocalStages.run(plan, 0, input, execution.limits());
     SqlResult result =
         new SqlResult(plan.columns(), plan.stages(), rows, timeline.commit(), runner.stale());
     return plan.explain()
@@ -212,7 +211,8 @@ final class SqlService {
                   lookups,
                   share,
                   execution.limits(),
-                  table -> systemRows(table, snapshot.timeline(), execution));
+                  table -> systemRows(table, snapshot.timeline(), execution),
+                  part -> reading(part, execution));
           return CompletableFuture.completedFuture(execution.query)
               .thenApplyAsync(lexed -> query.answer(planner, lexed, execution.startNanos), share)
               .whenComplete((_, _) -> snapshot.close());
@@ -221,9 +221,16 @@ final class SqlService {
   }
 
   private RowBatch systemRows(Source table, Timeline timeline, Execution execution) {
-    return table.equals(QueriesTable.TABLE.name())
-        ? QueriesTable.rows(log, execution.options.tenant())
-        : SystemTables.rows(table, timeline, execution.query.tenant());
+    RowBatch own = RouterTables.rows(table, log, execution.options.tenant());
+    return own != null ? own : SystemTables.rows(table, timeline, execution.query.tenant());
+  }
+
+  /** Hears of each part of a compound query. */
+  private void reading(PlannedQuery part, Execution execution) {
+    RouterTables.requireComplete(part, false, log, execution.options.tenant());
+    if (execution.entry != null && part.source() instanceof Source.Table(String name)) {
+      execution.entry.reads(name);
+    }
   }
 
   static Schemas schemasOf(Timeline timeline, @Nullable Tenant tenant) {
@@ -243,17 +250,16 @@ final class SqlService {
       QueryOptions options,
       long startNanos,
       long deadlineNanos,
-      Consumer<String> onTable) {
+      QueryLog.@Nullable Entry entry) {
     static Execution of(Lexed query, QueryOptions options) {
-      return of(query, options, _ -> {});
+      return of(query, options, null);
     }
 
-    static Execution of(Lexed query, QueryOptions options, Consumer<String> onTable) {
+    static Execution of(Lexed query, QueryOptions options, QueryLog.@Nullable Entry entry) {
       long now = System.nanoTime();
       Execution plain =
-          new Execution(query, options, now, now + options.timeout().toNanos(), onTable);
-      return new Execution(
-          query.within(plain.limits()), options, now, plain.deadlineNanos, onTable);
+          new Execution(query, options, now, now + options.timeout().toNanos(), entry);
+      return new Execution(query.within(plain.limits()), options, now, plain.deadlineNanos, entry);
     }
 
     Duration left() {
@@ -262,11 +268,11 @@ final class SqlService {
 
     /** With a timeout of what is left. */
     Execution afterWaiting() {
-      return new Execution(query, options.withTimeout(left()), startNanos, deadlineNanos, onTable);
+      return new Execution(query, options.withTimeout(left()), startNanos, deadlineNanos, entry);
     }
 
     Execution widened() {
-      return new Execution(query.widened(), options, startNanos, deadlineNanos, onTable);
+      return new Execution(query.widened(), options, startNanos, deadlineNanos, entry);
     }
 
     Limits limits() {
@@ -295,7 +301,11 @@ final class SqlService {
     }
 
     CompletableFuture<SqlResult> run() {
-      execution.onTable.accept(((Source.Table) plan.source()).name());
+      if (execution.entry != null) {
+        String table = ((Source.Table) plan.source()).name();
+        execution.entry.reads(table);
+        execution.entry.caller.onTable().accept(table);
+      }
       CompletableFuture<Answer> answer = runner.run(execution.options, this::scanAt);
       return plan.stages().size() == 1 && !plan.explain()
           ? answer.thenApply(this::finish)

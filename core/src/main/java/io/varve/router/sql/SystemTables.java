@@ -34,7 +34,15 @@ final class SystemTables {
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX").withZone(ZoneOffset.UTC);
 
   private static final Map<Source, SystemTable<?>> TABLES =
-      Stream.of(schemata(), tables(), columns(), segments(), servers(), tasks(), QueriesTable.TABLE)
+      Stream.of(
+              schemata(),
+              tables(),
+              columns(),
+              segments(),
+              servers(),
+              tasks(),
+              RouterTables.QUERIES,
+              RouterTables.COSTS)
           .collect(
               toMap(SystemTable::name, table -> table, (first, _) -> first, LinkedHashMap::new));
 

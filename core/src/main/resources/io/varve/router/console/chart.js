@@ -5,10 +5,12 @@ import { iso, PALETTE, short, sum } from "./format.js";
 import { grainOf } from "./grain.js";
 import { timeAxis } from "./overview.js";
 
-const [LEFT, TOP, BASE] = [56, 12, 230];
+const [LEFT, TOP, BASE, BELOW] = [56, 12, 230, 22];
 const MAX_POINTS = 20_000;
 const MAX_DOTS = 600;
 const MAX_BARS = 40;
+const MAX_LABEL = 24;
+const LETTER = 7.5;
 const SCIENTIFIC = new Intl.NumberFormat("en", { notation: "scientific", maximumSignificantDigits: 2 });
 const NUMERIC = ["BIGINT", "DOUBLE", "DECIMAL"];
 
@@ -99,6 +101,12 @@ function lines(rows, time, names, measure, width) {
   };
 }
 
+/** A label that is cut shows it, and any whole number fits. */
+function shortened(text) {
+  const letters = [...text];
+  return letters.length > MAX_LABEL ? `${letters.slice(0, MAX_LABEL - 1).join("")}…` : text;
+}
+
 function bars(rows, names, measure, width) {
   const shown = rows.slice(0, MAX_BARS);
   const { y, marks } = valueAxis(
@@ -106,6 +114,13 @@ function bars(rows, names, measure, width) {
     width,
   );
   const slot = Math.min(120, (width - LEFT) / shown.length);
+  const labels = shown.map((row) => shortened(names(row)));
+  const longest = LETTER * Math.max(...labels.map((text) => text.length));
+  const upright = longest > slot;
+  const under = (x, text) =>
+    upright
+      ? svg("text", { transform: `translate(${x + 4} ${BASE + 6}) rotate(-90)`, class: "end" }, text)
+      : label(x, BASE + 16, text, "middle");
   const drawn = shown.map((row, index) => {
     const value = row[measure.index];
     const middle = LEFT + (index + 0.5) * slot;
@@ -122,10 +137,14 @@ function bars(rows, names, measure, width) {
       isPlottable(value)
         ? svg("rect", { ...box, rx: 2, fill: PALETTE[0] })
         : label(middle, y(0) - 4, String(value), "middle"),
-      label(middle, BASE + 16, names(row).slice(0, Math.floor(slot / 7.5)), "middle"),
+      under(middle, labels[index]),
     );
   });
-  return { shapes: [marks, drawn], omitted: rows.length > shown.length && `the first ${MAX_BARS} rows` };
+  return {
+    shapes: [marks, drawn],
+    below: upright ? longest + 12 : BELOW,
+    omitted: rows.length > shown.length && `the first ${MAX_BARS} rows`,
+  };
 }
 
 function key(name, index) {
@@ -151,10 +170,11 @@ export function drawChart({ columns, rows }, measure, width) {
   const {
     shapes,
     keys = [],
+    below = BELOW,
     omitted,
   } = time ? lines(rows, time, names, measure, width) : bars(rows, names, measure, width);
   return [
-    svg("svg", { width, height: BASE + 22, role: "img", "aria-label": `A chart of ${measure.name}` }, shapes),
+    svg("svg", { width, height: BASE + below, role: "img", "aria-label": `A chart of ${measure.name}` }, shapes),
     html("div", { class: "legend" }, keys.map(key), omitted && `Only ${omitted} are drawn.`),
   ];
 }

@@ -24,7 +24,7 @@ const KINDS = {
 const MARKED = ["undoable", "undo", "dry"];
 
 const COLUMNS = [
-  ["When (UTC)", ({ at }) => when(at)],
+  ["When (UTC)", ({ at }) => when(at) || "unknown"],
   ["", ({ kind }) => pill(...KINDS[kind])],
   ["What", ({ what }) => what, "prose"],
   ["Interval", (event) => (event.interval ? interval(event.interval) : (event.tables?.join(", ") ?? "all tables"))],
@@ -43,7 +43,7 @@ const named = (job) => `${job.type}, job ${job.id}`;
 
 const undoneBy = (undo) => Number(undo.statement.split(" ")[1]);
 
-const ofJob = (job, kind, what) => ({ ...job, kind, job, at: job.submittedAt, what });
+const ofJob = (job, kind, what) => ({ ...job, kind, job, at: job.submittedAt, place: job.id, what });
 
 function ofChange(change, jobs) {
   const job = jobs.find(({ id }) => id === change.job);
@@ -54,7 +54,7 @@ function ofChange(change, jobs) {
   return { ...change, kind: "undoable", job, what };
 }
 
-/** An undo, and what it took back. If no job made that, the undo's own figures are those of the change, reversed. */
+/** An undo, and what it took back. If no job made that, its time is gone, and its figures are the undo's, reversed. */
 function ofUndo(undo, jobs) {
   const commit = undoneBy(undo);
   const what = `${named(undo)}, of commit ${commit}`;
@@ -63,7 +63,7 @@ function ofUndo(undo, jobs) {
   const job = jobs.find((each) => each.commit === commit && !each.dryRun);
   const undone = job
     ? { ...job, interval: undo.interval }
-    : { ...undo, commit, before: undo.after, after: undo.before };
+    : { ...undo, id: commit, submittedAt: null, commit, before: undo.after, after: undo.before };
   return [
     ofJob(undo, "undo", what),
     ofJob(undone, "undone", `${job ? named(job) : `the change of commit ${commit}`}: undone by job ${undo.id}`),
@@ -107,7 +107,7 @@ async function historyOf(table, created) {
     ...snapshots
       .filter(({ commit, tables }) => isOwn(commit) && (!tables || tables.includes(table)))
       .map((snapshot) => ({ ...snapshot, kind: "snapshot", what: snapshot.name })),
-  ].sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
+  ].sort((a, b) => (b.place ?? b.commit) - (a.place ?? a.commit));
   const notes = [
     all.length === 0 && "Nothing can be undone, and there is no dry run or snapshot.",
     all.length > MAX_SHOWN && `The latest ${MAX_SHOWN} of ${count(all.length, "event")}.`,

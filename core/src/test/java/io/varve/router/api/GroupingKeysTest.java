@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
 import io.varve.http.RawClient.Reply;
-import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,6 +18,8 @@ final class GroupingKeysTest extends ApiSetting {
       textBlock =
           """
           [0]    | SELECT a.h, a.c, b.total FROM (SELECT __time h, COUNT(*) c FROM ~ GROUP BY 1) a JOIN (SELECT __time h, SUM(n) total FROM ~ GROUP BY 1) b ON a.h = b.h ORDER BY 1
+          [0]    | SELECT b.n, a.c, b.total FROM (SELECT n, COUNT(*) c FROM ~ GROUP BY 1) a LEFT JOIN (SELECT n, MAX(n) + 1 total FROM ~ GROUP BY 1) b ON a.n = b.n
+          [0, 1] | SELECT b.h, b.n, a.c, b.total FROM (SELECT __time h, n, COUNT(*) c FROM ~ GROUP BY 1, 2) a JOIN (SELECT __time h, n, MAX(n) + 1 total FROM ~ GROUP BY 1, 2) b ON a.h = b.h AND a.n = b.n
           [0]    | SELECT __time, COUNT(*), SUM(n), (SELECT COUNT(*) FROM ~) FROM ~ GROUP BY 1 ORDER BY 1
           [0]    | SELECT DISTINCT __time, COUNT(*), SUM(n) FROM ~ GROUP BY 1 ORDER BY 1
           [0, 1] | SELECT __time, n, COUNT(*) FROM ~ GROUP BY 1, 2
@@ -47,7 +48,6 @@ final class GroupingKeysTest extends ApiSetting {
   }
 
   @Test
-  @KnownBug(id = "N1941", failsWith = "\\[0, 2\\]")
   void aTotalIsNoKeyThoughTheTimeIsTheRightSides() throws IOException {
     theKeysAreTheColumnsThatTellGroupsApart(
         "[0]",

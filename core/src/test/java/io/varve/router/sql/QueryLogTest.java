@@ -1,10 +1,13 @@
 package io.varve.router.sql;
 
+import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.segment.column.RowBatch;
 import java.time.Duration;
@@ -16,6 +19,7 @@ class QueryLogTest {
   private static final SqlResult RESULT =
       new SqlResult(List.of(), List.of(), RowBatch.of(1, List.of()), 7, false);
 
+  private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
   private long nanos;
   private final QueryLog log =
       new QueryLog(
@@ -27,10 +31,11 @@ class QueryLogTest {
 
             @Override
             public long wallMillis() {
-              return 0;
+              return nanos / 1_000_000;
             }
           },
-          Duration.ofSeconds(1));
+          Duration.ofSeconds(1),
+          metrics);
 
   @Test
   void keepsRunningSlowAndFailedQueriesThroughAFlood() {
@@ -55,6 +60,57 @@ class QueryLogTest {
     start("operator", "");
     assertThat(ids("a")).containsExactly("a1");
     assertThat(ids("")).hasSize(3);
+  }
+
+  @Test
+  void aFloodOfShapesHidesNeitherAQueryNorTheCostliestShape() {
+    int flood = 5 * QueryCosts.OPEN_SHAPES;
+    for (int i = 0; i < flood; i++) {
+      run("a", "SELECT c" + i + " FROM t", 1000);
+      if (i > flood / 2 && i % 10 == 0) {
+        run("b", "SELECT " + i + " FROM t", 500);
+      }
+    }
+    nanos += Duration.ofMillis(QueryCosts.PERIOD_MILLIS).toNanos();
+
+    assertThat(log.costs.visibleTo("")).hasSizeLessThanOrEqualTo(QueryCosts.SHAPES_A_PERIOD + 2);
+    assertThat(queriesOf("a")).isEqualTo(flood);
+    assertThat(queriesOf("b")).isEqualTo(flood / 20 - 1);
+    assertThat(log.costs.visibleTo("b").stream().max(comparing(row -> row.cost().nanos())))
+        .hasValueSatisfying(row -> assertThat(row.key().shape()).isNotNull());
+    assertThat(metrics.counter("varve.query.cost.queries", "tenant", "a", "table", "t").count())
+        .isEqualTo(flood);
+  }
+
+  @Test
+  void saysFromWhenItLacksNothing() {
+    run("a", "SELECT 1", 5_000_000);
+    run("quiet", "SELECT 1", 5_000_000);
+    for (int i = 1; i < QueryLog.RECENT; i++) {
+      run("a", "SELECT 1", 1);
+    }
+    assertThat(log.completeFrom("a")).isEqualTo(1);
+    assertThat(log.completeFrom("")).isEqualTo(1);
+    assertThat(log.completeFrom("quiet")).isEqualTo(Long.MIN_VALUE);
+
+    nanos += Duration.ofMillis(QueryCosts.KEPT_MILLIS).toNanos();
+    assertThat(queriesOf("quiet")).isEqualTo(1);
+    assertThat(log.costs.completeFrom()).isEqualTo(Long.MIN_VALUE);
+    nanos += Duration.ofMillis(QueryCosts.PERIOD_MILLIS).toNanos();
+    assertThat(queriesOf("")).isZero();
+    assertThat(log.costs.completeFrom()).isEqualTo(1);
+  }
+
+  private void run(String tenant, String sql, long lasting) {
+    QueryLog.Entry entry = start("id", tenant);
+    entry.shaped(Lexed.of(new SqlQuery(sql, List.of(), "UTC", 0)));
+    entry.reads("t");
+    nanos += lasting;
+    log.answered(entry, QUERY, RESULT);
+  }
+
+  private long queriesOf(String tenant) {
+    return log.costs.visibleTo(tenant).stream().mapToLong(row -> row.cost().queries()).sum();
   }
 
   private QueryLog.Entry start(String id, String tenant) {

@@ -3,6 +3,7 @@ package io.varve.router.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -41,7 +42,7 @@ final class SqlServiceTest implements QueryRunner {
           this,
           new TenantCores(Runnable::run),
           new MemoryPool(1L << 30),
-          new QueryLog(Clock.SYSTEM, Duration.ofHours(1)));
+          new QueryLog(Clock.SYSTEM, Duration.ofHours(1), new SimpleMeterRegistry()));
   private @Nullable Timeline beforePause;
 
   @Test

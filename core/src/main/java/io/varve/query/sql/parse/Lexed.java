@@ -157,7 +157,12 @@ public final class Lexed {
 
   /** A statement with a question mark for each of its values. */
   public static String withoutValues(SqlQuery query) {
-    return ofJob(query).shape.text().replaceAll("\\b[0-9]{4,}\\b", "?");
+    return withMarks(ofJob(query).shape.text());
+  }
+
+  /** A shape's text with a question mark for each slot. */
+  public static String withMarks(String shape) {
+    return shape.replaceAll("\\b[0-9]{4,}\\b", "?");
   }
 
   /** How many question marks a statement holds. */
