@@ -34,3 +34,5 @@ The log keeps, for each tenant, the start of the latest query that it has lost. 
 
 Keeping the first shapes of a period would let a flood of one-off statements hide the costly one. So the cheaper half is folded into a row without a shape whenever there are 2,000,
 and 100 stay when the period ends. Totals by tenant and table stay exact. Shapes are not labels of metrics, since clients choose them.
+
+A balancer spreads one client over the routers, so the table joins all their counters, and fails if a live one is silent. A router's counts end with its process. The metrics outlast it.

@@ -244,11 +244,16 @@ class TenantsTest {
     for (String table : List.of("TABLES", "COLUMNS")) {
       String sql =
           "SELECT DISTINCT TABLE_NAME AS x FROM INFORMATION_SCHEMA." + table + " ORDER BY 1";
-      assertThat(column(acme, sql)).isEqualTo("COLUMNS SCHEMATA TABLES clicks names queries");
+      assertThat(column(acme, sql))
+          .isEqualTo("COLUMNS SCHEMATA TABLES clicks names queries query_costs");
     }
     as("bolt").rows("SELECT 1");
     assertThat(column(acme, "SELECT DISTINCT asked_by AS x FROM sys.queries")).isEqualTo("acme");
-    assertThat(column(acme, "SELECT COUNT(rows_read) AS x FROM sys.queries")).isEqualTo("0");
+    assertThat(acme.rows("SELECT DISTINCT rows_read AS x FROM sys.queries"))
+        .hasToString("[{\"x\":null}]");
+    assertThat(column(acme, "SELECT DISTINCT tenant AS x FROM sys.query_costs")).isEqualTo("acme");
+    assertThat(column(acme, "SELECT COUNT(rows_read) + COUNT(router) AS x FROM sys.query_costs"))
+        .isEqualTo("0");
     assertThat(acme.rows("EXPLAIN PLAN FOR SELECT SUM(spend) FROM clicks").toString())
         .contains("advertiser")
         .doesNotContain("rawRows");

@@ -207,6 +207,7 @@ class ConsoleTest {
     run("SELECT name, n AS \"" + MARKUP + "\" FROM facts");
     browser.await("#result td", "9223372036854775807");
     assertThat(browser.texts("#result th, #result td")).filteredOn(MARKUP::equals).hasSize(2);
+    browser.await("#chart .bar", "b"); // It is drawn a frame later.
     assertThat(browser.texts("#chart .bar")).hasSize(2);
     assertThat(browser.texts("#result .pill")).isEmpty();
 

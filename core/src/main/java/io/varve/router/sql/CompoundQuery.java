@@ -62,7 +62,7 @@ final class CompoundQuery implements PlanRunner {
     SqlResult result =
         new SqlResult(
             last.columns(),
-            last.stages(),
+            GroupingKeys.stagesOf(last),
             rows,
             snapshot.timeline().commit(),
             snapshot.stale(),

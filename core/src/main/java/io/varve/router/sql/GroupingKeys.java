@@ -1,9 +1,11 @@
 package io.varve.router.sql;
 
 import io.varve.query.plan.Expr;
+import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Lookup;
+import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
 import java.util.BitSet;
@@ -51,6 +53,19 @@ final class GroupingKeys {
       keys.set(column, source.plain() || !number || !source.keys().stream().allMatch(shown::get));
     });
     return keys;
+  }
+
+  /** A plan's stages with their constants in place, since {@link #of} reads lookups' tables. */
+  static List<Select> stagesOf(PlannedQuery plan) {
+    return plan.stages().stream()
+        .map(stage -> Exprs.map(stage, expr -> filled(expr, plan.params())))
+        .toList();
+  }
+
+  private static Expr filled(Expr expr, Params params) {
+    return expr instanceof Expr.Param param
+        ? new Expr.Literal(params.get(param.index()))
+        : Exprs.mapChildren(expr, child -> filled(child, params));
   }
 
   private static Map<Integer, Source> keysOf(Select stage) {

@@ -9,7 +9,6 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
@@ -19,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The system tables that come from the router's memory, and not from a snapshot. They forget their
+ * The system tables that come from routers' memory, and not from a snapshot. They forget their
  * oldest rows, so a query that would miss those is refused.
  */
 final class RouterTables {
@@ -27,8 +26,8 @@ final class RouterTables {
   private static final String STARTED = "started";
   private static final String PERIOD_START = "period_start";
 
-  /** The rows that stores read may include other tenants'. */
-  private record Shown(QueryCosts.Row row, boolean showsRowsRead) {
+  /** A tenant sees no node, and the rows that stores read may include other tenants'. */
+  private record Shown(String router, QueryCosts.Row row, boolean showsAll) {
     QueryCosts.Key key() {
       return row.key();
     }
@@ -52,12 +51,13 @@ final class RouterTables {
           .text("tenant", it -> it.key().tenant().isEmpty() ? null : it.key().tenant())
           .text("datasource", it -> it.key().tables().isEmpty() ? null : it.key().tables())
           .text("shape", Shown::shape)
+          .text("router", it -> it.showsAll ? it.router : null)
           .number("queries", it -> it.cost().queries())
           .number("failed", it -> it.cost().failed())
           .number("refused", it -> it.cost().refused())
           .with("duration_ms", ColumnType.DOUBLE, it -> millis(it.cost().nanos()))
           .with("max_duration_ms", ColumnType.DOUBLE, it -> millis(it.cost().maxNanos()))
-          .number("rows_read", it -> it.showsRowsRead ? it.cost().rowsRead() : null);
+          .number("rows_read", it -> it.showsAll ? it.cost().rowsRead() : null);
 
   static final SystemTable<?> COSTS = OF_COSTS;
 
@@ -67,18 +67,14 @@ final class RouterTables {
     return (double) nanos / NANOS_IN_MILLI;
   }
 
-  /** Null for any other table. */
-  static @Nullable RowBatch rows(Source table, QueryLog log, String tenant) {
-    if (table.equals(COSTS.name())) {
-      return OF_COSTS.rowsOf(
-          log.costs.visibleTo(tenant).stream().map(row -> new Shown(row, tenant.isEmpty())));
-    }
-    return table.equals(QUERIES.name()) ? QueriesTable.rows(log, tenant) : null;
+  static RowBatch costs(String router, QueryLog log, String tenant) {
+    return OF_COSTS.rowsOf(
+        log.costs.visibleTo(tenant).stream().map(row -> new Shown(router, row, tenant.isEmpty())));
   }
 
   /**
    * Refuses a plan that names a time of which rows are gone, or that may count queries of which
-   * some are. Call it after taking the {@link #rows}.
+   * some are. Call it after taking the rows.
    *
    * @param whole whether its rows are the answer, and no other part of the query gets them
    */

@@ -18,6 +18,7 @@ import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.Refusal;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +51,12 @@ public final class SqlRoutes {
             Duration.ofMillis(node.config().setting("query.slowMillis", SLOW_MILLIS)),
             node.metrics());
     feed.subscribe(log::onTimeline);
-    SqlService service = new SqlService(runner, cores, memory, log);
+    var peers = new PeerCosts(node.config().name(), node.rpc());
+    node.rpcServer()
+        .serve(
+            PeerCosts.COSTS,
+            ask -> CompletableFuture.supplyAsync(() -> peers.own(log, ask.tenant()), pool));
+    SqlService service = new SqlService(runner, cores, memory, log, peers);
     service.warmUp();
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
     QueryEndpoint queries = new QueryEndpoint(service, metrics, cores, node.routes());

@@ -45,11 +45,14 @@ final class SqlService {
   private final TenantCores cores;
   private final MemoryPool memory;
   private final QueryLog log;
+  private final PeerCosts peers;
 
   final LongAdder planHits = new LongAdder();
   final LongAdder planMisses = new LongAdder();
 
-  SqlService(QueryRunner runner, TenantCores cores, MemoryPool memory, QueryLog log) {
+  SqlService(
+      QueryRunner runner, TenantCores cores, MemoryPool memory, QueryLog log, PeerCosts peers) {
+    this.peers = peers;
     this.log = log;
     this.memory = memory;
     this.runner = runner;
@@ -185,6 +188,11 @@ final class SqlService {
     if (plan.source() instanceof Source.Compound) {
       return runCompound(execution.afterWaiting());
     }
+    if (plan.source().equals(RouterTables.COSTS.name())) {
+      // It waits for the other routers.
+      return CompletableFuture.supplyAsync(
+          () -> runLocally(execution, plan, timeline), cores.shareOf(execution.query.tenant()));
+    }
     return CompletableFuture.completedFuture(runLocally(execution, plan, timeline));
   }
 
@@ -221,8 +229,13 @@ final class SqlService {
   }
 
   private RowBatch systemRows(Source table, Timeline timeline, Execution execution) {
-    RowBatch own = RouterTables.rows(table, log, execution.options.tenant());
-    return own != null ? own : SystemTables.rows(table, timeline, execution.query.tenant());
+    String tenant = execution.options.tenant();
+    if (table.equals(RouterTables.COSTS.name())) {
+      return cores.shareOf(execution.query.tenant()).join(peers.all(log, tenant, timeline));
+    }
+    return table.equals(RouterTables.QUERIES.name())
+        ? QueriesTable.rows(log, tenant)
+        : SystemTables.rows(table, timeline, execution.query.tenant());
   }
 
   /** Hears of each part of a compound query. */

@@ -16,10 +16,13 @@ import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.TableScan;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
 import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import java.time.Duration;
@@ -42,7 +45,8 @@ final class SqlServiceTest implements QueryRunner {
           this,
           new TenantCores(Runnable::run),
           new MemoryPool(1L << 30),
-          new QueryLog(Clock.SYSTEM, Duration.ofHours(1), new SimpleMeterRegistry()));
+          new QueryLog(Clock.SYSTEM, Duration.ofHours(1), new SimpleMeterRegistry()),
+          new PeerCosts("router", new SilentRpc()));
   private @Nullable Timeline beforePause;
 
   @Test
@@ -89,6 +93,23 @@ final class SqlServiceTest implements QueryRunner {
     beforePause = Timeline.ofTables(35, 1, List.of());
 
     assertThat(ask("SELECT * FROM sys.servers")).isCompletedWithValue(35L);
+  }
+
+  @Test
+  void costsAreRefusedWhileAnotherRouterDoesNotTellItsOwn() {
+    Node other = new Node(1, "other", Node.ROUTER, "", "", false, null, null, 6);
+    beforePause = new Timeline(35, 1, List.of(), List.of(other), List.of(), List.of(), List.of());
+
+    assertThatThrownBy(ask("SELECT * FROM sys.query_costs")::join)
+        .hasMessageContaining("other, which does not answer");
+  }
+
+  private static final class SilentRpc implements Rpc {
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        String address, Method<Q, R> method, Q request, Duration timeout) {
+      return CompletableFuture.failedFuture(new VarveException(ErrorCode.TIMEOUT, "silence"));
+    }
   }
 
   private CompletableFuture<Long> ask(String sql) {
