@@ -1,6 +1,6 @@
 package io.varve.router.sql;
 
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -76,7 +76,7 @@ class QueryLogTest {
     assertThat(log.costs.visibleTo("")).hasSizeLessThanOrEqualTo(QueryCosts.SHAPES_A_PERIOD + 2);
     assertThat(queriesOf("a")).isEqualTo(flood);
     assertThat(queriesOf("b")).isEqualTo(flood / 20 - 1);
-    assertThat(log.costs.visibleTo("b").stream().max(comparing(row -> row.cost().nanos())))
+    assertThat(log.costs.visibleTo("b").stream().max(comparingLong(row -> row.cost().nanos())))
         .hasValueSatisfying(row -> assertThat(row.key().shape()).isNotNull());
     assertThat(metrics.counter("varve.query.cost.queries", "tenant", "a", "table", "t").count())
         .isEqualTo(flood);
