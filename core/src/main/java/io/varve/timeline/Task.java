@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaveBy 0, or when on the lease clock it is replaced at the latest. Until then its owner
  *     reads no more, and commits what it has shown.
  * @param otherFields digests of the near keys that some record has had beside a column's own
- * @param lagging under rules 5, whether records may have waited for seconds to be read
- * @param committed from rules 6, the next offset of each of its partitions
+ * @param lagging before rules 6, whether records may have waited for seconds to be read
  */
 public record Task(
     long id,
@@ -36,8 +35,7 @@ public record Task(
     boolean standsIn,
     long leaveBy,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> otherFields,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging,
-    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> committed) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging) {
   static final Order<Long, Task> ORDER = Order.byLong(Task::id);
   public static final int MAX_OTHER_FIELDS = 64;
 
@@ -55,7 +53,7 @@ public record Task(
       List<Integer> partitions,
       boolean inherits,
       @Nullable String error) {
-    this(id, stream, session, partitions, inherits, error, null, false, 0, null, false, null);
+    this(id, stream, session, partitions, inherits, error, null, false, 0, null, false);
   }
 
   public Task withNotice(@Nullable Notice other) {
@@ -70,8 +68,7 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        lagging,
-        committed);
+        lagging);
   }
 
   public Task withError(@Nullable String other) {
@@ -86,25 +83,13 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        lagging,
-        committed);
+        lagging);
   }
 
   public Task knowing(Collection<Long> fields) {
     List<Long> kept = fields.isEmpty() ? null : fields.stream().limit(MAX_OTHER_FIELDS).toList();
     return new Task(
-        id,
-        stream,
-        session,
-        partitions,
-        inherits,
-        error,
-        notice,
-        standsIn,
-        leaveBy,
-        kept,
-        lagging,
-        committed);
+        id, stream, session, partitions, inherits, error, notice, standsIn, leaveBy, kept, lagging);
   }
 
   /** The {@link #otherFields} of any of some tasks. */
@@ -128,8 +113,7 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        lagging,
-        committed);
+        lagging);
   }
 
   public Task leavingBy(long deadline) {
@@ -144,8 +128,7 @@ public record Task(
         standsIn,
         deadline,
         otherFields,
-        lagging,
-        committed);
+        lagging);
   }
 
   /** One that is leaving only waits a moment for other tasks to hand over. */
@@ -165,24 +148,7 @@ public record Task(
         standsIn,
         leaveBy,
         otherFields,
-        now,
-        committed);
-  }
-
-  public Task withCommitted(List<Long> offsets) {
-    return new Task(
-        id,
-        stream,
-        session,
-        partitions,
-        inherits,
-        error,
-        notice,
-        standsIn,
-        leaveBy,
-        otherFields,
-        lagging,
-        offsets);
+        now);
   }
 
   /** Whether its owner vouches that no record waits for long. */

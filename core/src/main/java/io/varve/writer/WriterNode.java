@@ -1,6 +1,5 @@
 package io.varve.writer;
 
-import java.util.List;
 import io.micrometer.core.instrument.Gauge;
 import io.varve.base.Budget;
 import io.varve.base.Pools;
@@ -28,6 +27,7 @@ import io.varve.writer.stream.TaskRunner;
 import io.varve.writer.stream.TopicProbes;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -73,7 +73,8 @@ public final class WriterNode implements RoleNode {
             meta,
             meta.session()::nextObjectKey,
             node.metrics(),
-            watch.suspects());
+            watch.suspects(),
+            node.identity().protocols()::finalized);
     appender =
         new Appender(
             appendLoop,
@@ -132,8 +133,10 @@ public final class WriterNode implements RoleNode {
     node.rpcServer().serve(WriterApi.PROBE, topics::probe);
     node.rpcServer()
         .serve(WriterApi.SIGHTINGS, _ -> CompletableFuture.completedFuture(tasks.sightings()));
-    node.rpcServer().serve(WriterApi.LAGS, _ -> CompletableFuture.completedFuture(new WriterApi.Lags(List.of())));
- node.rpcServer().serve(WriterApi.ENDS, topics::ends);
+    node.rpcServer()
+        .serve(
+            WriterApi.LAGS, _ -> CompletableFuture.completedFuture(new WriterApi.Lags(List.of())));
+    node.rpcServer().serve(WriterApi.ENDS, topics::ends);
     meta.stepAsideIfCutOff(() -> tasks.strugglingStream().map(topics::topicOf));
     meta.session().subscribe(tasks::onSession);
     meta.feed().subscribe(tasks::onTimeline);

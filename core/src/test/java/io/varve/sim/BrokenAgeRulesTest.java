@@ -63,8 +63,8 @@ final class BrokenAgeRulesTest {
     RECORDS_WITHOUT_ROWS_ARE_NEVER_PASSED(
         Promise.HEALTHY_ANSWERS_ARE_UNMARKED,
         "router/freshness/Watermark",
-        "task.committed(), List.of()",
-        "null, List.<Long>of()"),
+        "committed != null",
+        "false"),
     UNIQUE_RECORDS_WITHOUT_ROWS_WAIT_FOR_A_SEAL(
         Promise.HEALTHY_ANSWERS_ARE_UNMARKED,
         "timeline/catalog/OffsetRules",

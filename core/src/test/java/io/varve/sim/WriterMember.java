@@ -1,6 +1,7 @@
 package io.varve.sim;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LivePace;
@@ -48,7 +49,13 @@ final class WriterMember extends Member {
     this.cluster = cluster;
     env =
         new WriterEnv(
-            host.blockingPool(), cluster.objects, metadata, session::nextObjectKey, metrics);
+            host.blockingPool(),
+            cluster.objects,
+            metadata,
+            session::nextObjectKey,
+            metrics,
+            Suspects.none(),
+            () -> host.world.rules.number());
     Appender appender =
         new Appender(
             host,

@@ -36,7 +36,7 @@ public record OlderMarks(Map<Long, Marks> byTable) {
   public OlderMarks advanced(Timeline earlier, long currentAtNanos, Timeline next) {
     Map<Long, Marks> advanced = new HashMap<>();
     for (TableView table : next.tables()) {
-      if (table.tasks().isEmpty() || table.tasks().getFirst().committed() != null) {
+      if (table.tasks().isEmpty() || table.committed() != null) {
         continue;
       }
       Marks before = byTable.getOrDefault(table.id(), new Marks(false, List.of()));

@@ -4,9 +4,9 @@ import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.TaskCut;
+import io.varve.timeline.TaskOffsets;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The times until which a table at one commit has all its streams' events.
@@ -55,7 +55,10 @@ record Watermark(long liveNanos, long committedNanos, long lagsFromNanos, long a
       return offsets;
     }
     for (Task task : table.tasksOf(stream.name())) {
-      raise(offsets, task, Objects.requireNonNullElse(task.committed(), List.of()));
+      TaskOffsets committed = table.committedIndex().find(task.id());
+      if (committed != null) {
+        raise(offsets, task, committed.next());
+      }
       TaskCut cut = table.cut(task.id());
       if (live && cut != null) {
         raise(offsets, task, cut.offsets());

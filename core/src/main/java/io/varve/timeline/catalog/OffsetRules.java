@@ -3,6 +3,8 @@ package io.varve.timeline.catalog;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
+import io.varve.timeline.TaskOffsets;
+import io.varve.timeline.index.Index;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -40,13 +42,16 @@ record OffsetRules(State state, InboxRules inboxes) {
   }
 
   private void publish(String name) {
-    for (Task task : state.table(name).tasks()) {
-      TableView table = state.table(name);
-      List<Long> offsets = offsetsOf(table, task);
-      if (!offsets.equals(task.committed())) {
-        state.put(table.withTasks(table.taskIndex().with(task.withCommitted(offsets))));
-      }
+    TableView table = state.table(name);
+    Index<Long, TaskOffsets> all = table.committedIndex();
+    for (TaskOffsets each : table.committedIndex()) {
+      all = table.task(each.task()) == null ? all.without(each.task()) : all;
     }
+    for (Task task : table.tasks()) {
+      var now = new TaskOffsets(task.id(), offsetsOf(table, task));
+      all = now.equals(all.find(task.id())) ? all : all.with(now);
+    }
+    state.put(table.withCommitted(all));
     // Commits without rows get no seal. Behind an append, they show with that append's.
     if (state.table(name).inbox().appends().stream().allMatch(append -> append.read() == null)) {
       inboxes.publishOffsets(name);

@@ -160,8 +160,7 @@ final class TaskRules {
                       true,
                       0,
                       null,
-                      false,
-                      null)));
+                      false)));
     }
   }
 

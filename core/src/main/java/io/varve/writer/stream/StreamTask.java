@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,7 @@ public final class StreamTask {
   private final Followers followers;
   private final CatchUp catchUp;
   private final Backlog backlog;
+  private final IntSupplier finalizedProtocol;
   private final RetentionClock retentionClock;
   private final OriginPool origins = new OriginPool();
   private final Offsets offsets = new Offsets();
@@ -146,6 +148,7 @@ public final class StreamTask {
     followers = new Followers(loop);
     catchUp = new CatchUp(loop);
     backlog = new Backlog(loop, source::receiving, task.lagging());
+    finalizedProtocol = env.finalizedProtocol();
     retentionClock = new RetentionClock(loop);
     caughtUp = !inherits;
     loop.await(channel.ended(), _ -> release(), _ -> release());
@@ -556,8 +559,9 @@ public final class StreamTask {
     channel.schedule(Backlog.CHECK_EVERY, this::watchBacklog);
   }
 
+  /** From protocol 6 on, routers go by sightings. */
   private void reportLag() {
-    channel.reportLagging(backlog.lags());
+    channel.reportLagging(finalizedProtocol.getAsInt() < 6 && backlog.lags());
   }
 
   private void checkCaughtUp() {

@@ -1,14 +1,14 @@
 package io.varve.cluster.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.http.Grant;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.varve.http.JsonBody;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class TokenFileTest {
   private static final String TOKEN = "a-token-of-some-length";
@@ -42,6 +42,7 @@ final class TokenFileTest {
     String json = "{'named': [{'name': 'a', 'tokens': ['%s'], %s, 'refuseMarked': true}]}";
     byte[] file = json.formatted(TOKEN, rights).replace('\'', '"').getBytes(UTF_8);
 
-    assertThat(JsonBody.parse(file, TokenFile.class).toTokens().anyGrant("a", Grant::refusesMarked)).isTrue();
+    assertThat(JsonBody.parse(file, TokenFile.class).toTokens().anyGrant("a", Grant::refusesMarked))
+        .isTrue();
   }
 }
