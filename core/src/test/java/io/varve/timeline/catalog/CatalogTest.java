@@ -265,9 +265,9 @@ final class CatalogTest extends RaceSetting {
 
   @Test
   void aCommitMovesItsTasksOffsetsInTheTimelineAndNotInItsOutline() {
-    Timeline before = world.timeline();
+    Timeline before = world.catalog.timeline();
     writer.commit();
-    Timeline after = world.timeline();
+    Timeline after = world.catalog.timeline();
 
     assertThat(world.table().committed())
         .isNotEmpty()

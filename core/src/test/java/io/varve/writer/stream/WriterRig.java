@@ -3,6 +3,7 @@ package io.varve.writer.stream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Version;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.Suspects;
 import io.varve.base.VirtualLoop;
@@ -140,7 +141,7 @@ public final class WriterRig {
         meta,
         () -> ObjectKeys.of(own, ++uploads),
         new SimpleMeterRegistry(),
-        suspects);
+        suspects, () -> Version.PROTOCOL);
   }
 
   private void followTimeline() {
