@@ -3,9 +3,9 @@ package io.varve.writer.stream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.base.Version;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.Suspects;
+import io.varve.base.Version;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LiveApi.LivePoll;
@@ -141,7 +141,8 @@ public final class WriterRig {
         meta,
         () -> ObjectKeys.of(own, ++uploads),
         new SimpleMeterRegistry(),
-        suspects, () -> Version.PROTOCOL);
+        suspects,
+        () -> Version.PROTOCOL);
   }
 
   private void followTimeline() {
