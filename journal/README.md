@@ -161,6 +161,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Splitting packages, and halving the manual](packages-and-manual.md)
 - [Assumptions about Kafka, Ratis and S3](assumptions.md)
 - [Following the manual as a new user](first-use.md)
+- [A table remembers its files](taken-files.md)
 
 ## Past figures
 

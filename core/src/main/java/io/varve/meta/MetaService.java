@@ -115,6 +115,7 @@ final class MetaService {
     serveRead(MetaApi.PROGRESS, (image, name) -> image.progress(name.table(), name.stream()));
     serveRead(MetaApi.RECEIPT, (_, request) -> awaitReceipt(request));
     serveRead(MetaApi.HISTORY, CatalogImage::history);
+    serveRead(MetaApi.TAKEN_FILES, CatalogImage::takenFiles);
     serveRead(MetaApi.RETAINED_FROM, CatalogImage::retainedFrom);
     serveRead(MetaApi.UNDO_FILES, MetaService::undoFiles);
     serveRead(MetaApi.NAMED_SNAPSHOTS, (image, _) -> image.snapshots());

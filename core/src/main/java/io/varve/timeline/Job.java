@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     it is a {@link WaitingBackfill} that cuts there; or 0
  * @param revived for the undo of a drop, the id that the table had until that drop. Otherwise 0, as
  *     under rules before version 5.
+ * @param skippedFiles how many of a load's files the table had taken before
  */
 public record Job(
     long id,
@@ -46,7 +47,8 @@ public record Job(
     @Nullable Figures figures,
     @Nullable Erasure erasure,
     long cut,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long revived) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long revived,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) int skippedFiles) {
   public static final Order<Long, Job> ORDER = Order.byLong(Job::id);
 
   public static final String ERASED_ERROR = "its error was erased";
@@ -93,7 +95,7 @@ public record Job(
 
   public static Job queued(long id, JobSpec spec, long millis) {
     return new Job(
-        id, spec, State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null, millis, 0, null, null, 0, 0);
+        id, spec, State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null, millis, 0, null, null, 0, 0, 0);
   }
 
   public static long countUnfinished(List<Job> jobs, @Nullable String askedBy) {
@@ -185,6 +187,12 @@ public record Job(
     return copy.toJob();
   }
 
+  public Job skipping(int files) {
+    Copy copy = new Copy(this);
+    copy.skippedFiles = files;
+    return copy.toJob();
+  }
+
   /** What is kept of a finished job. */
   public Job recorded(@Nullable String statement, @Nullable String why, long millis) {
     Copy copy = new Copy(this);
@@ -235,6 +243,7 @@ public record Job(
     @Nullable Erasure erasure;
     long cut;
     long revived;
+    int skippedFiles;
 
     Copy(Job job) {
       id = job.id;
@@ -255,6 +264,7 @@ public record Job(
       erasure = job.erasure;
       cut = job.cut;
       revived = job.revived;
+      skippedFiles = job.skippedFiles;
     }
 
     Job toJob() {
@@ -276,7 +286,8 @@ public record Job(
           figures,
           erasure,
           cut,
-          revived);
+          revived,
+          skippedFiles);
     }
   }
 }

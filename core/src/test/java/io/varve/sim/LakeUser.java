@@ -80,7 +80,9 @@ final class LakeUser {
             true,
             null,
             new BackfillGuards.Allowed(true, Set.of("k", "tag")),
-            false);
+            false,
+            null,
+            interval.equals(Interval.NONE) ? BackfillRequest.Skips.TAKEN : BackfillRequest.Skips.NONE);
     return spec(
         interval.equals(Interval.NONE) ? JobSpec.Kind.LOAD : JobSpec.Kind.BACKFILL,
         request,

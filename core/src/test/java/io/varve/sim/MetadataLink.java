@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import io.varve.timeline.TakenFiles;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.base.ErrorCode;
@@ -123,7 +124,12 @@ final class MetadataLink implements Metadata {
   }
 
   @Override
-  public CompletableFuture<Long> retainedFrom(String table) {
+  public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
+ return call(MetaApi.TAKEN_FILES.name(), meta -> meta.read(image -> image.takenFiles(search)));
+}
+
+@Override
+public CompletableFuture<Long> retainedFrom(String table) {
     return call(
         MetaApi.RETAINED_FROM.name(), meta -> meta.read(image -> image.retainedFrom(table)));
   }

@@ -1,5 +1,6 @@
 package io.varve.worker;
 
+import io.varve.timeline.TakenFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -396,7 +397,12 @@ public final class Rig {
     }
 
     @Override
-    public CompletableFuture<Long> retainedFrom(String table) {
+    public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
+ return metadata.takenFiles(search);
+}
+
+@Override
+public CompletableFuture<Long> retainedFrom(String table) {
       return metadata.retainedFrom(table);
     }
 

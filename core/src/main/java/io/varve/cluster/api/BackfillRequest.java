@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowsBefore how many rows the interval must have, or null for any number
  * @param keepsUnmatched whether a unique table's rows stay, unless the files restate them
  * @param rows what the request says of the files' rows
+ * @param skips null if the table is not to remember the files, as before version 6
  */
 public record BackfillRequest(
     String uri,
@@ -28,7 +29,17 @@ public record BackfillRequest(
     @Nullable Long rowsBefore,
     BackfillGuards.Allowed allowed,
     boolean keepsUnmatched,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Since(5) @Nullable RowKind rows) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Since(5) @Nullable RowKind rows,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Since(6) @Nullable Skips skips) {
+  /** Which of its files a job leaves out. */
+  public enum Skips {
+    NONE,
+    /** Those that the table has taken. It fails if one has changed since. */
+    TAKEN,
+    /** The same, but one that has changed counts as new. */
+    TAKEN_UNLESS_CHANGED
+  }
+
   public BackfillRequest(
       String uri,
       List<LakeFolder.Version> files,
@@ -37,7 +48,7 @@ public record BackfillRequest(
       @Nullable Long rowsBefore,
       BackfillGuards.Allowed allowed,
       boolean keepsUnmatched) {
-    this(uri, files, millis, overwrite, rowsBefore, allowed, keepsUnmatched, null);
+    this(uri, files, millis, overwrite, rowsBefore, allowed, keepsUnmatched, null, null);
   }
 
   /** Checks what can be known before a file is read. */

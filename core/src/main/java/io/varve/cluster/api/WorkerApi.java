@@ -34,18 +34,29 @@ public final class WorkerApi {
   /**
    * Of the input pinned by a lock, the rows that some origins have in some slots, or else those of
    * some files.
+   *
+   * @param digests whether the files' bytes are only to be digested
    */
   public record Split(
-      long lock, JobSpec job, List<Long> origins, long slots, List<FileRange> files) {}
+      long lock, JobSpec job, List<Long> origins, long slots, List<FileRange> files, @Since(6) boolean digests) {
+    public Split(long lock, JobSpec job, List<Long> origins, long slots, List<FileRange> files) {
+      this(lock, job, origins, slots, files, false);
+    }
+  }
 
   /** Some bytes of the file at an index of a {@link BackfillRequest}'s. */
   public record FileRange(int file, long from, long to) {}
 
-  /** A piece's output: segments and what their files held, or else the files of an export. */
+  /** A piece's output: segments and what their files held, the files of an export, or a digest of each range. */
   public record Uploaded(
       List<StoredSegment> segments,
       List<FileSurvey.Findings> findings,
-      List<ExportedFile> exported) {}
+      List<ExportedFile> exported,
+      @Since(6) @Nullable List<Long> digests) {
+    public Uploaded(List<StoredSegment> segments, List<FileSurvey.Findings> findings, List<ExportedFile> exported) {
+      this(segments, findings, exported, null);
+    }
+  }
 
   /** One of an export's files, which only the job's own worker publishes. */
   public record ExportedFile(LakeFolder.Draft draft, long rows, long bytes) {}

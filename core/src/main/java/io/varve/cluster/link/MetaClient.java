@@ -1,5 +1,6 @@
 package io.varve.cluster.link;
 
+import io.varve.timeline.TakenFiles;
 import io.micrometer.core.instrument.Gauge;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
@@ -282,7 +283,12 @@ public final class MetaClient implements Metadata, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Long> retainedFrom(String table) {
+  public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
+ return link.call(MetaApi.TAKEN_FILES, search);
+}
+
+@Override
+public CompletableFuture<Long> retainedFrom(String table) {
     return link.call(MetaApi.RETAINED_FROM, table);
   }
 

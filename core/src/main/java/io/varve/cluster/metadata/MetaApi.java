@@ -1,5 +1,7 @@
 package io.varve.cluster.metadata;
 
+import io.varve.base.Since;
+import io.varve.timeline.TakenFiles;
 import io.netty.buffer.ByteBuf;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
@@ -92,6 +94,11 @@ public final class MetaApi {
 
   public static final Method<String, Long> RETAINED_FROM =
       Method.of("meta.retainedFrom", String.class, Long.class);
+
+  @Since(6)
+  public static final Method<TakenFiles.Search, TakenFiles.Found> TAKEN_FILES =
+      Method.bulk(
+          "meta.takenFiles", Codec.of(TakenFiles.Search.class), Codec.of(TakenFiles.Found.class));
 
   /** The files that an undo would bring back. */
   public static final Method<TableCommit, Files> UNDO_FILES =

@@ -1,5 +1,6 @@
 package io.varve.cluster.metadata;
 
+import io.varve.timeline.TakenFiles;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.timeline.NamedSnapshot;
@@ -63,6 +64,8 @@ public interface Metadata extends CommandSink {
 
   /** Retention has dropped no row of a table from this time on. */
   CompletableFuture<Long> retainedFrom(String table);
+
+  CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search);
 
   CompletableFuture<NamedSnapshot.All> snapshots();
 

@@ -62,10 +62,11 @@ record BackfillRoutes(
       @Nullable String requestId,
       @Nullable Boolean dryRun,
       @Nullable Boolean skipReaders,
-      @Nullable String rows) {
-    /** A request that was first sent to release 0.4.0 must still be known as the same. */
+      @Nullable String rows,
+      @Nullable Boolean allowChanged) {
+    /** A request that was first sent to an earlier release must still be known as the same. */
     String contents() {
-      return toString().replace(", skipReaders=null", "").replace(", rows=null]", "]");
+      return toString().replace(", allowChanged=null]", "]").replace(", skipReaders=null", "").replace(", rows=null]", "]");
     }
 
     boolean appends() {
@@ -90,8 +91,12 @@ record BackfillRoutes(
       if (replace != null && interval != null) {
         throw VarveException.badInput("Give 'replace' or 'interval', and not both");
       }
-      if (interval == null && (Boolean.TRUE.equals(overwrite) || again != null)) {
-        throw VarveException.badInput("'overwrite' and 'again' need an 'interval'");
+      if (interval == null && Boolean.TRUE.equals(overwrite)) {
+        throw VarveException.badInput("'overwrite' needs an 'interval'");
+      }
+      if ((replace != null && again != null) || (!appends() && allowChanged != null)) {
+        throw VarveException.badInput(
+            "'again' does not go with 'replace', and 'allowChanged' is only for an append");
       }
       if (keep != null
           && (!keep.equals("unmatched") || appends() || Boolean.TRUE.equals(overwrite))) {
@@ -107,6 +112,16 @@ record BackfillRoutes(
             "'keep' needs a unique table, whose rows have identities to match");
       }
       return keep != null;
+    }
+
+    /** A unique table drops the rows that a changed file repeats. */
+    BackfillRequest.Skips skips(TableSchema schema) {
+      if (!appends() || Boolean.TRUE.equals(again)) {
+        return BackfillRequest.Skips.NONE;
+      }
+      return Objects.requireNonNullElse(allowChanged, schema.hasIdentity())
+          ? BackfillRequest.Skips.TAKEN_UNLESS_CHANGED
+          : BackfillRequest.Skips.TAKEN;
     }
 
     BackfillGuards.Allowed allowed() {
@@ -205,12 +220,13 @@ record BackfillRoutes(
             asked.interval() == null
                 || asked.keep() != null
                 || Boolean.TRUE.equals(asked.overwrite()),
-            Boolean.FALSE.equals(asked.again())
+            !asked.appends() && Boolean.FALSE.equals(asked.again())
                 ? rowsLeftBy(size, interval, timeline, table)
                 : null,
             asked.allowed(),
             asked.keepsUnmatched(table.schema()),
-            RowKind.toPassOn(asked.rows(), protocols.finalized()));
+            RowKind.toPassOn(asked.rows(), protocols.finalized()),
+            protocols.finalized() >= 6 ? asked.skips(table.schema()) : null);
     request.requireConsent(table, interval);
     return new JobSpec(
             table.name(),

@@ -214,8 +214,7 @@ public final class Catalog {
       case Command.StageEdits stage -> replaces.stageEdits(stage);
       case Command.CountRows count -> switches.count(count.lock());
       case Command.CommitReplace commit ->
-          carries.commit(
-              commit, () -> rejects.noting(commit.lock(), () -> switches.commit(commit)));
+          new TakenFileRules(state).commit(commit, locks, () -> commitRows(commit));
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
       case Command.AnnounceBackfill it -> backfills.announce(it, locks);
       case Command.WithdrawBackfill it -> backfills.withdraw(it);
@@ -240,6 +239,11 @@ public final class Catalog {
       case Command.KeepBackup keep -> files.keepBackup(keep.commit(), keep.nextOrigin());
       case Command.DropBackup drop -> files.dropBackup(drop.commit());
     };
+  }
+
+  private Outcome commitRows(Command.CommitReplace commit) {
+    return carries.commit(
+        commit, () -> rejects.noting(commit.lock(), () -> switches.commit(commit)));
   }
 
   private Outcome identify(String cluster) {

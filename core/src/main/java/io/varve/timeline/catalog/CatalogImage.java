@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.TakenFiles;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -266,6 +267,10 @@ public final class CatalogImage {
   public boolean hasPendingOrigins(long task) {
     TaskBook book = state.taskBooks.find(task);
     return book != null && !book.allocations().isEmpty();
+  }
+
+  public TakenFiles.Found takenFiles(TakenFiles.Search search) {
+    return TakenFileRules.find(state.takenFiles, search);
   }
 
   public NamedSnapshot.All snapshots() {

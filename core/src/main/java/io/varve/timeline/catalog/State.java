@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.TakenFiles;
 import io.varve.base.Version;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Job;
@@ -118,6 +119,8 @@ final class State {
 
   Memory requestIds = Memory.of(RequestIdRules.REMEMBERED_MEMOS);
 
+  Index<Long, TakenFiles> takenFiles = Index.empty(TakenFiles.ORDER);
+
   final FileBook files = new FileBook();
 
   State copy() {
@@ -167,6 +170,7 @@ final class State {
     definitions = other.definitions;
     firstArrivals = other.firstArrivals;
     requestIds = other.requestIds;
+    takenFiles = other.takenFiles;
     files.become(other.files);
   }
 

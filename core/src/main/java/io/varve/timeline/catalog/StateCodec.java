@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.TakenFiles;
 import io.varve.base.Mappers;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Delta;
@@ -129,6 +130,9 @@ final class StateCodec {
     state.receipts = channel.value(state.receipts, Memory.class);
     if (state.rules.since(Rules.V5)) {
       state.firstArrivals = channel.value(state.firstArrivals, Memory.class);
+    }
+    if (state.rules.since(Rules.V6)) {
+      state.takenFiles = channel.index(state.takenFiles, TakenFiles.class);
     }
     return state;
   }

@@ -93,6 +93,7 @@ final class UndoRules {
     } else {
       tables.revive(dropped);
       state.histories = state.histories.without(past.table());
+      new TakenFileRules(state).move(past.table(), state.commit);
       past = past.revivedAs(state.commit);
     }
     jobs.recordDone(spec, revived, takeBack(past, revision, revision.before()));
@@ -104,6 +105,7 @@ final class UndoRules {
     history.put(regain(rest, revision));
     Job.Figures figures = restore(rest, revision, wanted);
     history.release(revision);
+    new TakenFileRules(state).forget(revision.commit());
     return figures;
   }
 

@@ -1,5 +1,6 @@
 package io.varve.timeline.command;
 
+import io.varve.timeline.TakenFiles;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -612,13 +613,20 @@ public sealed interface Command {
    * @param oldCarries for each column, how many times 2^64 the sum of a job's hidden rows is
    *     greater than their summaries say, or null if none is
    * @param round the last that its carry has finished, so that a late copy cannot end the next
+   * @param files those that the job has read, if the table is to remember them
    */
   record CommitReplace(
       long lock,
       @Nullable Integer parts,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> oldCarries,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int round)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int round,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) TakenFiles.@Nullable Claim files)
       implements Command {
+    public CommitReplace(
+        long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries, int round) {
+      this(lock, parts, oldCarries, round, null);
+    }
+
     public CommitReplace(long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries) {
       this(lock, parts, oldCarries, 0);
     }

@@ -1,5 +1,7 @@
 package io.varve.worker.job;
 
+import org.jspecify.annotations.Nullable;
+import io.varve.timeline.TakenFiles;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -31,6 +33,7 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
   private final Staging staging;
   private final FileReader files;
   private final FileSurvey survey;
+  private final FileChoice choice;
   private int pieces;
   private int piecesDone;
 
@@ -41,6 +44,11 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
     this.staging = staging;
     this.files = files;
     survey = new FileSurvey(files.schema());
+    choice = new FileChoice(context, job, work, files);
+  }
+
+  TakenFiles.@Nullable Claim claim() {
+    return choice.claim();
   }
 
   CompletableFuture<?> run(JobScheduler.Peers peers, List<Node> helpers) {
@@ -78,8 +86,14 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
   }
 
   private CompletableFuture<?> read(JobScheduler.Peers peers, List<Node> helpers) {
+    return choice
+        .run(peers, helpers)
+        .thenComposeAsync(chosen -> read(chosen, peers, helpers), context.loop());
+  }
+
+  private CompletableFuture<?> read(List<Integer> chosen, JobScheduler.Peers peers, List<Node> helpers) {
     int threads = context.jobs().width();
-    List<List<WorkerApi.FileRange>> all = files.pieces(threads * (helpers.size() + 1));
+    List<List<WorkerApi.FileRange>> all = files.pieces(chosen, threads * (helpers.size() + 1));
     pieces = all.size();
     // One more than the threads, so that none waits for a piece to be staged.
     return new Sharing<>(context.loop(), peers, job.id(), this)

@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.timeline.TakenFiles;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -63,6 +64,7 @@ final class JobAttempt {
   private final CompletableFuture<Timeline> claimed = new CompletableFuture<>();
 
   private @Nullable ExportFolder exportFolder;
+  private TakenFiles.@Nullable Claim takenFiles;
 
   JobAttempt(
       WorkerContext context,
@@ -118,7 +120,7 @@ final class JobAttempt {
     return countRows()
         .thenCompose(_ ->
             context.settle(
-                new Command.CommitReplace(lock, staging.parts(), carries.found(), round)));
+                new Command.CommitReplace(lock, staging.parts(), carries.found(), round, takenFiles)));
   }
 
   private CompletableFuture<?> produce(List<Node> helpers) {
@@ -132,7 +134,7 @@ final class JobAttempt {
                   claimed,
                   (files, timeline) ->
                       new BackfillAttempt(context, jobIn(timeline), work, staging, files))
-              .thenComposeAsync(attempt -> attempt.run(peers, helpers), context.loop());
+              .thenComposeAsync(attempt -> attempt.run(peers, helpers).thenRun(() -> takenFiles = attempt.claim()), context.loop());
       case EXPORT -> export(helpers);
     };
   }

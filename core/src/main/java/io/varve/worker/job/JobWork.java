@@ -175,6 +175,10 @@ final class JobWork {
         : CompletableFuture.completedFuture(false);
   }
 
+  CompletableFuture<Long> tableId() {
+    return pinned.thenApply(tables -> tables.requireTable(spec.table()).id());
+  }
+
   long lock() {
     return lock;
   }
@@ -252,6 +256,11 @@ final class JobWork {
                           .toList()));
       drafting = CompletableFuture.allOf(drafting, writing).exceptionally(_ -> null);
       return writing.thenApply(written -> new WorkerApi.Uploaded(List.of(), List.of(), written));
+    }
+    if (piece.digests()) {
+      return files()
+          .thenCompose(reader -> reader.digest(piece.files()))
+          .thenApply(digests -> new WorkerApi.Uploaded(List.of(), List.of(), List.of(), digests));
     }
     List<StoredSegment> output = new ArrayList<>();
     Rewriter.Sink sink =

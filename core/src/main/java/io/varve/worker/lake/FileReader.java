@@ -85,15 +85,29 @@ public final class FileReader {
     return schema;
   }
 
-  /** Work for one thread each, and if possible for so many. The largest come first. */
-  public List<List<WorkerApi.FileRange>> pieces(int threads) {
+  public FileDigests digests() {
+    return new FileDigests(folder, request.files());
+  }
+
+  /** Gives {@link FileDigests#of} each range. */
+  public CompletableFuture<List<Long>> digest(List<WorkerApi.FileRange> piece) {
+    return context
+        .jobs()
+        .supply(() -> piece.stream().map(range -> digests().of(range, checkLock)).toList());
+  }
+
+  /**
+   * Divides the files at some indexes into work for one thread each, and if possible for so many.
+   * The largest come first.
+   */
+  public List<List<WorkerApi.FileRange>> pieces(List<Integer> chosen, int threads) {
     long most = (long) (context.capacity().outputCells() * FILE_BYTES_PER_CELL);
     long charge = most / MOST_FILES_A_PIECE;
-    long total = request.files().stream().mapToLong(file -> file.size() + charge).sum();
+    long total = chosen.stream().mapToLong(index -> request.files().get(index).size() + charge).sum();
     long wanted =
         Math.clamp(total / threads, Math.ceilDiv(most, SMALLEST_PIECES_PER_LARGEST), most);
     List<WorkerApi.FileRange> ranges = new ArrayList<>();
-    for (int index = 0; index < request.files().size(); index++) {
+    for (int index : chosen) {
       LakeFolder.Version file = request.files().get(index);
       long parts =
           UNDIVIDED.matcher(folder.uriOf(file.name())).matches()

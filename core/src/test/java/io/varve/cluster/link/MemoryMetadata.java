@@ -1,5 +1,6 @@
 package io.varve.cluster.link;
 
+import io.varve.timeline.TakenFiles;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
@@ -109,7 +110,12 @@ public final class MemoryMetadata implements Metadata, TimelineFeed {
   }
 
   @Override
-  public CompletableFuture<Long> retainedFrom(String table) {
+  public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
+ return answer(image -> image.takenFiles(search));
+}
+
+@Override
+public CompletableFuture<Long> retainedFrom(String table) {
     return answer(image -> image.retainedFrom(table));
   }
 

@@ -1,5 +1,8 @@
 package io.varve.timeline.catalog;
 
+import java.util.Collections;
+import io.varve.timeline.FilePrints;
+import io.varve.timeline.TakenFiles;
 import static io.varve.timeline.catalog.World.H;
 import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.THE_HOUR;
@@ -37,6 +40,29 @@ final class LakeRulesTest {
     world.commit(outside);
 
     assertThat(world.rows()).isEqualTo(ids(10, 12));
+  }
+
+  @Test
+  void theFilesThatNoJobHasMetForLongestAreForgottenAtTheBound() {
+    int each = TakenFileRules.MAX_FILES / 2 - 2 * TakenFileRules.FILES_A_JOB;
+    long first = take(1, each, List.of());
+    take(2, each, List.of());
+    take(0, 0, List.of(first));
+    world.restart();
+
+    long third = take(3, each, List.of());
+
+    var search = new TakenFiles.Search(world.follower.requireTable(TABLE).id(), new long[] {1, 2, 3});
+    assertThat(world.catalog.image().takenFiles(search).jobs())
+        .extracting(TakenFiles::commit)
+        .containsExactly(first, third);
+  }
+
+  private long take(long path, int files, List<Long> used) {
+    var prints = FilePrints.of(Collections.nCopies(files, new FilePrints.Print(path, 0, 0)));
+    long lock = claim(submit(Kind.LOAD, Mode.COMMIT, 0));
+    return world.done(
+        new Command.CommitReplace(lock, null, null, 0, new TakenFiles.Claim(prints, true, used, 0)));
   }
 
   @Test

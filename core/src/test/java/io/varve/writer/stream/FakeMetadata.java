@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import io.varve.timeline.TakenFiles;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
@@ -113,7 +114,12 @@ public final class FakeMetadata implements Metadata {
   }
 
   @Override
-  public CompletableFuture<Long> retainedFrom(String table) {
+  public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
+ return CompletableFuture.completedFuture(catalog.image().takenFiles(search));
+}
+
+@Override
+public CompletableFuture<Long> retainedFrom(String table) {
     return CompletableFuture.completedFuture(catalog.image().retainedFrom(table));
   }
 

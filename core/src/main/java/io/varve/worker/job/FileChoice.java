@@ -1,0 +1,177 @@
+package io.varve.worker.job;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.api.BackfillRequest.Skips;
+import io.varve.cluster.api.WorkerApi;
+import io.varve.schema.Slots;
+import io.varve.timeline.FilePrints;
+import io.varve.timeline.FilePrints.Print;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
+import io.varve.timeline.TakenFiles;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.lake.FileDigests;
+import io.varve.worker.lake.FileReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the files that an attempt reads, by what its table has taken before. A file whose path
+ * and version are known is not fetched. A load digests every other, with the help of all workers.
+ */
+final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
+  private final WorkerContext context;
+  private final Job job;
+  private final JobWork work;
+  private final FileReader files;
+  private final FileDigests digests;
+  private final @Nullable Skips skips;
+  private final long[] sums;
+
+  // Each has the latest job that took such a file.
+  private final Map<Print, TakenFiles> byVersion = new HashMap<>();
+  private final Map<Long, TakenFiles> byPath = new HashMap<>();
+  private final Map<Long, TakenFiles> byContents = new HashMap<>();
+
+  private final Set<Long> used = new TreeSet<>();
+  private final List<Print> noted = new ArrayList<>();
+  private int skipped;
+
+  FileChoice(WorkerContext context, Job job, JobWork work, FileReader files) {
+    this.context = context;
+    this.job = job;
+    this.work = work;
+    this.files = files;
+    digests = files.digests();
+    skips = files.request().skips();
+    sums = new long[files.request().files().size()];
+  }
+
+  /** Gives the files' indexes, on the loop. */
+  CompletableFuture<List<Integer>> run(JobScheduler.Peers peers, List<Node> helpers) {
+    List<Integer> all = IntStream.range(0, sums.length).boxed().toList();
+    if (skips == null) {
+      return CompletableFuture.completedFuture(all);
+    }
+    return context
+        .jobs()
+        .supply(() -> all.stream().map(digests::printOf).toList())
+        .thenComposeAsync(
+            listed -> {
+              if (job.spec().kind() != JobSpec.Kind.LOAD) {
+                noted.addAll(listed);
+                return CompletableFuture.completedFuture(all);
+              }
+              return learnOf(listed)
+                  .thenApply(_ ->
+                      all.stream().filter(file -> !skip(byVersion.get(listed.get(file)))).toList())
+                  .thenCompose(rest ->
+                      digest(rest, listed, peers, helpers)
+                          .thenCompose(prints -> learnOf(prints).thenApply(_ -> choose(rest, prints))));
+            },
+            context.loop());
+  }
+
+  /** For the commit, once it has run. */
+  TakenFiles.@Nullable Claim claim() {
+    return skips == null
+        ? null
+        : new TakenFiles.Claim(FilePrints.of(noted), skips != Skips.NONE, List.copyOf(used), skipped);
+  }
+
+  private CompletableFuture<?> learnOf(List<Print> prints) {
+    if (skips == Skips.NONE || prints.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    long[] keys = prints.stream().flatMapToLong(Print::keys).toArray();
+    return work.tableId()
+        .thenCompose(table -> context.metadata().takenFiles(new TakenFiles.Search(table, keys)))
+        .thenAcceptAsync(found -> found.jobs().forEach(this::learn), context.loop());
+  }
+
+  private void learn(TakenFiles taken) {
+    taken.files().stream()
+        .forEach(print -> {
+          byVersion.put(print.withContents(Print.UNREAD), taken);
+          byPath.put(print.path(), taken);
+          byContents.put(print.contents(), taken);
+        });
+  }
+
+  private CompletableFuture<List<Print>> digest(
+      List<Integer> chosen, List<Print> listed, JobScheduler.Peers peers, List<Node> helpers) {
+    int threads = context.jobs().width();
+    return new Sharing<>(context.loop(), peers, job.id(), this)
+        .run(files.pieces(chosen, threads * (helpers.size() + 1)), helpers, threads)
+        .thenApplyAsync(
+            _ ->
+                chosen.stream()
+                    .map(file -> listed.get(file).withContents(digests.contentsOf(file, sums[file])))
+                    .toList(),
+            context.jobs().executor())
+        .thenApplyAsync(prints -> prints, context.loop());
+  }
+
+  /** A copy is noted too, so that the next job need not fetch it. */
+  private List<Integer> choose(List<Integer> indexes, List<Print> prints) {
+    noted.addAll(prints);
+    List<Integer> fresh = new ArrayList<>();
+    for (int i = 0; i < prints.size(); i++) {
+      Print print = prints.get(i);
+      if (!skip(byContents.get(print.contents()))) {
+        requireUnchanged(indexes.get(i), byPath.get(print.path()));
+        fresh.add(indexes.get(i));
+      }
+    }
+    return fresh;
+  }
+
+  private boolean skip(@Nullable TakenFiles taken) {
+    if (taken != null) {
+      used.add(taken.commit());
+      skipped++;
+    }
+    return taken != null;
+  }
+
+  private void requireUnchanged(int file, @Nullable TakenFiles earlier) {
+    if (earlier != null && skips == Skips.TAKEN) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "%s has changed since job %d took it, so its rows could count twice. To correct them, move it away and backfill their interval. If it has only new rows, give \"allowChanged\": true"
+              .formatted(digests.uriOf(file), earlier.job()));
+    }
+  }
+
+  @Override
+  public CompletableFuture<?> here(List<WorkerApi.FileRange> piece) {
+    return files.digest(piece).thenAcceptAsync(found -> add(piece, found), context.loop());
+  }
+
+  @Override
+  public WorkerApi.Split describe(List<WorkerApi.FileRange> piece) {
+    return new WorkerApi.Split(work.lock(), job.spec(), List.of(), Slots.ALL, piece, true);
+  }
+
+  @Override
+  public CompletableFuture<?> take(List<WorkerApi.FileRange> piece, WorkerApi.Uploaded output) {
+    return CompletableFuture.runAsync(
+        () -> add(piece, Objects.requireNonNull(output.digests())), context.loop());
+  }
+
+  private void add(List<WorkerApi.FileRange> piece, List<Long> found) {
+    for (int i = 0; i < piece.size(); i++) {
+      sums[piece.get(i).file()] += found.get(i);
+    }
+  }
+}
