@@ -1,5 +1,6 @@
 package io.varve.http;
 
+import java.util.List;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.Texts;
@@ -28,6 +29,8 @@ import tools.jackson.databind.module.SimpleModule;
  */
 public final class JsonBody {
   public static final int MAX_BYTES = 4 << 20;
+
+  private static final int MAX_NAMED = 10;
 
   private static final ObjectMapper STRICT =
       Mappers.JSON
@@ -58,6 +61,18 @@ public final class JsonBody {
   public static void requireShort(byte[] json) {
     if (json.length > MAX_BYTES) {
       throw new VarveException(ErrorCode.TOO_LARGE, "A JSON body may be at most 4 MiB");
+    }
+  }
+
+  /** Refuses a definition that would remove some settings without naming them. */
+  public static void requireNoneLeftOut(List<String> lost) {
+    if (!lost.isEmpty()) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "This definition leaves out %s%s. Start from what a GET shows, or give a field as null to remove it"
+              .formatted(
+                  String.join(", ", lost.subList(0, Math.min(lost.size(), MAX_NAMED))),
+                  lost.size() > MAX_NAMED ? " and more" : ""));
     }
   }
 

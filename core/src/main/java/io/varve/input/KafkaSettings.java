@@ -87,6 +87,11 @@ public final class KafkaSettings {
     return VarveException.badInput("The consumer setting " + BadValue.quote(key) + " " + complaint);
   }
 
+  /** Of a setting that has passed the check. */
+  public static boolean hasEffect(String key) {
+    return !IGNORED.contains(key) && !FIXED.containsKey(key);
+  }
+
   /** The stream's own settings that are passed to the client. */
   public static Map<String, String> chosen(Map<String, String> settings) {
     Map<String, String> chosen = new TreeMap<>(settings);

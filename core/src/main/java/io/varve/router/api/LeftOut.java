@@ -1,5 +1,8 @@
 package io.varve.router.api;
 
+import java.util.Map;
+import io.varve.schema.Projection;
+import io.varve.http.JsonBody;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Column;
@@ -13,12 +16,10 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Refuses a new definition that would change what a table stores or keeps by leaving a field out,
+ * Refuses a new definition that would lose a setting of a table by leaving a field out,
  * as one from an outdated file does. A field that is stated, even as null, is meant.
  */
 final class LeftOut {
-  private static final int MAX_NAMED = 10;
-
   private LeftOut() {}
 
   /** {@code body} is what {@code given} was read from. */
@@ -52,23 +53,48 @@ final class LeftOut {
         lost.add("'required' of " + name);
       }
     }
-    // Keeping rows for longer loses none, so a PUT may be meant for that unless it adds columns.
-    boolean addsColumns = given.columns().size() > current.columns().size();
     TableDefinition shown = TableDefinition.of(current);
-    if (shown.retention() != null && !body.has("retention") && addsColumns) {
+    if (shown.retention() != null && !body.has("retention")) {
       lost.add("the 'retention' " + shown.retention());
     }
-    boolean shortens = current.undoFor().compareTo(given.undoFor()) > 0;
-    if (shown.undoFor() != null && !body.has("undoFor") && (shortens || addsColumns)) {
+    if (shown.undoFor() != null && !body.has("undoFor")) {
       lost.add("the 'undoFor' " + shown.undoFor());
     }
-    if (!lost.isEmpty()) {
-      throw new VarveException(
-          ErrorCode.CONFLICT,
-          "This definition leaves out %s%s. Start from what a GET shows, or give a field as null to remove it"
-              .formatted(
-                  String.join(", ", lost.subList(0, Math.min(lost.size(), MAX_NAMED))),
-                  lost.size() > MAX_NAMED ? " and more" : ""));
+    if (!current.clusterBy().isEmpty() && !body.has("clusterBy")) {
+      lost.add("the 'clusterBy' " + current.clusterBy());
     }
+    if (!current.projections().isEmpty() && !body.has("projections")) {
+      lost.add("the 'projections'");
+    }
+    for (int i = 0; i < given.projections().size(); i++) {
+      for (String field : lostOfProjection(current, given, i, body.path("projections").path(i))) {
+        lost.add("'projections[%d].%s'".formatted(i, field));
+      }
+    }
+    JsonBody.requireNoneLeftOut(lost);
+  }
+
+  /** A projection has no name, so a new one stands for a missing one that groups as it does. */
+  private static List<String> lostOfProjection(
+      TableSchema current, TableSchema given, int index, JsonNode stated) {
+    Projection next = given.projections().get(index);
+    return current.projections().stream()
+        .filter(_ -> !current.projections().contains(next))
+        .filter(old -> !given.projections().contains(old))
+        .filter(old ->
+            old.granularity() == next.granularity()
+                && (old.dimensions().equals(next.dimensions()) || !stated.has("dimensions")))
+        .flatMap(old ->
+            Map.of(
+                "dimensions", old.dimensions(),
+                "measures", old.measures(),
+                "clusterBy", old.clusterBy(),
+                "sketches", old.sketches())
+                .entrySet().stream())
+        .filter(field -> !field.getValue().isEmpty() && !stated.has(field.getKey()))
+        .map(Map.Entry::getKey)
+        .distinct()
+        .sorted()
+        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.router.ingest;
 
+import tools.jackson.databind.JsonNode;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.link.MetaClient;
@@ -100,7 +101,7 @@ final class StreamEndpoints {
         timeline -> {
           StreamView current = timeline.requireTable(table).stream(name);
           if (current != null) {
-            given.requireStated(current);
+            LeftOutOfStream.refuse(current, spec, request.json(JsonNode.class));
           }
           return current;
         };

@@ -68,7 +68,11 @@ final class StreamRequests {
       }
       Map<String, String> settings = new TreeMap<>();
       if (consumer != null) {
-        consumer.forEach((key, value) -> settings.put(key, text(key, value)));
+        consumer.forEach((key, value) -> {
+          if (!value.isNull()) {
+            settings.put(key, text(key, value));
+          }
+        });
       }
       KafkaSettings.check(settings);
       return new StreamSpec(
@@ -80,10 +84,6 @@ final class StreamRequests {
           maxRejectedBytes,
           registry == null ? null : registry.toSpec(),
           startOffsets());
-    }
-
-    private boolean statesStart() {
-      return startAt != null && !startAt.isNull();
     }
 
     private StreamSpec.StartAt startingEnd() {
@@ -114,30 +114,8 @@ final class StreamRequests {
       return offsets;
     }
 
-    /** Refuses to change what a stream stores by leaving a field out. */
-    void requireStated(StreamView current) {
-      StreamSpec spec = current.spec();
-      if (format == null && !spec.format().equals("json")) {
-        throw leftOut("format", spec.format(), "json");
-      }
-      boolean unread = current.topicId() == null || !spec.topic().equals(topic);
-      if (!statesStart() && spec.startAt() == StreamSpec.StartAt.LATEST && unread) {
-        throw leftOut("startAt", "latest", "earliest");
-      }
-      if (!statesStart() && !spec.startOffsets().isEmpty() && unread) {
-        throw leftOut("startAt", "a set of offsets", "earliest");
-      }
-    }
-
-    private static VarveException leftOut(String field, String value, String usual) {
-      return new VarveException(
-          ErrorCode.CONFLICT,
-          "This definition leaves out the stream's '%s', which is %s. Give it again, or give %s to change it"
-              .formatted(field, value, usual));
-    }
-
     private static String text(String key, JsonNode value) {
-      if (value.isContainer() || value.isNull()) {
+      if (value.isContainer()) {
         throw VarveException.badInput(
             "The consumer setting '" + key + "' must be a string or a number");
       }

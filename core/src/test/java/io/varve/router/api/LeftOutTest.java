@@ -12,7 +12,8 @@ import tools.jackson.databind.JsonNode;
 class LeftOutTest {
   private static final String TABLE =
       """
-      {"time": {"field": "ts", "format": "iso", "path": "$.at"}, "undoFor": "P7D", "columns": [\
+      {"time": {"field": "ts", "format": "iso", "path": "$.at"}, "undoFor": "P7D", "clusterBy": ["n"], \
+      "projections": [{"granularity": "hour", "measures": ["n"]}], "columns": [\
       {"name": "n", "type": "long", "path": "$.a.n", "required": true}], "retention": "P30D"}\
       """;
 
@@ -36,6 +37,10 @@ class LeftOutTest {
           , "required": true => `` => 'required' of n
           , "undoFor": "P7D" => `` => the 'undoFor' P7D
           ], "retention": "P30D" => , {"name": "m", "type": "long"}] => the 'retention' P30D
+          ], "retention": "P30D" => ] => the 'retention' P30D
+          "clusterBy": ["n"], => `` => the 'clusterBy' [n]
+          "projections": [{"granularity": "hour", "measures": ["n"]}], => `` => the 'projections'
+          , "measures": ["n"] => `` => 'projections[0].measures'
           """)
   void aFieldThatIsLeftOutIsNamed(String from, String to, String message) {
     assertThatThrownBy(() -> put(from, to))
@@ -55,7 +60,12 @@ class LeftOutTest {
           true => false
           true => null
           "P7D" => null
-          ], "retention": "P30D" => ]
+          "P30D" => null
+          "clusterBy": ["n"] => "clusterBy": []
+          "clusterBy": ["n"] => "clusterBy": null
+          [{"granularity": "hour", "measures": ["n"]}] => null
+          "measures": ["n"] => "measures": []
+          "measures": ["n"]} => "measures": ["n"]}, {"granularity": "hour"}
           ], "retention": "P30D" => , {"name": "m", "type": "long"}], "retention": null
           """)
   void whatIsMeantIsTaken(String from, String to) {

@@ -15,33 +15,6 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
 
 class StreamRequestsTest {
-  private static final StreamView CURRENT =
-      new StreamView(
-          "live",
-          new StreamSpec("clicks", Map.of(), "avro", 1, StartAt.LATEST),
-          StreamView.State.RUNNING,
-          "id",
-          1,
-          null);
-
-  private static void put(String topic, @Nullable String format, @Nullable JsonNode startAt) {
-    new StreamRequests.Put(topic, null, format, 2, startAt, null, null).requireStated(CURRENT);
-  }
-
-  @Test
-  void aFormatChangesOnlyIfItIsStated() {
-    assertThatThrownBy(() -> put("clicks", null, null))
-        .hasMessageContaining("'format', which is avro");
-    assertThatCode(() -> put("clicks", "json", null)).doesNotThrowAnyException();
-  }
-
-  @Test
-  void anotherTopicIsReadFromItsStartOnlyIfThatIsStated() {
-    assertThatThrownBy(() -> put("views", "avro", null)).hasMessageContaining("'startAt'");
-    assertThatCode(() -> put("views", "avro", StringNode.valueOf("earliest")))
-        .doesNotThrowAnyException();
-  }
-
   @Test
   void offsetsAreShownAsTheyWereGiven() {
     StreamSpec spec = parse("'startAt': {'0': 900, '3': 'latest'}");
