@@ -1,5 +1,6 @@
 package io.varve.http;
 
+import java.util.List;
 import io.varve.base.Tenant;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,20 @@ import org.jspecify.annotations.Nullable;
  * @param name names the caller in records
  * @param tenant is there exactly if the access is {@link Access#TENANT}
  * @param digest tells apart the tokens of one name
+ * @param exportTo the lake's directories under which it may export, or null for all
  */
-public record Grant(String name, Access access, @Nullable Tenant tenant, String digest) {
+public record Grant(String name, Access access, @Nullable Tenant tenant, String digest, @Nullable List<String> exportTo) {
   /** For no token in particular. */
   public Grant(String name, Access access, @Nullable Tenant tenant) {
-    this(name, access, tenant, "");
+    this(name, access, tenant, "", tenant == null ? null : List.of());
+  }
+
+  public Grant exportingTo(List<String> directories) {
+    return new Grant(name, access, tenant, digest, List.copyOf(directories));
+  }
+
+  Grant ofToken(String tokenDigest) {
+    return new Grant(name, access, tenant, tokenDigest, exportTo);
   }
 
   public Grant {

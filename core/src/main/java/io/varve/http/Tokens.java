@@ -41,7 +41,7 @@ public final class Tokens {
       for (String token : tokens) {
         String digest = checkedDigest(token);
         String name = level + " token " + digest.substring(0, FINGERPRINT_DIGITS);
-        grants.merge(digest, new Grant(name, access, null, digest), Builder::stronger);
+        grants.merge(digest, new Grant(name, access, null).ofToken(digest), Builder::stronger);
       }
       return this;
     }
@@ -51,7 +51,7 @@ public final class Tokens {
         String digest = checkedDigest(token);
         grants.merge(
             digest,
-            new Grant(grant.name(), grant.access(), grant.tenant(), digest),
+            grant.ofToken(digest),
             Builder::stronger);
       }
       return this;

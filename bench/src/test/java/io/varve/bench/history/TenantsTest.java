@@ -127,6 +127,7 @@ class TenantsTest {
               Map.of(
                   "name", name,
                   "tokens", List.of(tokenOf(name)),
+                  "exportTo", name.equals("bolt") ? List.of() : List.of(lake.toUri().toString()),
                   "tables", Map.of("clicks", filter, "names", NAMES))));
     }
     Files.writeString(tokens, Mappers.JSON.writeValueAsString(Map.of("named", named)));
@@ -314,6 +315,7 @@ class TenantsTest {
       }
     }
     assertThat(export("SELECT * FROM hidden", lake.resolve("out/hidden")).status()).isEqualTo(400);
+    assertThat(export("bolt", "SELECT k FROM names", lake.resolve("out/b")).status()).isEqualTo(403);
   }
 
   @Test

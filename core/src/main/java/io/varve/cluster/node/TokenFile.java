@@ -33,7 +33,8 @@ public record TokenFile(
       String name,
       List<String> tokens,
       @Nullable String access,
-      @Nullable Map<String, String> tables) {
+      @Nullable Map<String, String> tables,
+      @Nullable List<String> exportTo) {
     public Named {
       if (name == null || name.isBlank() || tokens == null) {
         throw VarveException.badInput("Each entry of 'named' needs 'name' and 'tokens'");
@@ -41,6 +42,17 @@ public record TokenFile(
     }
 
     private Grant grant() {
+      if (exportTo == null) {
+        return reading();
+      }
+      if (!exportTo.stream().allMatch(uri -> uri != null && uri.matches("(s3://|file:///).*"))) {
+        throw VarveException.badInput(
+            "The 'exportTo' of " + name + " must list URIs that start with s3:// or file:///");
+      }
+      return reading().exportingTo(exportTo);
+    }
+
+    private Grant reading() {
       if (tables == null) {
         return new Grant(name, level(), null);
       }

@@ -189,6 +189,7 @@ record ExportEndpoint(
       long contents,
       HttpRequest http) {
     LakeFolder folder = lake.open(request.uri());
+    String granted = readers.requireGranted(folder, http.grant());
     if (!mayWrite(http)) {
       readers.requireHarmless(folder, Objects.requireNonNull(feed.current()));
     }
@@ -211,7 +212,7 @@ record ExportEndpoint(
                 "To " + request.uri() + ": " + request.query().sql(), JobSpec.MAX_STATEMENT_CHARS),
             http.askedBy(),
             tables);
-    JobSpec marked = mayWrite(http) ? spec : readers.mark(spec, http.grant());
+    JobSpec marked = mayWrite(http) ? spec : readers.mark(spec, http.grant(), granted);
     return new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), marked, contents, tables);
   }
 }

@@ -1,5 +1,8 @@
 package io.varve.router.sql;
 
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.FileRef;
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Clock;
 import io.varve.base.Digests;
@@ -40,7 +43,6 @@ final class ReaderExports {
   private final Tokens tokens;
   private final Protocols protocols;
   private final CommandSink metadata;
-  private final LongSupplier session;
 
   /** The rights of exports that this router's tokens have granted at some time. */
   private final Set<Long> known =
@@ -56,15 +58,33 @@ final class ReaderExports {
       Tokens tokens,
       Protocols protocols,
       CommandSink metadata,
-      LongSupplier session,
       Clock clock) {
     this.clock = clock;
     checkedAt = clock.nanos();
-    this.session = session;
     this.lake = lake;
     this.tokens = tokens;
     this.protocols = protocols;
     this.metadata = metadata;
+  }
+
+  /** Gives the directory of a token's {@code exportTo} that holds a folder, or null if it needs none. */
+  @Nullable String requireGranted(LakeFolder folder, Grant grant) {
+    List<String> granted = grant.exportTo();
+    if (granted == null) {
+      return null;
+    }
+    return granted.stream()
+        .filter(directory -> isWithin(folder, targetOf(directory)))
+        .findFirst()
+        .orElseThrow(() ->
+            new VarveException(
+                ErrorCode.FORBIDDEN,
+                "This token may export only under the directories of its 'exportTo', which lists "
+                    + (granted.isEmpty() ? "none" : String.join(", ", granted))));
+  }
+
+  private static boolean isWithin(LakeFolder folder, @Nullable String target) {
+    return target != null && (folder.target() + "/").startsWith(target + "/");
   }
 
   /** Refuses a folder in which its files would stop another's backfill or export. */
@@ -72,7 +92,7 @@ final class ReaderExports {
     DataFiles.requireNoTellingName(lake, folder.target());
     for (Job job : timeline.jobs()) {
       String taken = job.finished() || job.spec().byAReader() ? null : targetOf(job.spec());
-      if (taken != null && (folder.target() + "/").startsWith(taken + "/")) {
+      if (isWithin(folder, taken)) {
         throw new VarveException(
             ErrorCode.CONFLICT,
             "An export needs an empty folder, and another export is about to fill " + folder.uri());
@@ -83,40 +103,44 @@ final class ReaderExports {
   /** Null for another kind of job, or a folder that this router cannot reach. */
   private @Nullable String targetOf(JobSpec job) {
     Matcher statement = ExportEndpoint.STATEMENT.matcher(String.valueOf(job.statement()));
+    return job.kind() == JobSpec.Kind.EXPORT && statement.lookingAt()
+        ? targetOf(statement.group(1))
+        : null;
+  }
+
+  private @Nullable String targetOf(String uri) {
     try {
-      return job.kind() == JobSpec.Kind.EXPORT && statement.lookingAt()
-          ? lake.open(statement.group(1)).target()
-          : null;
+      return lake.open(uri).target();
     } catch (VarveException _) {
       return null;
     }
   }
 
-  JobSpec mark(JobSpec export, Grant grant) {
-    long rights = rights(grant, export);
+  JobSpec mark(JobSpec export, Grant grant, @Nullable String directory) {
+    long rights = rights(grant, export, directory);
     known.add(rights);
     return protocols.finalized() >= 5 ? export.byAReaderWith(rights) : export;
   }
 
-  /** A digest, which is never 0, of its token and of the filters on the tables that it reads. */
-  private static long rights(Grant grant, JobSpec export) {
+  /** A digest, which is never 0, of its token, of the filters on the tables that it reads, and of the directory that was granted. */
+  private static long rights(Grant grant, JobSpec export, @Nullable String directory) {
     Tenant tenant = grant.tenant();
     Stream<String> filters =
         tenant == null
             ? Stream.empty()
             : Objects.requireNonNull(export.sources()).stream()
                 .map(it -> tenant.tables().getOrDefault(it, ""));
-    return Digests.of(Stream.concat(Stream.of(grant.digest()), filters).toArray(String[]::new)) | 1;
+    return Digests.of(Stream.of(Stream.of(grant.digest()), filters, Stream.ofNullable(directory)).flatMap(each -> each).toArray(String[]::new)) | 1;
   }
 
-  /** Fails the unfinished ones whose tokens are gone, or have other filters now. */
+  /** Fails the unfinished ones whose tokens are gone, or have other rights now. */
   void onTimeline(Timeline timeline) {
     if (clock.nanos() - checkedAt < CHECK_GAP.toNanos()) {
       return;
     }
     checkedAt = clock.nanos();
     for (Job job : timeline.jobs()) {
-      if (!job.finished() && job.spec().byAReader() && isRevoked(job) && ending.add(job.id())) {
+      if (!job.finished() && job.spec().byAReader() && isRevoked(job, timeline) && ending.add(job.id())) {
         var refusal =
             new Command.RefuseJob(job.id(), "its token was removed, or its rights changed");
         var _ = metadata.submit(refusal).whenComplete((_, _) -> ending.remove(job.id()));
@@ -125,20 +149,28 @@ final class ReaderExports {
   }
 
   /**
-   * Rights that a router has lacked ever since the request are ones that its file has yet to get.
-   * One that joined later cannot tell, and takes them for revoked.
+   * Rights that a router has lacked ever since the request may be ones that its file has yet to get.
+   * It leaves those to the router that took the request, for as long as that has its session.
    */
-  private boolean isRevoked(Job export) {
+  private boolean isRevoked(Job export, Timeline timeline) {
     long rights = export.spec().readerRights();
     if (isGranted(export.spec())) {
       known.add(rights);
       return false;
     }
-    return known.contains(rights) || session.getAsLong() > export.id();
+    return known.contains(rights) || !isWatched(export.spec(), timeline);
+  }
+
+  /** An object's key names the session that uploaded it. */
+  private static boolean isWatched(JobSpec export, Timeline timeline) {
+    FileRef request = export.request();
+    ObjectKeys.Upload upload = request == null ? null : ObjectKeys.parse(request.key());
+    return upload != null && timeline.node(upload.session()) != null;
   }
 
   private boolean isGranted(JobSpec export) {
     return tokens.anyGrant(
-        String.valueOf(export.askedBy()), grant -> rights(grant, export) == export.readerRights());
+        String.valueOf(export.askedBy()), grant -> grant.exportTo() == null ? rights(grant, export, null) == export.readerRights()
+   : grant.exportTo().stream().anyMatch(directory -> rights(grant, export, directory) == export.readerRights()));
   }
 }

@@ -72,7 +72,7 @@ public final class SqlRoutes {
     Lake lake = node.config().lake();
     var readers =
         new ReaderExports(
-            lake, node.tokens(), node.identity().protocols(), metadata, session::id, Clock.SYSTEM);
+            lake, node.tokens(), node.identity().protocols(), metadata, Clock.SYSTEM);
     feed.subscribe(readers::onTimeline);
     var exports =
         new ExportEndpoint(metadata, feed, session, node.objects(), lake, readers, cores, memory);

@@ -1,5 +1,16 @@
 package io.varve.router.sql;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.util.Map;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.varve.objects.LakeLocations;
+import io.varve.base.Tenant;
+import io.varve.timeline.Node;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.FileRef;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
@@ -24,11 +35,14 @@ final class ReaderExportsTest {
   private static final String OLD = "o".repeat(40);
   private static final String NEW = "n".repeat(40);
 
+  private static final Node ACCEPTING = new Node(1, "router-1", Node.ROUTER, "", "", false);
+
+  private final List<Node> nodes = new ArrayList<>(List.of(ACCEPTING));
   private final VirtualLoop time = new VirtualLoop();
   private final List<Command> refusals = new ArrayList<>();
   private final List<Job> jobs = new ArrayList<>();
   private final Tokens current = reading(NEW);
-  private final ReaderExports accepting = router(current, 1);
+  private final ReaderExports accepting = router(current);
 
   ReaderExportsTest() {
     current.anyGrant(
@@ -42,18 +56,18 @@ final class ReaderExportsTest {
                   null,
                   JobSpec.Kind.EXPORT,
                   JobSpec.Mode.COMMIT,
-                  null,
+                  new FileRef(ObjectKeys.of(ACCEPTING.session(), 1), 0, 1, 0),
                   null,
                   "reader",
                   List.of("t"));
-          return jobs.add(Job.queued(JOB, accepting.mark(spec, grant), 0));
+          return jobs.add(Job.queued(JOB, accepting.mark(spec, grant, null), 0));
         });
   }
 
   @Test
   void aRouterWhoseFileLagsLeavesItAloneUntilItHasSeenTheTokenGo() {
     Tokens lagging = reading(OLD);
-    ReaderExports other = router(lagging, 2);
+    ReaderExports other = router(lagging);
     check(other);
     lagging.replaceWith(current);
     check(other);
@@ -71,16 +85,58 @@ final class ReaderExportsTest {
   }
 
   @Test
-  void soDoesOneThatStartsWithoutTheToken() {
-    check(router(reading(OLD), JOB + 1));
+  void onceThatRouterIsGoneSoDoesAnyThatLacksTheToken() {
+    ReaderExports other = router(reading(OLD));
+    check(other);
+    nodes.clear();
+    check(router(current));
+    assertThat(refusals).isEmpty();
+    check(other);
     assertThat(refusals).hasSize(1);
+  }
+
+  @Test
+  void aTenantExportsOnlyUnderWhatWasGrantedToIt(@TempDir Path root) throws IOException {
+    Files.createDirectories(root.resolve("acme"));
+    Files.createSymbolicLink(root.resolve("acme/link"), Files.createDirectory(root.resolve("b")));
+    var lake = new LakeLocations(root.toUri().toString(), "s3://objects", List.of());
+    var router = new ReaderExports(lake, current, new Protocols(5, 5), _ -> new CompletableFuture<>(), time);
+    var tenant = new Grant("acme", Access.TENANT, new Tenant("acme", Map.of()));
+    String own = root.toUri() + "acme";
+    Grant granted = tenant.exportingTo(List.of("file:///outside", own));
+
+    assertThat(router.requireGranted(lake.open(own + "/day/"), granted)).isEqualTo(own);
+    assertThatThrownBy(() -> router.requireGranted(lake.open(own), tenant)).hasMessageContaining("none");
+    for (String other : List.of("", "acme2", "acme/link/x")) {
+      assertThatThrownBy(() -> router.requireGranted(lake.open(root.toUri() + other), granted))
+          .hasMessageContaining("exportTo");
+    }
+  }
+
+  @Test
+  void anExportEndsWithItsDirectoryButNotWithAnother() {
+    current.replaceWith(exportingTo("a", "b"));
+    current.anyGrant(
+        "reader",
+        grant -> jobs.add(Job.queued(JOB, accepting.mark(jobs.removeFirst().spec(), grant, "a"), 0)));
+    current.replaceWith(exportingTo("a"));
+    check(accepting);
+    assertThat(refusals).isEmpty();
+    current.replaceWith(exportingTo("b"));
+    check(accepting);
+    assertThat(refusals).hasSize(1);
+  }
+
+  private static Tokens exportingTo(String... directories) {
+    Grant grant = new Grant("reader", Access.READ, null).exportingTo(List.of(directories));
+    return new Tokens.Builder().add(grant, List.of(NEW)).build();
   }
 
   private static Tokens reading(String token) {
     return new Tokens.Builder().add(new Grant("reader", Access.READ, null), List.of(token)).build();
   }
 
-  private ReaderExports router(Tokens tokens, long session) {
+  private ReaderExports router(Tokens tokens) {
     return new ReaderExports(
         new MemoryLake(),
         tokens,
@@ -89,12 +145,11 @@ final class ReaderExportsTest {
           refusals.add(command);
           return new CompletableFuture<>();
         },
-        () -> session,
         time);
   }
 
   private void check(ReaderExports router) {
     time.run(1_000);
-    router.onTimeline(new Timeline(JOB, 1, List.of(), List.of(), jobs, List.of(), List.of()));
+    router.onTimeline(new Timeline(JOB, 1, List.of(), nodes, jobs, List.of(), List.of()));
   }
 }
