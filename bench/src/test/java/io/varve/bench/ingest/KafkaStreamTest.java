@@ -321,7 +321,7 @@ class KafkaStreamTest extends OnStreams {
     assertThat(varve.get(stream() + "/rejected").at("/records/0/reason").asString())
         .contains("retention");
 
-    varve.putTable(name, table.formatted(""));
+    varve.putTable(name, table.formatted(", \"retention\": null"));
     startStream();
     JsonNode replayed = varve.send("POST", stream() + "/rejected/replay", "").orThrow().json();
 

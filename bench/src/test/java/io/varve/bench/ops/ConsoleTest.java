@@ -643,7 +643,7 @@ class ConsoleTest {
     browser.await("#history tr", "drop: Another table is named again now");
     browser.await("#history tr", "lies behind the table's retention");
 
-    admin.putTable("again", TABLE);
+    admin.putTable("again", TABLE.replaceFirst("\\{", "{\"retention\": null, "));
     browser.await("#history tr", "can be undoneretention");
   }
 

@@ -82,6 +82,13 @@ final class LakeTest extends OnToolsCluster {
     String load = "{'uri': '%s', 'requestId': 'once'}".formatted(uri("source"));
     assertThat(job("/v1/tables/trip/backfills", load))
         .isEqualTo(job("/v1/tables/trip/backfills", load));
+    JsonNode repeat = job("/v1/tables/trip/backfills", "{'uri': '%s'}".formatted(uri("source")));
+    assertThat(repeat.path("skippedFiles").asInt()).isPositive();
+    JsonNode meant =
+        job(
+            "/v1/tables/trip/backfills",
+            "{'uri': '%s', 'again': true, 'dryRun': true}".formatted(uri("source")));
+    assertThat(meant.at("/after/rows").asInt()).isEqualTo(6_000);
 
     JsonNode export =
         job("/v1/exports", "{'query': 'SELECT * FROM trip', 'uri': '%s'}".formatted(uri("out")));

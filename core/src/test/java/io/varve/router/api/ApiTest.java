@@ -28,7 +28,9 @@ final class ApiTest extends ApiSetting {
     assertThat(shown.path("columns").findValuesAsString("name")).containsExactly("n", "s", "d");
     assertThat(shown.path("retention").asString()).isEqualTo("P14D");
     assertThat(ok("GET /v1/tables", "").toString()).contains(name);
-    assertRefused(409, "Column d", "PUT " + table, "{" + TIME + "," + COLUMNS + "}");
+    String narrow = "{" + TIME + "," + COLUMNS;
+    assertRefused(409, "'retention' P14D, the 'clusterBy' [s]", "PUT " + table, narrow + "}");
+    assertRefused(409, "Column d", "PUT " + table, narrow + ", 'clusterBy': [], 'retention': null}");
 
     ok("DELETE " + table, "");
     assertRefused(404, name, "GET " + table, "");
