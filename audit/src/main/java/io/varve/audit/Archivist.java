@@ -151,8 +151,7 @@ final class Archivist {
 
   private void define(@Nullable String retention) {
     ObjectNode spec = (ObjectNode) Traffic.BARE.deepCopy();
-    Reply reply =
-        succeed("PUT", session.path, spec.put("retention", retention));
+    Reply reply = succeed("PUT", session.path, spec.put("retention", retention));
     commit = Math.max(commit, reply.json().path("commit").asLong(0));
   }
 

@@ -1,7 +1,7 @@
 package io.varve.http;
 
-import java.util.List;
 import io.varve.base.Tenant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param digest tells apart the tokens of one name
  * @param exportTo the lake's directories under which it may export, or null for all
  */
-public record Grant(String name, Access access, @Nullable Tenant tenant, String digest, @Nullable List<String> exportTo) {
+public record Grant(
+    String name,
+    Access access,
+    @Nullable Tenant tenant,
+    String digest,
+    @Nullable List<String> exportTo) {
   /** For no token in particular. */
   public Grant(String name, Access access, @Nullable Tenant tenant) {
     this(name, access, tenant, "", tenant == null ? null : List.of());

@@ -1,12 +1,12 @@
 package io.varve.http;
 
-import java.util.List;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

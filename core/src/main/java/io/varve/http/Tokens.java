@@ -49,10 +49,7 @@ public final class Tokens {
     public Builder add(Grant grant, List<String> tokens) {
       for (String token : tokens) {
         String digest = checkedDigest(token);
-        grants.merge(
-            digest,
-            grant.ofToken(digest),
-            Builder::stronger);
+        grants.merge(digest, grant.ofToken(digest), Builder::stronger);
       }
       return this;
     }

@@ -52,7 +52,9 @@ public record FilePrints(long[] numbers) {
   /** Those that have one of some {@link Print#keys}. */
   public FilePrints matching(LongSet keys) {
     return of(
-        stream().filter(print -> keys.contains(print.path) || keys.contains(print.contents)).toList());
+        stream()
+            .filter(print -> keys.contains(print.path) || keys.contains(print.contents))
+            .toList());
   }
 
   @Override

@@ -82,7 +82,9 @@ final class LakeUser {
             new BackfillGuards.Allowed(true, Set.of("k", "tag")),
             false,
             null,
-            interval.equals(Interval.NONE) ? BackfillRequest.Skips.TAKEN : BackfillRequest.Skips.NONE);
+            interval.equals(Interval.NONE)
+                ? BackfillRequest.Skips.TAKEN
+                : BackfillRequest.Skips.NONE);
     return spec(
         interval.equals(Interval.NONE) ? JobSpec.Kind.LOAD : JobSpec.Kind.BACKFILL,
         request,

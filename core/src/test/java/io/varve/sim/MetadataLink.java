@@ -1,6 +1,5 @@
 package io.varve.sim;
 
-import io.varve.timeline.TakenFiles;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.base.ErrorCode;
@@ -11,6 +10,7 @@ import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
@@ -125,11 +125,11 @@ final class MetadataLink implements Metadata {
 
   @Override
   public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
- return call(MetaApi.TAKEN_FILES.name(), meta -> meta.read(image -> image.takenFiles(search)));
-}
+    return call(MetaApi.TAKEN_FILES.name(), meta -> meta.read(image -> image.takenFiles(search)));
+  }
 
-@Override
-public CompletableFuture<Long> retainedFrom(String table) {
+  @Override
+  public CompletableFuture<Long> retainedFrom(String table) {
     return call(
         MetaApi.RETAINED_FROM.name(), meta -> meta.read(image -> image.retainedFrom(table)));
   }

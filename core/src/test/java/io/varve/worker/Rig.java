@@ -1,6 +1,5 @@
 package io.varve.worker;
 
-import io.varve.timeline.TakenFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -35,6 +34,7 @@ import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
@@ -398,11 +398,11 @@ public final class Rig {
 
     @Override
     public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
- return metadata.takenFiles(search);
-}
+      return metadata.takenFiles(search);
+    }
 
-@Override
-public CompletableFuture<Long> retainedFrom(String table) {
+    @Override
+    public CompletableFuture<Long> retainedFrom(String table) {
       return metadata.retainedFrom(table);
     }
 

@@ -125,10 +125,14 @@ class TenantsTest {
       filters.forEach((name, filter) ->
           named.add(
               Map.of(
-                  "name", name,
-                  "tokens", List.of(tokenOf(name)),
-                  "exportTo", name.equals("bolt") ? List.of() : List.of(lake.toUri().toString()),
-                  "tables", Map.of("clicks", filter, "names", NAMES))));
+                  "name",
+                  name,
+                  "tokens",
+                  List.of(tokenOf(name)),
+                  "exportTo",
+                  name.equals("bolt") ? List.of() : List.of(lake.toUri().toString()),
+                  "tables",
+                  Map.of("clicks", filter, "names", NAMES))));
     }
     Files.writeString(tokens, Mappers.JSON.writeValueAsString(Map.of("named", named)));
   }
@@ -320,7 +324,8 @@ class TenantsTest {
       }
     }
     assertThat(export("SELECT * FROM hidden", lake.resolve("out/hidden")).status()).isEqualTo(400);
-    assertThat(export("bolt", "SELECT k FROM names", lake.resolve("out/b")).status()).isEqualTo(403);
+    assertThat(export("bolt", "SELECT k FROM names", lake.resolve("out/b")).status())
+        .isEqualTo(403);
   }
 
   @Test

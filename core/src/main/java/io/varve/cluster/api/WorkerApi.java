@@ -38,7 +38,12 @@ public final class WorkerApi {
    * @param digests whether the files' bytes are only to be digested
    */
   public record Split(
-      long lock, JobSpec job, List<Long> origins, long slots, List<FileRange> files, @Since(6) boolean digests) {
+      long lock,
+      JobSpec job,
+      List<Long> origins,
+      long slots,
+      List<FileRange> files,
+      @Since(6) boolean digests) {
     public Split(long lock, JobSpec job, List<Long> origins, long slots, List<FileRange> files) {
       this(lock, job, origins, slots, files, false);
     }
@@ -47,13 +52,19 @@ public final class WorkerApi {
   /** Some bytes of the file at an index of a {@link BackfillRequest}'s. */
   public record FileRange(int file, long from, long to) {}
 
-  /** A piece's output: segments and what their files held, the files of an export, or a digest of each range. */
+  /**
+   * A piece's output: segments and what their files held, the files of an export, or a digest of
+   * each range.
+   */
   public record Uploaded(
       List<StoredSegment> segments,
       List<FileSurvey.Findings> findings,
       List<ExportedFile> exported,
       @Since(6) @Nullable List<Long> digests) {
-    public Uploaded(List<StoredSegment> segments, List<FileSurvey.Findings> findings, List<ExportedFile> exported) {
+    public Uploaded(
+        List<StoredSegment> segments,
+        List<FileSurvey.Findings> findings,
+        List<ExportedFile> exported) {
       this(segments, findings, exported, null);
     }
   }

@@ -1,6 +1,5 @@
 package io.varve.cluster.link;
 
-import io.varve.timeline.TakenFiles;
 import io.micrometer.core.instrument.Gauge;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
@@ -26,6 +25,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
@@ -284,11 +284,11 @@ public final class MetaClient implements Metadata, AutoCloseable {
 
   @Override
   public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
- return link.call(MetaApi.TAKEN_FILES, search);
-}
+    return link.call(MetaApi.TAKEN_FILES, search);
+  }
 
-@Override
-public CompletableFuture<Long> retainedFrom(String table) {
+  @Override
+  public CompletableFuture<Long> retainedFrom(String table) {
     return link.call(MetaApi.RETAINED_FROM, table);
   }
 

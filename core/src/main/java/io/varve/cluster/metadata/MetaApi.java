@@ -1,8 +1,7 @@
 package io.varve.cluster.metadata;
 
-import io.varve.base.Since;
-import io.varve.timeline.TakenFiles;
 import io.netty.buffer.ByteBuf;
+import io.varve.base.Since;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
@@ -13,6 +12,7 @@ import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.command.Command.CutReport;
 import io.varve.timeline.command.Outcome;
 import it.unimi.dsi.fastutil.longs.LongList;

@@ -1,11 +1,11 @@
 package io.varve.cluster.metadata;
 
-import io.varve.timeline.TakenFiles;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

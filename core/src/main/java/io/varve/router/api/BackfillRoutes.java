@@ -66,7 +66,10 @@ record BackfillRoutes(
       @Nullable Boolean allowChanged) {
     /** A request that was first sent to an earlier release must still be known as the same. */
     String contents() {
-      return toString().replace(", allowChanged=null]", "]").replace(", skipReaders=null", "").replace(", rows=null]", "]");
+      return toString()
+          .replace(", allowChanged=null]", "]")
+          .replace(", skipReaders=null", "")
+          .replace(", rows=null]", "]");
     }
 
     boolean appends() {

@@ -1,23 +1,21 @@
 package io.varve.router.api;
 
-import java.util.Map;
-import io.varve.schema.Projection;
 import io.varve.http.JsonBody;
-import io.varve.base.ErrorCode;
-import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import io.varve.schema.InputField;
+import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Refuses a new definition that would lose a setting of a table by leaving a field out,
- * as one from an outdated file does. A field that is stated, even as null, is meant.
+ * Refuses a new definition that would lose a setting of a table by leaving a field out, as one from
+ * an outdated file does. A field that is stated, even as null, is meant.
  */
 final class LeftOut {
   private LeftOut() {}
@@ -90,7 +88,8 @@ final class LeftOut {
                 "measures", old.measures(),
                 "clusterBy", old.clusterBy(),
                 "sketches", old.sketches())
-                .entrySet().stream())
+                .entrySet()
+                .stream())
         .filter(field -> !field.getValue().isEmpty() && !stated.has(field.getKey()))
         .map(Map.Entry::getKey)
         .distinct()

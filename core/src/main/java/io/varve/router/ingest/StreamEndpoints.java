@@ -1,6 +1,5 @@
 package io.varve.router.ingest;
 
-import tools.jackson.databind.JsonNode;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.link.MetaClient;
@@ -28,6 +27,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Creates, shows, resets and deletes streams. */
 final class StreamEndpoints {

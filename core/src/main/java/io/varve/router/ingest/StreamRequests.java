@@ -2,11 +2,9 @@ package io.varve.router.ingest;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.input.KafkaSettings;
 import io.varve.timeline.StreamSpec;
-import io.varve.timeline.StreamView;
 import io.varve.timeline.command.Command.ResetStream;
 import java.net.URI;
 import java.net.URISyntaxException;

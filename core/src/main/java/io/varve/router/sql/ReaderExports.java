@@ -1,8 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.timeline.ObjectKeys;
-import io.varve.timeline.FileRef;
-import java.util.List;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Clock;
 import io.varve.base.Digests;
@@ -15,17 +12,19 @@ import io.varve.http.Tokens;
 import io.varve.input.DataFiles;
 import io.varve.objects.Lake;
 import io.varve.objects.LakeFolder;
+import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.transport.Protocols;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +52,7 @@ final class ReaderExports {
   private final Clock clock;
   private volatile long checkedAt;
 
-  ReaderExports(
-      Lake lake,
-      Tokens tokens,
-      Protocols protocols,
-      CommandSink metadata,
-      Clock clock) {
+  ReaderExports(Lake lake, Tokens tokens, Protocols protocols, CommandSink metadata, Clock clock) {
     this.clock = clock;
     checkedAt = clock.nanos();
     this.lake = lake;
@@ -67,7 +61,10 @@ final class ReaderExports {
     this.metadata = metadata;
   }
 
-  /** Gives the directory of a token's {@code exportTo} that holds a folder, or null if it needs none. */
+  /**
+   * Gives the directory of a token's {@code exportTo} that holds a folder, or null if it needs
+   * none.
+   */
   @Nullable String requireGranted(LakeFolder folder, Grant grant) {
     List<String> granted = grant.exportTo();
     if (granted == null) {
@@ -122,7 +119,10 @@ final class ReaderExports {
     return protocols.finalized() >= 5 ? export.byAReaderWith(rights) : export;
   }
 
-  /** A digest, which is never 0, of its token, of the filters on the tables that it reads, and of the directory that was granted. */
+  /**
+   * A digest, which is never 0, of its token, of the filters on the tables that it reads, and of
+   * the directory that was granted.
+   */
   private static long rights(Grant grant, JobSpec export, @Nullable String directory) {
     Tenant tenant = grant.tenant();
     Stream<String> filters =
@@ -130,7 +130,11 @@ final class ReaderExports {
             ? Stream.empty()
             : Objects.requireNonNull(export.sources()).stream()
                 .map(it -> tenant.tables().getOrDefault(it, ""));
-    return Digests.of(Stream.of(Stream.of(grant.digest()), filters, Stream.ofNullable(directory)).flatMap(each -> each).toArray(String[]::new)) | 1;
+    return Digests.of(
+            Stream.of(Stream.of(grant.digest()), filters, Stream.ofNullable(directory))
+                .flatMap(each -> each)
+                .toArray(String[]::new))
+        | 1;
   }
 
   /** Fails the unfinished ones whose tokens are gone, or have other rights now. */
@@ -140,7 +144,10 @@ final class ReaderExports {
     }
     checkedAt = clock.nanos();
     for (Job job : timeline.jobs()) {
-      if (!job.finished() && job.spec().byAReader() && isRevoked(job, timeline) && ending.add(job.id())) {
+      if (!job.finished()
+          && job.spec().byAReader()
+          && isRevoked(job, timeline)
+          && ending.add(job.id())) {
         var refusal =
             new Command.RefuseJob(job.id(), "its token was removed, or its rights changed");
         var _ = metadata.submit(refusal).whenComplete((_, _) -> ending.remove(job.id()));
@@ -149,8 +156,8 @@ final class ReaderExports {
   }
 
   /**
-   * Rights that a router has lacked ever since the request may be ones that its file has yet to get.
-   * It leaves those to the router that took the request, for as long as that has its session.
+   * Rights that a router has lacked ever since the request may be ones that its file has yet to
+   * get. It leaves those to the router that took the request, for as long as that has its session.
    */
   private boolean isRevoked(Job export, Timeline timeline) {
     long rights = export.spec().readerRights();
@@ -170,7 +177,12 @@ final class ReaderExports {
 
   private boolean isGranted(JobSpec export) {
     return tokens.anyGrant(
-        String.valueOf(export.askedBy()), grant -> grant.exportTo() == null ? rights(grant, export, null) == export.readerRights()
-   : grant.exportTo().stream().anyMatch(directory -> rights(grant, export, directory) == export.readerRights()));
+        String.valueOf(export.askedBy()),
+        grant ->
+            grant.exportTo() == null
+                ? rights(grant, export, null) == export.readerRights()
+                : grant.exportTo().stream()
+                    .anyMatch(
+                        directory -> rights(grant, export, directory) == export.readerRights()));
   }
 }

@@ -78,8 +78,7 @@ public final class SqlRoutes {
     routes.add("POST", "/druid/v2/sql/task", Access.WRITE, tasks::submit);
     Lake lake = node.config().lake();
     var readers =
-        new ReaderExports(
-            lake, node.tokens(), node.identity().protocols(), metadata, Clock.SYSTEM);
+        new ReaderExports(lake, node.tokens(), node.identity().protocols(), metadata, Clock.SYSTEM);
     feed.subscribe(readers::onTimeline);
     var exports =
         new ExportEndpoint(metadata, feed, session, node.objects(), lake, readers, cores, memory);

@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.TakenFiles;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -19,6 +18,7 @@ import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.index.Index;

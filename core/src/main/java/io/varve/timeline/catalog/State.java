@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.TakenFiles;
 import io.varve.base.Version;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Job;
@@ -9,6 +8,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;

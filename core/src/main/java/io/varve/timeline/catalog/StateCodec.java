@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.TakenFiles;
 import io.varve.base.Mappers;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Delta;
@@ -11,6 +10,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.PackedCodec;

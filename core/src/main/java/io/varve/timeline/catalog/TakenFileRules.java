@@ -88,7 +88,8 @@ record TakenFileRules(State state) {
   private void makeRoom() {
     Map<Long, Long> sizes =
         state.takenFiles.stream()
-            .collect(groupingBy(TakenFiles::table, TreeMap::new, summingLong(TakenFileRules::size)));
+            .collect(
+                groupingBy(TakenFiles::table, TreeMap::new, summingLong(TakenFileRules::size)));
     for (long table : List.copyOf(sizes.keySet())) {
       if (!state.histories.has(table) && state.tables.stream().noneMatch(it -> it.id() == table)) {
         of(table).forEach(taken -> forget(taken.commit()));

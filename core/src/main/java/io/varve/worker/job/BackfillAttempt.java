@@ -1,7 +1,5 @@
 package io.varve.worker.job;
 
-import org.jspecify.annotations.Nullable;
-import io.varve.timeline.TakenFiles;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -17,11 +15,13 @@ import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
+import io.varve.timeline.TakenFiles;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.lake.FileReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stages the rows of a backfill's or a load's files, and applies the guards. It runs on the loop.
@@ -91,7 +91,8 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
         .thenComposeAsync(chosen -> read(chosen, peers, helpers), context.loop());
   }
 
-  private CompletableFuture<?> read(List<Integer> chosen, JobScheduler.Peers peers, List<Node> helpers) {
+  private CompletableFuture<?> read(
+      List<Integer> chosen, JobScheduler.Peers peers, List<Node> helpers) {
     int threads = context.jobs().width();
     List<List<WorkerApi.FileRange>> all = files.pieces(chosen, threads * (helpers.size() + 1));
     pieces = all.size();

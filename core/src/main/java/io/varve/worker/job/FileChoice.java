@@ -77,7 +77,8 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
                       all.stream().filter(file -> !skip(byVersion.get(listed.get(file)))).toList())
                   .thenCompose(rest ->
                       digest(rest, listed, peers, helpers)
-                          .thenCompose(prints -> learnOf(prints).thenApply(_ -> choose(rest, prints))));
+                          .thenCompose(
+                              prints -> learnOf(prints).thenApply(_ -> choose(rest, prints))));
             },
             context.loop());
   }
@@ -86,7 +87,8 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
   TakenFiles.@Nullable Claim claim() {
     return skips == null
         ? null
-        : new TakenFiles.Claim(FilePrints.of(noted), skips != Skips.NONE, List.copyOf(used), skipped);
+        : new TakenFiles.Claim(
+            FilePrints.of(noted), skips != Skips.NONE, List.copyOf(used), skipped);
   }
 
   private CompletableFuture<?> learnOf(List<Print> prints) {
@@ -116,7 +118,8 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
         .thenApplyAsync(
             _ ->
                 chosen.stream()
-                    .map(file -> listed.get(file).withContents(digests.contentsOf(file, sums[file])))
+                    .map(
+                        file -> listed.get(file).withContents(digests.contentsOf(file, sums[file])))
                     .toList(),
             context.jobs().executor())
         .thenApplyAsync(prints -> prints, context.loop());

@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.timeline.TakenFiles;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -11,6 +10,7 @@ import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -120,7 +120,8 @@ final class JobAttempt {
     return countRows()
         .thenCompose(_ ->
             context.settle(
-                new Command.CommitReplace(lock, staging.parts(), carries.found(), round, takenFiles)));
+                new Command.CommitReplace(
+                    lock, staging.parts(), carries.found(), round, takenFiles)));
   }
 
   private CompletableFuture<?> produce(List<Node> helpers) {
@@ -134,7 +135,10 @@ final class JobAttempt {
                   claimed,
                   (files, timeline) ->
                       new BackfillAttempt(context, jobIn(timeline), work, staging, files))
-              .thenComposeAsync(attempt -> attempt.run(peers, helpers).thenRun(() -> takenFiles = attempt.claim()), context.loop());
+              .thenComposeAsync(
+                  attempt ->
+                      attempt.run(peers, helpers).thenRun(() -> takenFiles = attempt.claim()),
+                  context.loop());
       case EXPORT -> export(helpers);
     };
   }

@@ -103,7 +103,8 @@ public final class FileReader {
   public List<List<WorkerApi.FileRange>> pieces(List<Integer> chosen, int threads) {
     long most = (long) (context.capacity().outputCells() * FILE_BYTES_PER_CELL);
     long charge = most / MOST_FILES_A_PIECE;
-    long total = chosen.stream().mapToLong(index -> request.files().get(index).size() + charge).sum();
+    long total =
+        chosen.stream().mapToLong(index -> request.files().get(index).size() + charge).sum();
     long wanted =
         Math.clamp(total / threads, Math.ceilDiv(most, SMALLEST_PIECES_PER_LARGEST), most);
     List<WorkerApi.FileRange> ranges = new ArrayList<>();

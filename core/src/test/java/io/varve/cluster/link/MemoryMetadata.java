@@ -1,6 +1,5 @@
 package io.varve.cluster.link;
 
-import io.varve.timeline.TakenFiles;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
@@ -10,6 +9,7 @@ import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;
@@ -111,11 +111,11 @@ public final class MemoryMetadata implements Metadata, TimelineFeed {
 
   @Override
   public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
- return answer(image -> image.takenFiles(search));
-}
+    return answer(image -> image.takenFiles(search));
+  }
 
-@Override
-public CompletableFuture<Long> retainedFrom(String table) {
+  @Override
+  public CompletableFuture<Long> retainedFrom(String table) {
     return answer(image -> image.retainedFrom(table));
   }
 

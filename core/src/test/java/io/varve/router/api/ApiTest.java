@@ -30,7 +30,8 @@ final class ApiTest extends ApiSetting {
     assertThat(ok("GET /v1/tables", "").toString()).contains(name);
     String narrow = "{" + TIME + "," + COLUMNS;
     assertRefused(409, "'retention' P14D, the 'clusterBy' [s]", "PUT " + table, narrow + "}");
-    assertRefused(409, "Column d", "PUT " + table, narrow + ", 'clusterBy': [], 'retention': null}");
+    assertRefused(
+        409, "Column d", "PUT " + table, narrow + ", 'clusterBy': [], 'retention': null}");
 
     ok("DELETE " + table, "");
     assertRefused(404, name, "GET " + table, "");

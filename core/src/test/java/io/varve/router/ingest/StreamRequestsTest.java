@@ -1,18 +1,12 @@
 package io.varve.router.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Mappers;
 import io.varve.timeline.StreamSpec;
-import io.varve.timeline.StreamSpec.StartAt;
-import io.varve.timeline.StreamView;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.StringNode;
 
 class StreamRequestsTest {
   @Test

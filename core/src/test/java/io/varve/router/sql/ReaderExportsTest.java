@@ -1,33 +1,33 @@
 package io.varve.router.sql;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.varve.objects.LakeLocations;
-import io.varve.base.Tenant;
-import io.varve.timeline.Node;
-import io.varve.timeline.ObjectKeys;
-import io.varve.timeline.FileRef;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
+import io.varve.base.Tenant;
 import io.varve.base.VirtualLoop;
 import io.varve.http.Access;
 import io.varve.http.Grant;
 import io.varve.http.Tokens;
+import io.varve.objects.LakeLocations;
 import io.varve.objects.MemoryLake;
+import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
+import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.transport.Protocols;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** One router has accepted an export by a new read token. */
 final class ReaderExportsTest {
@@ -100,13 +100,15 @@ final class ReaderExportsTest {
     Files.createDirectories(root.resolve("acme"));
     Files.createSymbolicLink(root.resolve("acme/link"), Files.createDirectory(root.resolve("b")));
     var lake = new LakeLocations(root.toUri().toString(), "s3://objects", List.of());
-    var router = new ReaderExports(lake, current, new Protocols(5, 5), _ -> new CompletableFuture<>(), time);
+    var router =
+        new ReaderExports(lake, current, new Protocols(5, 5), _ -> new CompletableFuture<>(), time);
     var tenant = new Grant("acme", Access.TENANT, new Tenant("acme", Map.of()));
     String own = root.toUri() + "acme";
     Grant granted = tenant.exportingTo(List.of("file:///outside", own));
 
     assertThat(router.requireGranted(lake.open(own + "/day/"), granted)).isEqualTo(own);
-    assertThatThrownBy(() -> router.requireGranted(lake.open(own), tenant)).hasMessageContaining("none");
+    assertThatThrownBy(() -> router.requireGranted(lake.open(own), tenant))
+        .hasMessageContaining("none");
     for (String other : List.of("", "acme2", "acme/link/x")) {
       assertThatThrownBy(() -> router.requireGranted(lake.open(root.toUri() + other), granted))
           .hasMessageContaining("exportTo");
@@ -118,7 +120,8 @@ final class ReaderExportsTest {
     current.replaceWith(exportingTo("a", "b"));
     current.anyGrant(
         "reader",
-        grant -> jobs.add(Job.queued(JOB, accepting.mark(jobs.removeFirst().spec(), grant, "a"), 0)));
+        grant ->
+            jobs.add(Job.queued(JOB, accepting.mark(jobs.removeFirst().spec(), grant, "a"), 0)));
     current.replaceWith(exportingTo("a"));
     check(accepting);
     assertThat(refusals).isEmpty();

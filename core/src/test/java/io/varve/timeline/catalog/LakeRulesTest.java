@@ -1,8 +1,5 @@
 package io.varve.timeline.catalog;
 
-import java.util.Collections;
-import io.varve.timeline.FilePrints;
-import io.varve.timeline.TakenFiles;
 import static io.varve.timeline.catalog.World.H;
 import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.THE_HOUR;
@@ -10,12 +7,15 @@ import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.timeline.FilePrints;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.JobSpec.Kind;
 import io.varve.timeline.JobSpec.Mode;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,7 +52,8 @@ final class LakeRulesTest {
 
     long third = take(3, each, List.of());
 
-    var search = new TakenFiles.Search(world.follower.requireTable(TABLE).id(), new long[] {1, 2, 3});
+    var search =
+        new TakenFiles.Search(world.follower.requireTable(TABLE).id(), new long[] {1, 2, 3});
     assertThat(world.catalog.image().takenFiles(search).jobs())
         .extracting(TakenFiles::commit)
         .containsExactly(first, third);
@@ -62,7 +63,8 @@ final class LakeRulesTest {
     var prints = FilePrints.of(Collections.nCopies(files, new FilePrints.Print(path, 0, 0)));
     long lock = claim(submit(Kind.LOAD, Mode.COMMIT, 0));
     return world.done(
-        new Command.CommitReplace(lock, null, null, 0, new TakenFiles.Claim(prints, true, used, 0)));
+        new Command.CommitReplace(
+            lock, null, null, 0, new TakenFiles.Claim(prints, true, used, 0)));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.varve.writer.stream;
 
-import io.varve.timeline.TakenFiles;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
@@ -10,6 +9,7 @@ import io.varve.cluster.metadata.Metadata;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.Rules;
@@ -115,11 +115,11 @@ public final class FakeMetadata implements Metadata {
 
   @Override
   public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
- return CompletableFuture.completedFuture(catalog.image().takenFiles(search));
-}
+    return CompletableFuture.completedFuture(catalog.image().takenFiles(search));
+  }
 
-@Override
-public CompletableFuture<Long> retainedFrom(String table) {
+  @Override
+  public CompletableFuture<Long> retainedFrom(String table) {
     return CompletableFuture.completedFuture(catalog.image().retainedFrom(table));
   }
 
