@@ -89,6 +89,8 @@ class RegistryStreamTest extends OnStreams {
             topic,
             "consumer",
             Map.of("bootstrap.servers", brokers()),
+            "tasks",
+            2,
             "format",
             format,
             "registry",

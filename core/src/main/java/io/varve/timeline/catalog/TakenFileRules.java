@@ -114,7 +114,7 @@ record TakenFileRules(State state) {
   }
 
   private static long size(TakenFiles taken) {
-    return FILES_A_JOB + taken.files().size();
+    return (long) FILES_A_JOB + taken.files().size();
   }
 
   /** Forgets the files of a commit, if it took any. */
