@@ -41,7 +41,7 @@ public final class Tokens {
       for (String token : tokens) {
         String digest = checkedDigest(token);
         String name = level + " token " + digest.substring(0, FINGERPRINT_DIGITS);
-        grants.merge(digest, new Grant(name, access, null, false, digest), Builder::stronger);
+        grants.merge(digest, new Grant(name, access, null).ofToken(digest), Builder::stronger);
       }
       return this;
     }
@@ -49,10 +49,7 @@ public final class Tokens {
     public Builder add(Grant grant, List<String> tokens) {
       for (String token : tokens) {
         String digest = checkedDigest(token);
-        grants.merge(
-            digest,
-            new Grant(grant.name(), grant.access(), grant.tenant(), grant.refusesMarked(), digest),
-            Builder::stronger);
+        grants.merge(digest, grant.ofToken(digest), Builder::stronger);
       }
       return this;
     }

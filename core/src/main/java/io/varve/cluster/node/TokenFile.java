@@ -34,7 +34,8 @@ public record TokenFile(
       List<String> tokens,
       @Nullable String access,
       @Nullable Map<String, String> tables,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refuseMarked) {
+      @Nullable List<String> exportTo,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refuseMarked) {
     public Named {
       if (name == null || name.isBlank() || tokens == null) {
         throw VarveException.badInput("Each entry of 'named' needs 'name' and 'tokens'");
@@ -42,9 +43,23 @@ public record TokenFile(
     }
 
     private Grant grant() {
-      boolean refuses = Boolean.TRUE.equals(refuseMarked);
+ return Boolean.TRUE.equals(refuseMarked) ? rights().refusingMarked() : rights();
+ }
+
+ private Grant rights() {
+      if (exportTo == null) {
+        return reading();
+      }
+      if (!exportTo.stream().allMatch(uri -> uri != null && uri.matches("(s3://|file:///).*"))) {
+        throw VarveException.badInput(
+            "The 'exportTo' of " + name + " must list URIs that start with s3:// or file:///");
+      }
+      return reading().exportingTo(exportTo);
+    }
+
+    private Grant reading() {
       if (tables == null) {
-        return new Grant(name, level(), null, refuses, "");
+        return new Grant(name, level(), null);
       }
       if (access != null) {
         throw VarveException.badInput(name + " has 'tables', so it can have no 'access'");
@@ -55,7 +70,7 @@ public record TokenFile(
               name + " needs a filter on " + table + ". For all its rows, write \"TRUE\"");
         }
       });
-      return new Grant(name, Access.TENANT, new Tenant(name, tables), refuses, "");
+      return new Grant(name, Access.TENANT, new Tenant(name, tables));
     }
 
     private Access level() {

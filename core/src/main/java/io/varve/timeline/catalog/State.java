@@ -8,6 +8,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
@@ -118,6 +119,8 @@ final class State {
 
   Memory requestIds = Memory.of(RequestIdRules.REMEMBERED_MEMOS);
 
+  Index<Long, TakenFiles> takenFiles = Index.empty(TakenFiles.ORDER);
+
   final FileBook files = new FileBook();
 
   State copy() {
@@ -167,6 +170,7 @@ final class State {
     definitions = other.definitions;
     firstArrivals = other.firstArrivals;
     requestIds = other.requestIds;
+    takenFiles = other.takenFiles;
     files.become(other.files);
   }
 
