@@ -18,7 +18,8 @@ public record Grant(
     Access access,
     @Nullable Tenant tenant,
     String digest,
-    @Nullable List<String> exportTo, boolean refusesMarked) {
+    @Nullable List<String> exportTo,
+    boolean refusesMarked) {
   /** For no token in particular. */
   public Grant(String name, Access access, @Nullable Tenant tenant) {
     this(name, access, tenant, "", tenant == null ? null : List.of(), false);
@@ -26,11 +27,11 @@ public record Grant(
 
   public Grant exportingTo(List<String> directories) {
     return new Grant(name, access, tenant, digest, List.copyOf(directories), refusesMarked);
- }
+  }
 
- public Grant refusingMarked() {
- return new Grant(name, access, tenant, digest, exportTo, true);
- }
+  public Grant refusingMarked() {
+    return new Grant(name, access, tenant, digest, exportTo, true);
+  }
 
   Grant ofToken(String tokenDigest) {
     return new Grant(name, access, tenant, tokenDigest, exportTo, refusesMarked);

@@ -35,7 +35,7 @@ public record TokenFile(
       @Nullable String access,
       @Nullable Map<String, String> tables,
       @Nullable List<String> exportTo,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refuseMarked) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refuseMarked) {
     public Named {
       if (name == null || name.isBlank() || tokens == null) {
         throw VarveException.badInput("Each entry of 'named' needs 'name' and 'tokens'");
@@ -43,10 +43,10 @@ public record TokenFile(
     }
 
     private Grant grant() {
- return Boolean.TRUE.equals(refuseMarked) ? rights().refusingMarked() : rights();
- }
+      return Boolean.TRUE.equals(refuseMarked) ? rights().refusingMarked() : rights();
+    }
 
- private Grant rights() {
+    private Grant rights() {
       if (exportTo == null) {
         return reading();
       }

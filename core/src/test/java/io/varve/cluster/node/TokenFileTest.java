@@ -39,8 +39,10 @@ final class TokenFileTest {
   @ParameterizedTest
   @ValueSource(strings = {"'access': 'read'", "'tables': {}"})
   void anEntryMayRefuseMarkedAnswers(String rights) {
-    String json = "{'named': [{'name': 'a', 'tokens': ['%s'], %s, 'refuseMarked': true}]}".formatted(TOKEN, rights);
- byte[] file = json.replace('\'', '"').getBytes(UTF_8);
+    String json =
+        "{'named': [{'name': 'a', 'tokens': ['%s'], %s, 'refuseMarked': true}]}"
+            .formatted(TOKEN, rights);
+    byte[] file = json.replace('\'', '"').getBytes(UTF_8);
 
     assertThat(JsonBody.parse(file, TokenFile.class).toTokens().anyGrant("a", Grant::refusesMarked))
         .isTrue();

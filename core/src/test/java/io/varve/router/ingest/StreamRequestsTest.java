@@ -3,9 +3,9 @@ package io.varve.router.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import io.varve.base.Mappers;
 import io.varve.timeline.StreamSpec;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
