@@ -73,14 +73,14 @@ final class BrokenAgeRulesTest {
 
     private final Promise promise;
     private final String type;
- private final String original;
- private final String replacement;
+    private final String original;
+    private final String replacement;
 
     Break(Promise promise, String type, String original, String replacement) {
       this.promise = promise;
       this.type = type;
- this.original = original;
- this.replacement = replacement;
+      this.original = original;
+      this.replacement = replacement;
     }
   }
 
@@ -91,7 +91,8 @@ final class BrokenAgeRulesTest {
     long first =
         Simulation.DELAYING
             + (broken.name().startsWith("UNIQUE") ? Simulation.FIRST_UNIQUE_SEED : 0);
-    try (Mutant mutant = Mutant.of(new Mutant.Patch(broken.type, broken.original, broken.replacement), folder)) {
+    try (Mutant mutant =
+        Mutant.of(new Mutant.Patch(broken.type, broken.original, broken.replacement), folder)) {
       String violation = mutant.firstViolationOf(broken.promise, first, SEEDS);
 
       assertThat(violation).as("a violation of %s", broken.promise).isNotNull();
