@@ -28,6 +28,9 @@ final class LeftOutOfStream {
     if (!body.has("maxRejectedBytes") && spec.rejectedBytesBound() != given.rejectedBytesBound()) {
       lost.add("'maxRejectedBytes', which is " + spec.rejectedBytesBound());
     }
+    if (!body.has("lateAfter") && !spec.lateAfter().equals(given.lateAfter())) {
+      lost.add("'lateAfter', which is " + spec.lateAfter());
+    }
     // Once a topic has been read, it has no effect.
     boolean unread = current.topicId() == null || !spec.topic().equals(given.topic());
     Object start = StreamRequests.startOf(spec);
