@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 class LeftOutOfStreamTest {
   private static final String STREAM =
       """
-      {"topic": "a", "startAt": "latest", "tasks": 4, "maxRejectedBytes": 99, "consumer": {\
+      {"topic": "a", "startAt": "latest", "tasks": 4, "lateAfter": "PT9S", "maxRejectedBytes": 99, "consumer": {\
       "bootstrap.servers": "k:1", "security.protocol": "SSL", "group.id": "g"}, "format": "avro", \
       "registry": {"url": "http://r", "username": "u", "password": "p"}}\
       """;
@@ -42,6 +42,7 @@ class LeftOutOfStreamTest {
           "a", "startAt": "latest" => "b" => 'startAt', which is latest
           , "tasks": 4 => `` => 'tasks', which is 4
           , "maxRejectedBytes": 99 => `` => 'maxRejectedBytes', which is 99
+          , "lateAfter": "PT9S" => `` => 'lateAfter', which is PT9S
           , "security.protocol": "SSL" => `` => the consumer's 'security.protocol'
           , "username".* => }} => the registry's 'username'
           """)
