@@ -54,6 +54,7 @@ final class ParquetPages {
   private final ColumnMetaData chunk;
   private final InputStream bytes;
   private final LongConsumer onGrowth;
+  private final ParquetLz4 codecs = new ParquetLz4();
   private final PageDecoder decoder;
   private @Nullable Dictionary dictionary;
   private byte @Nullable [][] words;
@@ -72,7 +73,7 @@ final class ParquetPages {
     this.chunk = chunk;
     this.bytes = bytes;
     this.onGrowth = onGrowth;
-    decoder = new PageDecoder(chunk, column, CODECS.decompressorFactory());
+    decoder = new PageDecoder(chunk, column, codecs);
     valuesLeft = chunk.numValues();
     bytesLeft = chunk.totalCompressedSize();
   }
@@ -112,7 +113,8 @@ final class ParquetPages {
       pageBytes = isDictionary ? 0 : heap;
       ByteBuffer page = read(header, Math.toIntExact(length));
       if (isDictionary) {
-        dictionary = DictionaryParser.parse(page, column, chunk, CODECS);
+        byte[] plain = codecs.getDecompressor(chunk.codec()).decompress(page.position(header.bytes()), fields.uncompressedPageSize());
+        dictionary = Dictionary.parse(plain, values, column.type(), column.typeLength());
         if (dictionary instanceof Dictionary.ByteArrayDictionary(byte[][] all)) {
           words = all;
           dictionary = new Dictionary.IntDictionary(IntStream.range(0, all.length).toArray());
@@ -121,13 +123,43 @@ final class ParquetPages {
         if (ParquetPrefixes.areIn(fields)) {
           holdPrefixes(fields, page.slice(header.bytes(), fields.compressedPageSize()));
         }
-        return decoder.decodePage(page, dictionary);
+        return mended(fields, page.slice(header.bytes(), fields.compressedPageSize()), decoder.decodePage(page, dictionary));
       }
     }
   }
 
+  /** The library's mask for indexes of 32 bits is 0. */
+  private Page mended(PageHeader fields, ByteBuffer body, Page page) throws IOException {
+    DataPageHeaderV2 v2 = fields.dataPageHeaderV2();
+    var encoding = v2 == null ? fields.dataPageHeader().encoding() : v2.encoding();
+    if (dictionary == null || !encoding.name().endsWith("DICTIONARY")) {
+      return page;
+    }
+    ByteBuffer rest = ByteBuffer.wrap(codecs.last).order(java.nio.ByteOrder.LITTLE_ENDIAN);
+    if (v2 == null) {
+      for (int most : new int[] {column.maxRepetitionLevel(), column.maxDefinitionLevel()}) {
+        int length = most > 0 ? rest.getInt() : 0;
+        rest.position(rest.position() + length);
+      }
+    } else if (!v2.isCompressed()) {
+      rest = body.position(v2.definitionLevelsByteLength() + v2.repetitionLevelsByteLength());
+    }
+    if (!rest.hasRemaining() || rest.get() != Integer.SIZE) {
+      return page;
+    }
+    var indexes = new dev.hardwood.internal.encoding.RleBitPackingHybridDecoder(rest.array(), rest.arrayOffset() + rest.position(), rest.remaining(), Integer.SIZE);
+    try {
+      var mask = indexes.getClass().getDeclaredField("bitMask");
+      mask.setAccessible(true);
+      mask.setInt(indexes, -1);
+    } catch (ReflectiveOperationException e) {
+      throw new IOException(e);
+    }
+    return dictionary.decodePage(indexes, page.size(), page.definitionLevels(), page.repetitionLevels(), page.maxDefinitionLevel());
+  }
+
   private void holdPrefixes(PageHeader page, ByteBuffer body) throws IOException {
-    Decompressor codec = CODECS.decompressorFactory().getDecompressor(chunk.codec());
+    Decompressor codec = codecs.getDecompressor(chunk.codec());
     long repeated = ParquetPrefixes.bytesOf(column, page, body, codec);
     onGrowth.accept(repeated);
     pageBytes += repeated;
