@@ -115,9 +115,10 @@
       <version>4.4.0</version>
     </dependency>
     <dependency>
-      <groupId>dev.hardwood</groupId>
-      <artifactId>hardwood-core</artifactId>
-      <version>1.0.1.Final</version>
+      <!-- The footer's structs and the encodings, which need no Hadoop. -->
+      <groupId>org.apache.parquet</groupId>
+      <artifactId>parquet-column</artifactId>
+      <version>1.17.1</version>
     </dependency>
     <dependency>
       <groupId>at.yawk.lz4</groupId>

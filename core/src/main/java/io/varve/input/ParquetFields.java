@@ -1,12 +1,10 @@
 package io.varve.input;
 
-import dev.hardwood.metadata.ColumnChunk;
-import dev.hardwood.metadata.FileMetaData;
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.schema.ColumnSchema;
-import dev.hardwood.schema.FileSchema;
-import dev.hardwood.schema.SchemaNode;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.ColumnMetaData;
 import io.varve.input.HeaderColumns.Preference;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
@@ -15,7 +13,6 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,7 +26,7 @@ final class ParquetFields {
 
   private final ByteSource file;
   private final FileMetaData footer;
-  private final FileSchema schema;
+  private final ParquetNode root;
   private final List<String> names;
   private final LongConsumer onHold;
 
@@ -38,8 +35,8 @@ final class ParquetFields {
     this.onHold = onHold;
     this.file = file;
     this.footer = footer;
-    schema = FileSchema.fromSchemaElements(footer.schema());
-    names = schema.getRootNode().children().stream().map(SchemaNode::name).toList();
+    root = ParquetNode.rootOf(footer.getSchema());
+    names = root.children().stream().map(ParquetNode::name).toList();
   }
 
   /**
@@ -52,7 +49,7 @@ final class ParquetFields {
         isByVarve()
             || (names.contains(Column.TIME.name())
                 && !table.time().field().equals(Column.TIME.name()));
-    String mark = request.mark() != null ? request.mark() : footer.keyValueMetadata().get(MARK);
+    String mark = request.mark() != null ? request.mark() : markInFooter();
     if (mark == null && isByVarve() && table.transform() != null) {
       mark = UnmarkedExports.markOf(file, request).orElse(null);
     }
@@ -85,24 +82,31 @@ final class ParquetFields {
     return !new TransformInputs(table).ofAll().stream().allMatch(asEvents::contains);
   }
 
+  private @Nullable String markInFooter() {
+    return Stream.ofNullable(footer.getKey_value_metadata())
+        .flatMap(List::stream)
+        .filter(entry -> entry.getKey().equals(MARK))
+        .findFirst()
+        .map(KeyValue::getValue)
+        .orElse(null);
+  }
+
   private boolean isByVarve() {
-    return String.valueOf(footer.createdBy()).startsWith(RowFile.EXPORTED_BY);
+    return String.valueOf(footer.getCreated_by()).startsWith(RowFile.EXPORTED_BY);
   }
 
   private @Nullable String firstMark(TableSchema table) throws IOException {
     RowGroup first =
-        footer.rowGroups().stream().filter(group -> group.numRows() > 0).findFirst().orElse(null);
+        footer.getRow_groups().stream().filter(group -> group.getNum_rows() > 0).findFirst().orElse(null);
     if (first == null || !names.contains(MARK)) {
       return null;
     }
-    ColumnSchema leaf =
-        leavesOf(schema.getRootNode().children().get(names.indexOf(MARK))).getFirst();
-    ParquetLayout.check(file, first, leaf);
-    ColumnChunk chunk = first.columns().get(leaf.columnIndex());
+    ParquetNode leaf = root.children().get(names.indexOf(MARK)).leaves().findFirst().orElseThrow();
+    ColumnMetaData chunk = ParquetLayout.chunkOf(file, first, leaf);
     var bytes =
         new RangeStream(
-            file, chunk.chunkStartOffset(), ParquetSlicer.endOf(chunk), file.blockBytes());
-    var pages = new ParquetPages(leaf, chunk.metaData(), new BufferedInputStream(bytes), onHold);
+            file, ParquetLayout.startOf(chunk), ParquetLayout.endOf(chunk), file.blockBytes());
+    var pages = new ParquetPages(leaf, chunk, new BufferedInputStream(bytes), onHold);
     List<Column> columns = List.of(Column.TIME, Transform.EXPORT_MARK);
     var row =
         new RowAssembler(
@@ -114,56 +118,47 @@ final class ParquetFields {
   }
 
   /** The file's node for each column that it has. It need not have the {@code given} ones. */
-  SortedMap<Integer, SchemaNode> columns(InputLayout layout, Set<Integer> given) {
+  SortedMap<Integer, ParquetNode> columns(InputLayout layout, Set<Integer> given) {
     Preference preference = layout.holdsStoredRows() ? Preference.NAMES : Preference.PATHS;
-    SortedMap<Integer, SchemaNode> nodes = new TreeMap<>();
+    SortedMap<Integer, ParquetNode> nodes = new TreeMap<>();
     new HeaderColumns(layout, fields(), preference)
         .requireClear(given)
         .found()
         .forEach((column, at) -> {
-          SchemaNode node = schema.getRootNode();
+          ParquetNode node = root;
           for (int index : at) {
-            node = ((SchemaNode.GroupNode) node).children().get(index);
+            node = node.children().get(index);
           }
           nodes.put(column, node);
         });
     return nodes;
   }
 
-  List<ColumnSchema> leavesOf(SchemaNode node) {
-    return ParquetNest.leavesOf(node).mapToObj(schema::getColumn).toList();
-  }
-
   private List<SourceField> fields() {
-    return membersOf(schema.getRootNode());
+    return membersOf(root);
   }
 
-  private List<SourceField> membersOf(SchemaNode.GroupNode group) {
+  private List<SourceField> membersOf(ParquetNode group) {
     return group.children().stream().map(this::fieldOf).toList();
   }
 
-  private SourceField fieldOf(SchemaNode node) {
-    if (node.maxRepetitionLevel() > 0
-        || (node instanceof SchemaNode.GroupNode group
-            && (group.isList() || ParquetNest.isMap(group)))) {
+  private SourceField fieldOf(ParquetNode node) {
+    if (node.repetition() > 0 || node.isList() || node.isMap()) {
       return new SourceField(node.name(), SourceField.Shape.LIST_OR_MAP, List::of);
     }
-    return switch (node) {
-      case SchemaNode.GroupNode group when !group.isVariant() ->
-          SourceField.struct(node.name(), () -> membersOf(group));
-      case SchemaNode.PrimitiveNode leaf when holdsOnlyNulls(leaf) ->
-          SourceField.struct(node.name(), List::of);
-      default -> SourceField.value(node.name());
-    };
+    return (node.isLeaf() ? holdsOnlyNulls(node) : !node.is(LogicalType._Fields.VARIANT))
+        ? SourceField.struct(node.name(), () -> membersOf(node))
+        : SourceField.value(node.name());
   }
 
   /** Writers that infer types give any type to a struct that is null throughout. */
-  private boolean holdsOnlyNulls(SchemaNode.PrimitiveNode leaf) {
-    return leaf.logicalType() instanceof LogicalType.NullType
-        || footer.rowGroups().stream()
-            .map(group -> group.columns().get(leaf.columnIndex()).metaData())
+  private boolean holdsOnlyNulls(ParquetNode leaf) {
+    return leaf.is(LogicalType._Fields.UNKNOWN)
+        || footer.getRow_groups().stream()
+            .map(group -> group.getColumns().get(leaf.firstLeaf()).getMeta_data())
             .allMatch(chunk ->
-                chunk.statistics() != null
-                    && Objects.equals(chunk.statistics().nullCount(), chunk.numValues()));
+                chunk.isSetStatistics()
+                    && chunk.getStatistics().isSetNull_count()
+                    && chunk.getStatistics().getNull_count() == chunk.getNum_values());
   }
 }

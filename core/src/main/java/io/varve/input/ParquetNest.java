@@ -1,15 +1,11 @@
 package io.varve.input;
 
-import dev.hardwood.metadata.ConvertedType;
-import dev.hardwood.metadata.RepetitionType;
-import dev.hardwood.schema.ColumnSchema;
-import dev.hardwood.schema.SchemaNode;
+import org.apache.parquet.format.LogicalType;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a list's, a map's or a struct's values together from its leaves, in one row group. */
@@ -22,28 +18,28 @@ final class ParquetNest {
 
   /** A position in one leaf. */
   private final class Leaf {
-    private final ColumnSchema schema;
+    private final ParquetNode schema;
     private final ParquetPages pages;
     private ParquetValues values;
     private int index;
 
-    Leaf(ColumnSchema schema, ParquetPages pages) throws IOException {
+    Leaf(ParquetNode schema, ParquetPages pages) throws IOException {
       this.schema = schema;
       this.pages = pages;
       values = ParquetValues.of(column, schema, pages);
     }
 
-    boolean lacks(SchemaNode node) {
+    boolean lacks(ParquetNode node) {
       if (index == values.size()) {
-        throw ParquetPages.damaged(schema);
+        throw schema.damaged();
       }
-      int[] levels = values.page().definitionLevels();
-      return levels != null && levels[index] < node.maxDefinitionLevel();
+      int[] levels = values.page().definitions();
+      return levels != null && levels[index] < node.definition();
     }
 
-    boolean repeats(SchemaNode node) {
+    boolean repeats(ParquetNode node) {
       return index < values.size()
-          && values.page().repetitionLevels()[index] >= node.maxRepetitionLevel();
+          && values.page().repetitions()[index] >= node.repetition();
     }
 
     void advance() throws IOException {
@@ -55,7 +51,7 @@ final class ParquetNest {
   }
 
   private final int column;
-  private final SchemaNode root;
+  private final ParquetNode root;
   private final RowAssembler speller;
   private final List<Leaf> leaves = new ArrayList<>();
   private final int firstLeaf;
@@ -65,8 +61,8 @@ final class ParquetNest {
   /** {@code speller} fits the leaves' values, and gets no rows. */
   ParquetNest(
       int column,
-      SchemaNode root,
-      List<ColumnSchema> schemas,
+      ParquetNode root,
+      List<ParquetNode> schemas,
       List<ParquetPages> pages,
       RowAssembler speller,
       long firstRow,
@@ -78,31 +74,9 @@ final class ParquetNest {
     for (int i = 0; i < schemas.size(); i++) {
       leaves.add(new Leaf(schemas.get(i), pages.get(i)));
     }
-    firstLeaf = schemas.getFirst().columnIndex();
+    firstLeaf = root.firstLeaf();
     row = firstRow;
     endRow = firstRow + rows;
-  }
-
-  static boolean isNested(SchemaNode node) {
-    return node instanceof SchemaNode.GroupNode || node.maxRepetitionLevel() > 0;
-  }
-
-  /** Old writers annotate a map as its entries are, which the format says to accept. */
-  static boolean isMap(SchemaNode.GroupNode group) {
-    return group.isMap() || group.convertedType() == ConvertedType.MAP_KEY_VALUE;
-  }
-
-  /** The file's indexes of a node's leaves. */
-  static IntStream leavesOf(SchemaNode node) {
-    return IntStream.rangeClosed(edge(node, true), edge(node, false));
-  }
-
-  private static int edge(SchemaNode node, boolean first) {
-    return switch (node) {
-      case SchemaNode.PrimitiveNode leaf -> leaf.columnIndex();
-      case SchemaNode.GroupNode group ->
-          edge(first ? group.children().getFirst() : group.children().getLast(), first);
-    };
   }
 
   /** The next rows' values, which end soon after so much text. */
@@ -120,35 +94,41 @@ final class ParquetNest {
             row + 1, bad.inColumn(speller.fieldNames().get(column)).getMessage());
       }
     }
+    for (Leaf leaf : leaves) {
+      if (row == endRow && leaf.index < leaf.values.size()) {
+        throw leaf.schema.damaged();
+      }
+    }
     return ParquetValues.ofNested(column, texts);
   }
 
-  private void readField(SchemaNode node, NestedWriter out) throws IOException {
-    if (node.repetitionType() == RepetitionType.REPEATED) {
+  private void readField(ParquetNode node, NestedWriter out) throws IOException {
+    if (node.isRepeated()) {
       readList(node, node, out);
     } else {
       readValue(node, out);
     }
   }
 
-  private void readValue(SchemaNode node, NestedWriter out) throws IOException {
+  private void readValue(ParquetNode node, NestedWriter out) throws IOException {
     Leaf first = firstLeafOf(node);
     if (first.lacks(node)) {
       out.addNull();
       skip(node);
-    } else if (!(node instanceof SchemaNode.GroupNode group)) {
+    } else if (node.isLeaf()) {
       first.values.putOne(first.index, speller);
       first.advance();
-    } else if (group.isVariant()) {
+    } else if (node.is(LogicalType._Fields.VARIANT)) {
       throw new BadValue("Parquet's variants can't be read: save them as JSON");
-    } else if (group.isList()) {
-      readList(group.children().getFirst(), group.getListElement(), out);
+    } else if (node.isList()) {
+      ParquetNode element = node.listElement();
+      readList(node.children().getFirst(), element, out);
     } else {
       out.start('{');
-      if (isMap(group)) {
-        readMap(group, out);
+      if (node.isMap()) {
+        readMap(node, out);
       } else {
-        for (SchemaNode member : group.children()) {
+        for (ParquetNode member : node.children()) {
           out.addName(member.name());
           readField(member, out);
         }
@@ -157,18 +137,19 @@ final class ParquetNest {
     }
   }
 
-  private void readMap(SchemaNode.GroupNode map, NestedWriter out) throws IOException {
+  private void readMap(ParquetNode map, NestedWriter out) throws IOException {
+    ParquetNode entries = map.children().getFirst();
     if (map.children().size() != 1
-        || !(map.children().getFirst() instanceof SchemaNode.GroupNode entries)
-        || entries.repetitionType() != RepetitionType.REPEATED
+        || entries.isLeaf()
+        || !entries.isRepeated()
         || entries.children().size() > 2) {
       throw new BadValue("a map is not laid out as Parquet prescribes");
     }
-    List<SchemaNode> keyAndValue = entries.children();
+    List<ParquetNode> keyAndValue = entries.children();
     readEntries(
         entries,
         () -> {
-          if (keyAndValue.getFirst() instanceof SchemaNode.GroupNode) {
+          if (!keyAndValue.getFirst().isLeaf()) {
             throw new BadValue("a map's key is a list, a map or a struct");
           }
           out.expectName();
@@ -181,14 +162,14 @@ final class ParquetNest {
         });
   }
 
-  private void readList(SchemaNode repeated, SchemaNode element, NestedWriter out)
+  private void readList(ParquetNode repeated, ParquetNode element, NestedWriter out)
       throws IOException {
     out.start('[');
     readEntries(repeated, () -> readValue(element, out));
     out.end(']');
   }
 
-  private void readEntries(SchemaNode repeated, Entry entry) throws IOException {
+  private void readEntries(ParquetNode repeated, Entry entry) throws IOException {
     Leaf first = firstLeafOf(repeated);
     if (first.lacks(repeated)) {
       skip(repeated);
@@ -200,13 +181,16 @@ final class ParquetNest {
   }
 
   /** What is null or empty takes one place in each of its leaves. */
-  private void skip(SchemaNode node) throws IOException {
-    for (int leaf = edge(node, true); leaf <= edge(node, false); leaf++) {
-      leaves.get(leaf - firstLeaf).advance();
+  private void skip(ParquetNode node) throws IOException {
+    for (int leaf = 0; leaf < node.leafCount(); leaf++) {
+      leaves.get(node.firstLeaf() + leaf - firstLeaf).advance();
     }
   }
 
-  private Leaf firstLeafOf(SchemaNode node) {
-    return leaves.get(edge(node, true) - firstLeaf);
+  private Leaf firstLeafOf(ParquetNode node) {
+    if (node.leafCount() == 0) {
+      throw new BadValue("a struct has no fields, so nothing tells whether it is null");
+    }
+    return leaves.get(node.firstLeaf() - firstLeaf);
   }
 }

@@ -1,10 +1,8 @@
 package io.varve.input;
 
-import dev.hardwood.metadata.ColumnChunk;
-import dev.hardwood.metadata.FileMetaData;
-import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.schema.ColumnSchema;
-import dev.hardwood.schema.SchemaNode;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.ColumnMetaData;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.values.BadValue;
@@ -43,18 +41,18 @@ final class ParquetSlicer {
   private record Run(long firstRow, int rows, ParquetValues[] pages, int[] starts) {}
 
   /** A row group's chunks of the columns that are read, and the bytes that they span. */
-  private record Group(long firstRow, long rows, List<ColumnChunk> chunks) {
+  private record Group(long firstRow, long rows, List<ColumnMetaData> chunks) {
     long start() {
-      return chunks.stream().mapToLong(ColumnChunk::chunkStartOffset).min().orElse(0);
+      return chunks.stream().mapToLong(ParquetLayout::startOf).min().orElse(0);
     }
 
     long end() {
-      return chunks.stream().mapToLong(ParquetSlicer::endOf).max().orElse(0);
+      return chunks.stream().mapToLong(ParquetLayout::endOf).max().orElse(0);
     }
   }
 
   /** What fills one of the table's columns. */
-  private record Field(int column, SchemaNode node, List<ColumnSchema> leaves) {}
+  private record Field(int column, ParquetNode node, List<ParquetNode> leaves) {}
 
   private interface Values {
     ParquetValues next() throws IOException;
@@ -63,7 +61,7 @@ final class ParquetSlicer {
   private final ByteSource file;
   private final TableSchema table;
   private final List<Field> fields;
-  private final List<ColumnSchema> leaves;
+  private final List<ParquetNode> leaves;
   private final int sliceRows;
   private final long maxSpelledBytes;
   private final RowFile.Decoders slices;
@@ -103,7 +101,7 @@ final class ParquetSlicer {
       FileMetaData footer = ParquetLayout.footerOf(part.file());
       ParquetSlicer slicer = of(part, footer, request, sliceRows, slices, memory);
       List<Group> groups = slicer.groupsOf(footer, part);
-      long total = footer.numRows();
+      long total = footer.getNum_rows();
       footer = null; // A large file's takes much of the heap.
       try (Closeable _ = memory.reserve(slicer.mostHeldBytes(groups))) {
         slicer.slice(groups, total);
@@ -142,12 +140,12 @@ final class ParquetSlicer {
     source
         .columns(layout, part.partitions().columnsOf(layout))
         .forEach((column, node) -> {
-          if (ParquetNest.isNested(node) && layout.input().columns().get(column).nested() == null) {
+          if (node.isNested() && layout.input().columns().get(column).nested() == null) {
             throw new BadValue(
                     "a list, a map or a struct does not fit in a column of this type: use json, string[] or long[]")
                 .inColumn(layout.names().get(column));
           }
-          fields.add(new Field(column, node, source.leavesOf(node)));
+          fields.add(new Field(column, node, node.leaves().toList()));
         });
     return new ParquetSlicer(
         part.file(), layout.input(), fields, sliceRows, slices.apply(layout), memory);
@@ -156,13 +154,12 @@ final class ParquetSlicer {
   private List<Group> groupsOf(FileMetaData footer, RowFile.Part part) {
     List<Group> groups = new ArrayList<>();
     long firstRow = 0;
-    for (RowGroup each : footer.rowGroups()) {
-      leaves.forEach(leaf -> ParquetLayout.check(file, each, leaf));
+    for (RowGroup each : footer.getRow_groups()) {
       var group =
           new Group(
               firstRow,
-              each.numRows(),
-              leaves.stream().map(leaf -> each.columns().get(leaf.columnIndex())).toList());
+              each.getNum_rows(),
+              leaves.stream().map(leaf -> ParquetLayout.chunkOf(file, each, leaf)).toList());
       long start = Math.min(group.start(), file.size() - 1);
       if (group.rows() > 0 && start >= part.from() && start < part.to()) {
         groups.add(group);
@@ -172,17 +169,13 @@ final class ParquetSlicer {
     return groups;
   }
 
-  static long endOf(ColumnChunk chunk) {
-    return chunk.chunkStartOffset() + chunk.metaData().totalCompressedSize();
-  }
-
   /** If each chunk is one page: two of each column, and the buffer in which one is inflated. */
   private long mostHeldBytes(List<Group> groups) {
     LongSummaryStatistics largest =
         IntStream.range(0, leaves.size())
             .mapToLong(i ->
                 groups.stream()
-                    .mapToLong(group -> group.chunks().get(i).metaData().totalUncompressedSize())
+                    .mapToLong(group -> group.chunks().get(i).getTotal_uncompressed_size())
                     .reduce(0, Math::max))
             .summaryStatistics();
     return 2 * largest.getSum() + Math.max(0, largest.getMax());
@@ -197,12 +190,12 @@ final class ParquetSlicer {
             group,
             total,
             chunk -> {
-              long share = SMALL_GROUP_BYTES * chunk.metaData().totalCompressedSize() / length;
+              long share = SMALL_GROUP_BYTES * chunk.getTotal_compressed_size() / length;
               return new BufferedInputStream(
                   new RangeStream(
                       file,
-                      chunk.chunkStartOffset(),
-                      endOf(chunk),
+                      ParquetLayout.startOf(chunk),
+                      ParquetLayout.endOf(chunk),
                       (int) Math.max(share, LEAST_BLOCK_BYTES)));
             });
         continue;
@@ -229,13 +222,13 @@ final class ParquetSlicer {
           chunk ->
               new ByteArrayInputStream(
                   bytes,
-                  (int) (chunk.chunkStartOffset() - start),
-                  (int) chunk.metaData().totalCompressedSize()));
+                  (int) (ParquetLayout.startOf(chunk) - start),
+                  (int) chunk.getTotal_compressed_size()));
     }
     endSlice(total);
   }
 
-  private void slice(Group group, long total, Function<ColumnChunk, InputStream> bytes)
+  private void slice(Group group, long total, Function<ColumnMetaData, InputStream> bytes)
       throws IOException {
     heldBytes = 0;
     List<Values> readers = readersOf(group, bytes);
@@ -255,7 +248,7 @@ final class ParquetSlicer {
       for (int i = 0; i < pages.length; i++) {
         long text = pages[i].textBytes(starts[i], count);
         textBytes += text;
-        spelledBytes += ParquetNest.isNested(fields.get(i).node()) ? text : 0;
+        spelledBytes += fields.get(i).node().isNested() ? text : 0;
         starts[i] += count;
       }
       rows += count;
@@ -267,18 +260,18 @@ final class ParquetSlicer {
     }
   }
 
-  private List<Values> readersOf(Group group, Function<ColumnChunk, InputStream> bytes)
+  private List<Values> readersOf(Group group, Function<ColumnMetaData, InputStream> bytes)
       throws IOException {
-    Iterator<ColumnChunk> chunks = group.chunks().iterator();
+    Iterator<ColumnMetaData> chunks = group.chunks().iterator();
     List<Values> readers = new ArrayList<>();
     for (Field field : fields) {
       List<ParquetPages> pages = new ArrayList<>();
-      for (ColumnSchema leaf : field.leaves()) {
-        ColumnChunk chunk = chunks.next();
-        pages.add(new ParquetPages(leaf, chunk.metaData(), bytes.apply(chunk), this::hold));
+      for (ParquetNode leaf : field.leaves()) {
+        ColumnMetaData chunk = chunks.next();
+        pages.add(new ParquetPages(leaf, chunk, bytes.apply(chunk), this::hold));
       }
       readers.add(
-          ParquetNest.isNested(field.node())
+          field.node().isNested()
               ? spelled(
                   new ParquetNest(
                       field.column(),
@@ -296,7 +289,7 @@ final class ParquetSlicer {
 
   /** The pages of all nested columns together are a small part of a slice, but for huge rows. */
   private Values spelled(ParquetNest nest) {
-    long nested = fields.stream().filter(field -> ParquetNest.isNested(field.node())).count();
+    long nested = fields.stream().filter(field -> field.node().isNested()).count();
     long pageChars = Math.ceilDiv(maxSpelledBytes, 8 * nested);
     long[] held = {0};
     return () -> {

@@ -1,9 +1,7 @@
 package io.varve.input;
 
-import dev.hardwood.internal.reader.Page;
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.schema.ColumnSchema;
+import io.varve.input.ParquetMeaning.Simple;
+import org.apache.parquet.format.Type;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
@@ -18,7 +16,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.UUID;
@@ -30,16 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param column the table's column that it fills
  * @param nullBytes what a null counts for towards the end of a slice
- * @param words what the page holds indexes of, if it does. {@code cells} then takes those.
+ * @param cells takes the places that {@link ParquetPage#valueAt} gives
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-record ParquetValues(
-    int column,
-    Page page,
-    int nullBytes,
-    byte @Nullable [][] words,
-    boolean plainLongs,
-    Cells cells) {
+record ParquetValues(int column, ParquetPage page, int nullBytes, boolean plainLongs, Cells cells) {
   /** The Julian day of 1970-01-01, which Impala's and old Spark's timestamps count in. */
   private static final long JULIAN_EPOCH = 2_440_588;
 
@@ -61,58 +51,37 @@ record ParquetValues(
     }
   }
 
-  static ParquetValues of(int column, ColumnSchema leaf, ParquetPages pages) throws IOException {
-    Page page = pages.next();
-    byte[][] words = page instanceof Page.IntPage ? pages.words() : null;
-    LogicalType type = leaf.logicalType();
+  static ParquetValues of(int column, ParquetNode leaf, ParquetPages pages) throws IOException {
+    ParquetPage page = pages.next();
+    ParquetMeaning meaning = ParquetMeaning.of(leaf.element());
+    long[] numbers = page.numbers();
     Cells cells =
         switch (leaf.type()) {
-          case BOOLEAN -> {
-            boolean[] values = ((Page.BooleanPage) page).values();
-            yield (index, row) -> row.setLiteral(column, Boolean.toString(values[index]));
-          }
-          case INT32 -> {
-            long mask =
-                type instanceof LogicalType.IntType integer && !integer.isSigned()
-                    ? 0xffff_ffffL
-                    : -1;
-            int[] narrow = ((Page.IntPage) page).values();
-            long[] values = new long[narrow.length];
-            Arrays.setAll(values, index -> narrow[index] & mask);
-            yield type == null || type instanceof LogicalType.IntType
-                ? narrowIntegers(column, values)
-                : integers(column, values, type);
-          }
-          case INT64 -> integers(column, ((Page.LongPage) page).values(), type);
-          case FLOAT -> {
-            float[] values = ((Page.FloatPage) page).values();
-            yield (index, row) -> row.setFloat(column, values[index]);
-          }
-          case DOUBLE -> {
-            double[] values = ((Page.DoublePage) page).values();
-            yield (index, row) -> row.setDouble(column, values[index]);
-          }
-          case INT96 -> {
-            Binary values =
-                new Binary(words != null ? words : ((Page.ByteArrayPage) page).values());
-            yield (index, row) -> row.setInstant(column, julian(values.get(index)));
-          }
-          case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
-            Binary values =
-                new Binary(words != null ? words : ((Page.ByteArrayPage) page).values());
-
-            yield binaries(column, values, type);
-          }
+          case BOOLEAN ->
+              (index, row) -> row.setLiteral(column, Boolean.toString(numbers[index] != 0));
+          case INT32 ->
+              switch (meaning) {
+                case Simple.ITSELF -> (index, row) -> row.setNarrowInteger(column, numbers[index]);
+                case Simple.UNSIGNED ->
+                    (index, row) ->
+                        row.setNarrowInteger(column, Integer.toUnsignedLong((int) numbers[index]));
+                default -> integers(column, numbers, meaning);
+              };
+          case INT64 -> integers(column, numbers, meaning);
+          case FLOAT ->
+              (index, row) -> row.setFloat(column, Float.intBitsToFloat((int) numbers[index]));
+          case DOUBLE ->
+              (index, row) -> row.setDouble(column, Double.longBitsToDouble(numbers[index]));
+          case INT96 ->
+              (index, row) ->
+                  row.setInstant(column, julian(ByteBuffer.wrap(page.binaries()[index])));
+          case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> binaries(column, page.binaries(), meaning);
         };
-    boolean fixed = leaf.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY;
     return new ParquetValues(
         column,
         page,
-        fixed ? leaf.typeLength() : 0,
-        words,
-        leaf.type() == PhysicalType.INT64
-            && (type == null
-                || (type instanceof LogicalType.IntType integer && integer.isSigned())),
+        leaf.fixedBytes(),
+        leaf.type() == Type.INT64 && meaning == Simple.ITSELF,
         cells);
   }
 
@@ -125,9 +94,9 @@ record ParquetValues(
     int[] levels = texts.stream().mapToInt(text -> text == null ? 0 : 1).toArray();
     return new ParquetValues(
         column,
-        new Page.ByteArrayPage(bytes, levels, null, 1, bytes.length),
+        new ParquetPage(
+            bytes.length, ParquetPage.NO_LEVELS, levels, 1, ParquetPage.NO_NUMBERS, bytes, false),
         0,
-        null,
         false,
         (index, row) -> row.setNested(column, new String(bytes[index], StandardCharsets.UTF_8)));
   }
@@ -135,7 +104,7 @@ record ParquetValues(
   /** Puts one value that is not null. */
   void putOne(int index, RowAssembler row) {
     try {
-      cells.put(words == null ? index : ((Page.IntPage) page).get(index), row);
+      cells.put(page.valueAt(index), row);
     } catch (DateTimeException | NumberFormatException | BufferUnderflowException _) {
       throw notOfItsType();
     }
@@ -152,18 +121,9 @@ record ParquetValues(
   /** The size of some values, if they vary in size. */
   long textBytes(int from, int count) {
     long bytes = 0;
-    if (page instanceof Page.ByteArrayPage texts) {
+    if (page.binaries().length > 0) {
       for (int index = from; index < from + count; index++) {
-        byte[] text = texts.get(index);
-        bytes += text == null ? nullBytes : text.length;
-      }
-    } else if (words != null) {
-      int[] indexes = ((Page.IntPage) page).values();
-      int[] levels = page.definitionLevels();
-      int defined = page.maxDefinitionLevel();
-      for (int index = from; index < from + count; index++) {
-        bytes +=
-            levels != null && levels[index] < defined ? nullBytes : words[indexes[index]].length;
+        bytes += page.isNull(index) ? nullBytes : page.binaries()[page.valueAt(index)].length;
       }
     }
     return bytes;
@@ -178,18 +138,16 @@ record ParquetValues(
   void put(int from, int count, RowAssembler row, IdentityHashMap<byte[][], Fitted> fitted) {
     RowBatchBuilder rows = row.builder();
     int first = rows.rows();
-    int[] levels = page.definitionLevels();
-    int defined = page.maxDefinitionLevel();
     boolean copied = plainLongs && row.takesAnyLong(column);
     Fitted known =
-        words == null ? null : fitted.computeIfAbsent(words, all -> new Fitted(all.length));
+        page.indexed() ? fitted.computeIfAbsent(page.binaries(), all -> new Fitted(all.length)) : null;
     try {
       row.name(column);
       if (copied) {
-        rows.putLongs(column, ((Page.LongPage) page).values(), from, count);
+        rows.putLongs(column, page.numbers(), from, count);
       }
       for (int index = from; index < from + count; index++) {
-        if (levels != null && levels[index] < defined) {
+        if (page.isNull(index)) {
           rows.moveTo(first + index - from);
           rows.putNull(column);
         } else if (!copied) {
@@ -197,7 +155,7 @@ record ParquetValues(
           if (known == null) {
             cells.put(index, row);
           } else {
-            putWord(((Page.IntPage) page).get(index), known, row);
+            putWord(page.valueAt(index), known, row);
           }
         }
       }
@@ -219,24 +177,10 @@ record ParquetValues(
     }
   }
 
-  private static Cells narrowIntegers(int column, long[] values) {
-    return (index, row) -> row.setNarrowInteger(column, values[index]);
-  }
-
-  private static Cells integers(int column, long[] values, @Nullable LogicalType type) {
-    return switch (type) {
-      case LogicalType.DecimalType decimal ->
-          (index, row) -> row.setExact(column, BigDecimal.valueOf(values[index], decimal.scale()));
-      case LogicalType.DateType _ ->
-          (index, row) -> row.setDate(column, LocalDate.ofEpochDay(values[index]));
-      case LogicalType.TimeType time ->
-          (index, row) ->
-              row.setTimeOfDay(column, LocalTime.ofNanoOfDay(values[index] * nanosOf(time.unit())));
-      case LogicalType.TimestampType time when time.isAdjustedToUTC() ->
-          (index, row) -> row.setInstant(column, instant(values[index], time.unit()));
-      case LogicalType.TimestampType time ->
-          (index, row) -> row.setLocalTime(column, instant(values[index], time.unit()));
-      case LogicalType.IntType integer when !integer.isSigned() ->
+  private static Cells integers(int column, long[] values, ParquetMeaning meaning) {
+    return switch (meaning) {
+      case Simple.ITSELF -> (index, row) -> row.setInteger(column, values[index]);
+      case Simple.UNSIGNED ->
           (index, row) -> {
             if (values[index] < 0) {
               row.setLiteral(column, Long.toUnsignedString(values[index]));
@@ -244,64 +188,54 @@ record ParquetValues(
               row.setInteger(column, values[index]);
             }
           };
-      case null, default -> (index, row) -> row.setInteger(column, values[index]);
+      case Simple.DATE -> (index, row) -> row.setDate(column, LocalDate.ofEpochDay(values[index]));
+      case ParquetMeaning.Decimal(int scale) ->
+          (index, row) -> row.setExact(column, BigDecimal.valueOf(values[index], scale));
+      case ParquetMeaning.TimeOfDay(TimeUnit unit) ->
+          (index, row) ->
+              row.setTimeOfDay(column, LocalTime.ofNanoOfDay(unit.toNanos(values[index])));
+      case ParquetMeaning.Timestamp(TimeUnit unit, boolean inUtc) when inUtc ->
+          (index, row) -> row.setInstant(column, instant(values[index], unit));
+      case ParquetMeaning.Timestamp(TimeUnit unit, _) ->
+          (index, row) -> row.setLocalTime(column, instant(values[index], unit));
+      case Simple _ -> (_, _) -> unsupported();
     };
   }
 
-  private static Cells binaries(int column, Binary values, @Nullable LogicalType type) {
-    byte[][] bytes = values.bytes();
-    return switch (type) {
-      case LogicalType.DecimalType decimal ->
-          (index, row) ->
-              row.setExact(
-                  column, Numbers.unscaled(bytes[index], 0, bytes[index].length, decimal.scale()));
-      case LogicalType.UuidType _ ->
+  private static Cells binaries(int column, byte[][] bytes, ParquetMeaning meaning) {
+    return switch (meaning) {
+      case Simple.ITSELF ->
+          (index, row) -> row.setBytes(column, bytes[index], 0, bytes[index].length);
+      case Simple.TEXT -> (index, row) -> row.setRareUtf8(column, bytes[index]);
+      case Simple.JSON -> (index, row) -> row.setJsonUtf8(column, bytes[index]);
+      case Simple.UUID ->
           (index, row) -> {
-            ByteBuffer uuid = values.get(index);
+            ByteBuffer uuid = ByteBuffer.wrap(bytes[index]);
             row.setText(column, new UUID(uuid.getLong(), uuid.getLong()).toString());
           };
-      case LogicalType.Float16Type _ ->
-          (index, row) ->
-              row.setFloat(
-                  column,
-                  Float.float16ToFloat(values.get(index).order(ByteOrder.LITTLE_ENDIAN).getShort()),
-                  FIRST_ROUNDED_FLOAT16);
-      case LogicalType.IntervalType _,
-          LogicalType.BsonType _,
-          LogicalType.GeometryType _,
-          LogicalType.GeographyType _ ->
-          (_, _) -> {
-            throw new BadValue("an interval, a shape or a BSON document does not fit in a column");
+      case Simple.FLOAT16 ->
+          (index, row) -> {
+            short bits = ByteBuffer.wrap(bytes[index]).order(ByteOrder.LITTLE_ENDIAN).getShort();
+            row.setFloat(column, Float.float16ToFloat(bits), FIRST_ROUNDED_FLOAT16);
           };
-      case LogicalType.JsonType _ -> (index, row) -> row.setJsonUtf8(column, bytes[index]);
-      case null -> (index, row) -> row.setBytes(column, bytes[index], 0, bytes[index].length);
-      default -> (index, row) -> row.setRareUtf8(column, bytes[index]);
+      case ParquetMeaning.Decimal(int scale) ->
+          (index, row) ->
+              row.setExact(column, Numbers.unscaled(bytes[index], 0, bytes[index].length, scale));
+      default -> (_, _) -> unsupported();
     };
   }
 
-  private static long nanosOf(LogicalType.TimeUnit unit) {
-    return switch (unit) {
-      case MILLIS -> 1_000_000;
-      case MICROS -> 1_000;
-      case NANOS -> 1;
-    };
+  private static void unsupported() {
+    throw new BadValue(
+        "an interval, a shape, a BSON document or a value of an unknown Parquet type does not fit in a column");
   }
 
-  private static Instant instant(long count, LogicalType.TimeUnit unit) {
-    long perSecond = 1_000_000_000 / nanosOf(unit);
-    return Instant.ofEpochSecond(
-        Math.floorDiv(count, perSecond), Math.floorMod(count, perSecond) * nanosOf(unit));
+  private static Instant instant(long count, TimeUnit unit) {
+    return Instant.EPOCH.plus(count, unit.toChronoUnit());
   }
 
   private static Instant julian(ByteBuffer value) {
     long nanos = value.order(ByteOrder.LITTLE_ENDIAN).getLong();
     return Instant.ofEpochSecond(TimeUnit.DAYS.toSeconds(value.getInt() - JULIAN_EPOCH), nanos);
-  }
-
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Binary(byte[][] bytes) {
-    ByteBuffer get(int index) {
-      return ByteBuffer.wrap(bytes[index]);
-    }
   }
 }
