@@ -123,6 +123,8 @@ final class ParquetDecoder {
         readIndexes(bytes, numbers, present);
       } else if (encoding == Encoding.RLE && leaf.type() == Type.BOOLEAN) {
         widen(upTo(1, ParquetRuns.read(takeRuns(bytes), 1, present)), numbers);
+      } else if (encoding == Encoding.PLAIN && leaf.type() != Type.BOOLEAN) {
+        readPlain(bytes.order(LITTLE_ENDIAN), numbers, binaries, present);
       } else {
         read(readerOf(bytes, encoding, present), numbers, binaries, present);
       }
@@ -159,11 +161,42 @@ final class ParquetDecoder {
     }
   }
 
+  /** The usual encoding, where the library would make three objects for each string. */
+  private void readPlain(ByteBuffer bytes, long[] numbers, byte[][] binaries, int count) {
+    int fixed = bytesOfEach();
+    if (binary) {
+      for (int i = 0; i < count; i++) {
+        int length = fixed > 0 ? fixed : bytes.getInt();
+        if (length < 0 || length > bytes.remaining()) {
+          throw leaf.damaged();
+        }
+        binaries[i] = new byte[length];
+        bytes.get(binaries[i]);
+      }
+    } else if (fixed == Long.BYTES) {
+      bytes.asLongBuffer().get(numbers, 0, count);
+    } else {
+      for (int i = 0; i < count; i++) {
+        numbers[i] = bytes.getInt();
+      }
+    }
+  }
+
   private ValuesReader readerOf(ByteBuffer bytes, Encoding encoding, int count) throws IOException {
     switch (encoding) {
       case DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY -> checkDeltas(bytes, count);
       case DELTA_BYTE_ARRAY -> chargePrefixes(bytes, count);
-      case PLAIN, BYTE_STREAM_SPLIT -> {}
+      case BYTE_STREAM_SPLIT -> {
+        // Where each stream starts follows from the page's size.
+        if (bytes.remaining() != (long) count * bytesOfEach()) {
+          throw leaf.damaged();
+        }
+      }
+      case PLAIN -> {
+        if (bytes.remaining() < Math.ceilDiv(count, Byte.SIZE)) {
+          throw leaf.damaged();
+        }
+      }
       case RLE, BIT_PACKED, PLAIN_DICTIONARY, RLE_DICTIONARY -> throw leaf.damaged();
     }
     ValuesReader reader =
@@ -171,6 +204,14 @@ final class ParquetDecoder {
             .getValuesReader(column, ValuesType.VALUES);
     reader.initFromPage(count, ByteBufferInputStream.wrap(bytes));
     return reader;
+  }
+
+  private int bytesOfEach() {
+    return switch (leaf.type()) {
+      case INT32, FLOAT -> Integer.BYTES;
+      case INT64, DOUBLE -> Long.BYTES;
+      case BOOLEAN, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 -> leaf.fixedBytes();
+    };
   }
 
   /** Deltas begin with the numbers in a block, the parts of a block, and the numbers in all. */

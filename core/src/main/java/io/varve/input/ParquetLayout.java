@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import org.apache.parquet.format.Type;
 import java.util.stream.Stream;
 import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
@@ -101,6 +102,7 @@ public final class ParquetLayout {
     ColumnMetaData chunk = group.getColumns().get(leaf.firstLeaf()).getMeta_data();
     long length = chunk.getTotal_compressed_size();
     if (chunk.getType() != leaf.type()
+        || (leaf.type() == Type.FIXED_LEN_BYTE_ARRAY && leaf.fixedBytes() == 0)
         || startOf(chunk) < 0
         || length < 0
         || length > file.size() - startOf(chunk)
