@@ -51,6 +51,8 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Avro, Protobuf, paths and required columns](stream-formats.md)
 - [Keeping every rejected record](rejected-records.md)
 - [Reading users' files](reading-input.md)
+- [Who decodes Parquet](parquet-reader.md)
+- [What input says about itself](what-input-declares.md)
 - [Loading files fast](loading-files.md)
 - [A JDBC driver of our own](jdbc-driver.md)
 - [Exporting any number of rows exactly](export.md)

@@ -8,24 +8,20 @@ import io.varve.base.VarveException;
 import io.varve.client.FileBatches.Batch;
 import io.varve.input.BackfillGuards;
 import io.varve.input.BackfillSize;
-import io.varve.input.DataFiles;
+import io.varve.input.NamedFiles;
 import io.varve.input.Provenance;
 import io.varve.input.RowKind;
 import io.varve.input.TimeWindow;
-import io.varve.objects.LakeFolder;
 import io.varve.schema.Column;
 import io.varve.segment.column.RowBatch;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -35,16 +31,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Replaces an interval's rows with those of files, all at once.
- *
- * @param partitioned those of the files that were found in a folder
- */
+/** Replaces an interval's rows with those of files, all at once. */
 public record Backfill(
     Api api,
     String table,
     List<Path> files,
-    Set<Path> partitioned,
     @Nullable RowKind kind,
     BackfillGuards.Allowed allowed,
     int parallel,
@@ -72,36 +63,8 @@ public record Backfill(
       BackfillGuards.Allowed allowed,
       int parallel,
       Output output) {
-    List<Path> files = new ArrayList<>();
-    Set<Path> partitioned = new LinkedHashSet<>();
-    for (Path path : named) {
-      if (Files.isDirectory(path)) {
-        Path folder = Disk.at(path, path::toRealPath);
-        Path base = withItsPartitions(path, folder);
-        DataFiles.Found inside =
-            DataFiles.in(place -> LakeFolder.local(Path.of(place)), folder.toString());
-        if (!skipReaders) {
-          inside.requireNonePassedOver(BackfillGuards.Advice.COMMAND);
-        }
-        List<Path> found = inside.files().stream().map(file -> base.resolve(file.name())).toList();
-        files.addAll(found);
-        partitioned.addAll(found);
-      } else {
-        files.add(path);
-      }
-    }
-    return new Backfill(api, table, files, partitioned, kind, allowed, parallel, output);
-  }
-
-  /** A folder's real path, unless a link on the way to it is named like a partition. */
-  private static Path withItsPartitions(Path named, Path real) {
-    for (Path step = named.toAbsolutePath(); step != null; step = step.getParent()) {
-      if (Files.isSymbolicLink(step) && String.valueOf(step.getFileName()).contains("=")) {
-        Path plain = named.toAbsolutePath().normalize();
-        return Files.exists(plain) && Disk.at(plain, plain::toRealPath).equals(real) ? plain : real;
-      }
-    }
-    return real;
+    List<Path> files = NamedFiles.toReplace(named, skipReaders);
+    return new Backfill(api, table, files, kind, allowed, parallel, output);
   }
 
   /** Replaces exactly the rows of the export that wrote this lock file. */
@@ -279,10 +242,7 @@ public record Backfill(
 
   private FileBatches batchesFor(Interval interval) {
     return new FileBatches(
-        api.schema(table),
-        new Provenance(table, kind),
-        TimeWindow.replacing(interval),
-        partitioned);
+        api.schema(table), new Provenance(table, kind), TimeWindow.replacing(interval));
   }
 
   /** A part cannot be taken back, so every file is checked before the first is sent. */

@@ -2,12 +2,11 @@ package io.varve.client;
 
 import io.varve.base.Interval;
 import io.varve.base.Pools;
-import io.varve.base.VarveException;
 import io.varve.input.ColumnBatch;
 import io.varve.input.FileSurvey;
+import io.varve.input.NamedFiles;
 import io.varve.input.Partitions;
 import io.varve.input.Provenance;
-import io.varve.input.ReadersFiles;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
 import io.varve.input.TransformInputs;
@@ -18,12 +17,10 @@ import io.varve.segment.column.RowBatch;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,11 +38,6 @@ final class FileBatches {
 
   /** The command itself and its last few requests take about this much beside the readers. */
   private static final long HEAP_OF_THE_REST = 30 << 20;
-
-  /** A shell's {@code *} names it along with the finished files. */
-  private static final Pattern EXPORTS_DRAFT =
-      Pattern.compile(
-          "(?i)\\.(csv|json|jsonl|ndjson|parquet|gz)_?\\.(part|filepart|gstmp|crdownload)$");
 
   /** Several files at a time hide the wait for each one's answer, when they are small. */
   private static final int MAX_FILES_AT_A_TIME = 4;
@@ -69,43 +61,18 @@ final class FileBatches {
   private final Provenance provenance;
   private final TimeWindow window;
   private final FileSurvey survey;
-  private final Set<Path> partitioned;
   private final BitSet implied;
 
   FileBatches(TableSchema schema, Provenance provenance, TimeWindow window) {
-    this(schema, provenance, window, Set.of());
-  }
-
-  /** The {@code partitioned} files take values from the names of their folders. */
-  FileBatches(TableSchema schema, Provenance provenance, TimeWindow window, Set<Path> partitioned) {
     this.schema = schema;
     this.provenance = provenance;
     this.window = window.checkingUnit();
-    this.partitioned = partitioned;
     survey = new FileSurvey(schema);
     implied = TransformInputs.implied(schema);
   }
 
-  /** The files' real paths. Each must be readable twice, so a pipe is refused. */
   static List<Path> realPaths(List<Path> files) {
-    Set<Path> real = new LinkedHashSet<>();
-    for (Path file : files) {
-      if (Files.exists(file) && !Files.isRegularFile(file)) {
-        throw VarveException.badInput(
-            file + ": it is a folder or a pipe: name the files themselves");
-      }
-      if (EXPORTS_DRAFT.matcher(file.toString()).find()) {
-        throw VarveException.badInput(
-            file
-                + ": its name shows an export or a download that did not finish. If it is whole, rename it");
-      }
-      Path target = Disk.at(file, file::toRealPath);
-      ReadersFiles.requireOther(target.toString());
-      if (!real.add(target)) {
-        throw VarveException.badInput(file + ": it is named twice");
-      }
-    }
-    return List.copyOf(real);
+    return NamedFiles.toReplace(files, false);
   }
 
   static long size(List<Path> files) {
@@ -167,7 +134,7 @@ final class FileBatches {
         new InFlight<List<Batch>>(readers() / files, ready -> ready.forEach(batches))) {
       RowFile.slice(
           file,
-          partitioned.contains(file) ? Partitions.in(file.toString()) : Partitions.NONE,
+          Partitions.in(file.toString()),
           schema,
           window.replaces() ? provenance.telling(survey.doubting(file.toString())) : provenance,
           window,

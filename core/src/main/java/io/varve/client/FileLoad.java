@@ -7,6 +7,7 @@ import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.client.FileBatches.Batch;
 import io.varve.client.LoadRecords.Attempt;
+import io.varve.input.Partitions;
 import io.varve.schema.Column;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
  * Appends one file exactly once. Batch {@code i} goes out as number {@code i / LANES} of the
  * producer {@code i % LANES}, and the producers are named after the file's contents at the first
  * attempt. The cluster says what it has, and a {@link SentLog} says what that was.
+ *
+ * <p>A file's partition is a part of its names and marks, so equal files in two partitions are two.
  */
 final class FileLoad {
   private static final int LANES = 32;
@@ -34,6 +37,9 @@ final class FileLoad {
    * last.
    */
   private static final String CONTINUED = "-continued";
+
+  /** The scope of a mark which says that a file of some partition begins with a row. */
+  private static final String ANY_PARTITION = "/";
 
   private static final int BEGUN = 1;
   private static final int FINISHED = 2;
@@ -68,6 +74,7 @@ final class FileLoad {
 
   private final Job job;
   private final Path file;
+  private final String partition;
   private final SentLog log;
   private final String producer;
   private final int width;
@@ -87,6 +94,7 @@ final class FileLoad {
       Job job, Path file, Attempt attempt, List<String> ofThisPath, InFlight<Boolean> sending) {
     this.job = job;
     this.file = file;
+    this.partition = partitionOf(file);
     this.log = attempt.log();
     this.resumedAt = log.batches();
     this.producer = attempt.title().producer();
@@ -99,10 +107,14 @@ final class FileLoad {
   static Loaded run(Job job, Path file) {
     try (var records = new LoadRecords(job.cluster(), job.table(), file, job.label());
         var sending = new InFlight<Boolean>(Math.min(LANES, job.parallel()), _ -> {})) {
-      String own = "load-" + Disk.digest(file, job.label());
+      String own = "load-" + Disk.digest(file, job.label() + partitionOf(file));
       List<String> all = Stream.concat(Stream.of(own), records.producers()).distinct().toList();
       return new FileLoad(job, file, attemptFor(job, records, own), all, sending).load();
     }
+  }
+
+  private static String partitionOf(Path file) {
+    return Partitions.in(file.toString()).key();
   }
 
   /** The attempt that the table has rows of, or else a new one with the bytes named {@code own}. */
@@ -281,6 +293,9 @@ final class FileLoad {
       throw failure;
     }
     start.marks().forEach(this::mark);
+    if (!partition.isEmpty()) {
+      job.marks().set(markerOf(start.opening(), ANY_PARTITION));
+    }
     FirstLines lines = FirstLines.of(file);
     LongerFiles.note(lines);
     lines.marks().forEach(this::mark);
@@ -305,13 +320,21 @@ final class FileLoad {
 
   /** A label makes this load overlook others, and does not hide it from them. */
   private void mark(String start) {
-    Stream.of("", job.label()).distinct().forEach(label -> job.marks().set(markerOf(start, label)));
+    Stream.of("", job.label())
+        .distinct()
+        .forEach(label -> job.marks().set(markerOf(start, label + partition)));
   }
 
   private final class Loads implements FirstRows.Table {
+    private final String scope;
+
+    Loads(String scope) {
+      this.scope = scope;
+    }
+
     @Override
     public boolean isMarked(String mark) {
-      return job.marks().nextSeq(markerOf(mark, job.label())) > 0;
+      return job.marks().nextSeq(markerOf(mark, scope)) > 0;
     }
 
     @Override
@@ -353,7 +376,8 @@ final class FileLoad {
   private void requireNew(FirstRows first) {
     Begun rival =
         job.byFirstRow()
-            .putIfAbsent(first.digests().getFirst(), new Begun(file, ofTheseBytes, first));
+            .putIfAbsent(
+                first.digests().getFirst() + partition, new Begun(file, ofTheseBytes, first));
     FirstLines lines = FirstLines.of(file);
     // A rival may yet be refused itself, so it vouches for nothing.
     if (rival != null
@@ -361,20 +385,43 @@ final class FileLoad {
         && (rival.firstRows().overlaps(first) || FirstLines.of(rival.file()).overlaps(lines))) {
       throw repeats("it begins with the same rows as " + rival.file() + ", so they would");
     }
-    var loads = new Loads();
-    boolean known =
-        first.repeatsRowsOf(loads)
-            || lines.repeatsLinesOf(loads)
-            || LongerFiles.anyBeginsWith(lines, loads)
-            || (lines.mayBeCut() && first.mayBeACutCopyOf(loads))
-            || first.repeatsNarrowerRowsOf(loads);
-    if ((known || (job.label().isEmpty() && first.mayRepeatUnmarkedRowsOf(loads)))
+    var alike = new Loads(job.label() + partition);
+    boolean known = repeatsAFileOf(alike, first, lines);
+    if (!known && !partition.isEmpty()) {
+      requireNotLoadedOutside(first, lines);
+    }
+    if ((known || (job.label().isEmpty() && mayRepeatUnmarkedRows(first, alike)))
         // Another path or command may have begun with these very bytes meanwhile.
         && job.marks().nextSeq(lane(producer, 0)) == 0) {
       throw repeats(
           known
               ? "it begins with the same rows as a file that was loaded before, so they would"
               : "the table already has its first row, so its rows may");
+    }
+  }
+
+  private static boolean repeatsAFileOf(Loads loads, FirstRows first, FirstLines lines) {
+    return first.repeatsRowsOf(loads)
+        || lines.repeatsLinesOf(loads)
+        || LongerFiles.anyBeginsWith(lines, loads)
+        || (lines.mayBeCut() && first.mayBeACutCopyOf(loads))
+        || first.repeatsNarrowerRowsOf(loads);
+  }
+
+  private boolean mayRepeatUnmarkedRows(FirstRows first, Loads alike) {
+    return first.mayRepeatUnmarkedRowsOf(alike)
+        && (partition.isEmpty() || !first.opensAFileOf(new Loads(ANY_PARTITION)));
+  }
+
+  /** The file may have been moved into its partition. Releases up to 0.5.0 saw no partitions. */
+  private void requireNotLoadedOutside(FirstRows first, FirstLines lines) {
+    var outside = new Loads(job.label());
+    String bytes = "load-" + Disk.digest(file, job.label());
+    if (producer.equals(ofTheseBytes)
+        && ((job.marks().nextSeq(lane(bytes, 0)) > 0 && outside.hasRowWith(Map.of()))
+            || repeatsAFileOf(outside, first, lines))) {
+      throw repeats(
+          "it begins like a file that was loaded before without its folders' values, so their rows would");
     }
   }
 

@@ -76,7 +76,7 @@ record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
     return List.of(digests.getLast(), opening());
   }
 
-  private String opening() {
+  String opening() {
     return "opening " + digests.getFirst();
   }
 

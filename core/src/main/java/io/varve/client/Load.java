@@ -1,6 +1,7 @@
 package io.varve.client;
 
 import io.varve.base.VarveException;
+import io.varve.input.NamedFiles;
 import io.varve.input.Provenance;
 import io.varve.input.RowKind;
 import io.varve.input.TimeWindow;
@@ -13,7 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** Appends files to a table, several at a time. */
+/** Appends files to a table, several at a time. Their paths are those of {@link NamedFiles}. */
 public final class Load {
   private final Api api;
   private final String table;
@@ -35,7 +36,7 @@ public final class Load {
   }
 
   public void check(List<Path> files) {
-    long rows = batches.check(FileBatches.realPaths(files), output, _ -> {});
+    long rows = batches.check(files, output, _ -> {});
     batches.warnOfGaps(output);
     output.result(
         "The files hold " + Output.rows(rows) + " that fit " + table + ". Nothing was loaded.");
@@ -47,13 +48,12 @@ public final class Load {
    * @return false if that was nothing, or if the table no longer has rows that were skipped
    */
   public boolean run(List<Path> files, String label) {
-    List<Path> real = FileBatches.realPaths(files);
     List<FileLoad.Loaded> loaded = new ArrayList<>();
     LongAdder added = new LongAdder();
     LongAdder present = new LongAdder();
     LongAdder repeated = new LongAdder();
-    try (var progress = new Progress(output, "Loading", FileBatches.size(real));
-        var loading = new InFlight<FileLoad.Loaded>(FileBatches.filesAtATime(real), loaded::add)) {
+    try (var progress = new Progress(output, "Loading", FileBatches.size(files));
+        var loading = new InFlight<FileLoad.Loaded>(FileBatches.filesAtATime(files), loaded::add)) {
       var job =
           new FileLoad.Job(
               api,
@@ -61,7 +61,7 @@ public final class Load {
               table,
               label,
               batches,
-              FileBatches.filesAtATime(real),
+              FileBatches.filesAtATime(files),
               parallel,
               new Semaphore(parallel),
               progress,
@@ -69,7 +69,7 @@ public final class Load {
               present,
               repeated,
               new ConcurrentHashMap<>());
-      for (Path file : real) {
+      for (Path file : files) {
         loading.start(() -> FileLoad.run(job, file));
       }
       loading.finish();

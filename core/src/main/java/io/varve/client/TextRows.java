@@ -12,6 +12,7 @@ import io.varve.schema.FieldPaths;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.column.RowBatch;
+import io.varve.values.CsvText;
 import io.varve.values.NestedText;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -49,9 +50,7 @@ final class TextRows {
 
   static byte[] csvHeader(TableSchema schema) {
     return bytes(
-        schema.fieldNames().stream()
-            .map(TextRows::csvCell)
-            .collect(Collectors.joining(",", "", "\n")));
+        schema.fieldNames().stream().map(CsvText::cell).collect(Collectors.joining(",", "", "\n")));
   }
 
   static byte[] csv(TableSchema schema, RowBatch rows) {
@@ -156,19 +155,10 @@ final class TextRows {
       spelled[code] =
           bytes(
               !json
-                  ? csvCell(text)
+                  ? CsvText.cell(text)
                   : columns.get(column).nested() == null ? NestedText.quoted(text) : text);
     }
     return spelled[code];
-  }
-
-  /** The empty string is quoted, since an empty cell is null. */
-  static String csvCell(String text) {
-    boolean plain = !text.isEmpty();
-    for (int i = 0; plain && i < text.length(); i++) {
-      plain = text.charAt(i) >= ' ' && text.charAt(i) != '"' && text.charAt(i) != ',';
-    }
-    return plain ? text : '"' + text.replace("\"", "\"\"") + '"';
   }
 
   private static byte[] bytes(String text) {

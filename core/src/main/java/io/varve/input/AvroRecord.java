@@ -69,7 +69,9 @@ final class AvroRecord {
   /** With no place, the value is passed over. */
   private void read(Schema schema, @Nullable FieldPaths place, int depth) throws IOException {
     count(depth);
-    if (place != null && row.takesWhole(place)) {
+    if (place != null
+        && (row.takesWhole(place)
+            || (place.column() != FieldPaths.NO_COLUMN && ConnectType.isVariableDecimal(schema)))) {
       readCell(schema, place.column());
       return;
     }
@@ -187,6 +189,10 @@ final class AvroRecord {
       case NULL -> out.addNull();
       case UNION -> readWhole(schema.getTypes().get(in.readIndex()), column, out);
       case RECORD -> {
+        if (ConnectType.isVariableDecimal(schema)) {
+          readScalar(schema, column);
+          return;
+        }
         out.start('{');
         for (Schema.Field field : schema.getFields()) {
           out.addName(field.name());
@@ -217,7 +223,36 @@ final class AvroRecord {
   }
 
   private void readScalar(Schema schema, int column) throws IOException {
+    ConnectType declared = ConnectType.of(schema);
+    if (declared == null) {
+      readAsAvro(schema, column);
+      return;
+    }
     switch (schema.getType()) {
+      case INT -> declared.setInteger(row, column, in.readInt());
+      case LONG -> declared.setInteger(row, column, in.readLong());
+      case STRING, BYTES, FIXED -> {
+        int length = schema.getType() == Schema.Type.FIXED ? schema.getFixedSize() : in.readInt();
+        if (schema.getType() == Schema.Type.STRING) {
+          declared.setUtf8(row, column, record, take(length), length);
+        } else {
+          declared.setDecimal(row, column, record, take(length), length);
+        }
+      }
+      default -> {
+        declared.requireNoTimestamp(row, column);
+        readAsAvro(schema, column);
+      }
+    }
+  }
+
+  private void readAsAvro(Schema schema, int column) throws IOException {
+    switch (schema.getType()) {
+      case RECORD -> {
+        int scale = in.readInt();
+        int length = in.readInt();
+        row.setExact(column, Numbers.unscaled(record, take(length), length, scale));
+      }
       case BOOLEAN -> row.setLiteral(column, Boolean.toString(in.readBoolean()));
       case INT -> setInt(column, in.readInt(), logicalType(schema));
       case LONG -> setInteger(column, in.readLong(), logicalType(schema));

@@ -16,11 +16,15 @@ public final class AvroSchema extends WriterSchema {
    * @param referred the schemas that define its named types, each after those that it needs
    */
   public AvroSchema(String text, List<String> referred) {
+    schema = parse(text, referred);
+  }
+
+  static Schema parse(String text, List<String> referred) {
     try {
       Schema.Parser parser =
           new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
       referred.forEach(parser::parse);
-      schema = parser.parse(text);
+      return parser.parse(text);
     } catch (RuntimeException invalid) {
       throw VarveException.badInput(
           "it is not valid Avro: " + BadValue.quote(String.valueOf(invalid.getMessage())));

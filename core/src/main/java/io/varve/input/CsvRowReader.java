@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.varve.base.VarveException;
 import io.varve.values.BadValue;
+import io.varve.values.CsvText;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -131,7 +132,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
       return;
     }
     blank = blank && isBlank(text, offset, length);
-    if (cell >= columns.length) {
+    if (cell >= columns.length || (!quoted && CsvText.isNullMarker(text, offset, length))) {
       return;
     }
     int column = columns[cell];

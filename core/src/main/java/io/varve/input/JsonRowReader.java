@@ -8,6 +8,7 @@ import io.varve.schema.Nested;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
 import io.varve.values.Numbers;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ final class JsonRowReader {
   private final PlainJsonReader plain;
 
   private final MisspelledKeys keys;
+  private final ConnectEnvelopes envelopes;
+
+  /** What the current record's own schema says about its columns. */
+  private Map<Integer, ConnectType> declared = Map.of();
 
   /** For records that are judged one by one. */
   JsonRowReader(RowAssembler row) {
@@ -51,6 +56,7 @@ final class JsonRowReader {
     this.row = row;
     this.keys = keys;
     plain = new PlainJsonReader(row, keys);
+    envelopes = new ConnectEnvelopes(row.paths());
   }
 
   /**
@@ -59,7 +65,10 @@ final class JsonRowReader {
    * @return null, or why the bytes are not a row
    */
   @Nullable String add(byte[] bytes, int offset, int length) {
-    return addPlain(bytes, offset, length) ? null : addAlone(bytes, offset, length);
+    declared = envelopes.typesIn(bytes, offset, length);
+    return declared.isEmpty() && addPlain(bytes, offset, length)
+        ? null
+        : addAlone(bytes, offset, length);
   }
 
   /** Whatever this does not take is judged by {@link #addAlone}. */
@@ -213,18 +222,30 @@ final class JsonRowReader {
     if (parser.isNaN()) {
       throw Numbers.notFinite(parser.getString());
     }
-    if (type != ColumnType.STRING
-        && token == JsonToken.VALUE_NUMBER_INT
-        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+    boolean isLong =
+        token == JsonToken.VALUE_NUMBER_INT
+            && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+    ConnectType meant = declared.get(column);
+    if (meant != null && isLong) {
+      meant.setInteger(row, column, parser.getLongValue());
+    } else if (type != ColumnType.STRING && isLong) {
       row.setInteger(column, parser.getLongValue());
     } else {
+      if (meant != null) {
+        meant.requireNoTimestamp(row, column);
+      }
       row.setJsonNumber(column, parser.getString());
     }
   }
 
   private void readText(JsonParser parser, int column) {
-    row.setText(
-        column, parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
+    ConnectType meant = declared.get(column);
+    if (meant != null) {
+      meant.setJsonText(row, column, parser.getString());
+    } else {
+      row.setText(
+          column, parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
+    }
   }
 
   private static String describe(JacksonException malformed, byte[] bytes, int offset, int length) {

@@ -71,7 +71,8 @@ final class ParquetDecoder {
     if (encoding != Encoding.BIT_PACKED) {
       return levels(takeRuns(page), most, count);
     }
-    int length = Math.toIntExact(Math.ceilDiv((long) count * BytesUtils.getWidthFromMaxInt(most), 8));
+    int length =
+        Math.toIntExact(Math.ceilDiv((long) count * BytesUtils.getWidthFromMaxInt(most), 8));
     var reader = new ByteBitPackingValuesReader(most, Packer.BIG_ENDIAN);
     reader.initFromPage(count, ByteBufferInputStream.wrap(take(page, length)));
     int[] levels = new int[count];
@@ -145,7 +146,9 @@ final class ParquetDecoder {
   private void readIndexes(ByteBuffer bytes, long[] into, int count) throws IOException {
     int bits = bytes.get();
     int[] indexes =
-        upTo((binary ? words.length : knownNumbers.length) - 1, ParquetRuns.read(bytes, bits, count));
+        upTo(
+            (binary ? words.length : knownNumbers.length) - 1,
+            ParquetRuns.read(bytes, bits, count));
     if (binary) {
       widen(indexes, into);
     } else {

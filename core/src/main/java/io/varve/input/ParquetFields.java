@@ -1,10 +1,5 @@
 package io.varve.input;
 
-import org.apache.parquet.format.KeyValue;
-import org.apache.parquet.format.LogicalType;
-import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.ColumnMetaData;
 import io.varve.input.HeaderColumns.Preference;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
@@ -18,6 +13,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
 /** What a Parquet file says about its fields, and about where its rows come from. */
@@ -35,7 +35,8 @@ final class ParquetFields {
     this.onHold = onHold;
     this.file = file;
     this.footer = footer;
-    root = ParquetNode.rootOf(footer.getSchema());
+    ParquetNode tree = ParquetNode.rootOf(footer.getSchema());
+    root = tree.declaring(ParquetAvroSchema.typesOf(tree, valueIn(footer, ParquetAvroSchema.KEY)));
     names = root.children().stream().map(ParquetNode::name).toList();
   }
 
@@ -49,7 +50,7 @@ final class ParquetFields {
         isByVarve()
             || (names.contains(Column.TIME.name())
                 && !table.time().field().equals(Column.TIME.name()));
-    String mark = request.mark() != null ? request.mark() : markInFooter();
+    String mark = request.mark() != null ? request.mark() : valueIn(footer, MARK);
     if (mark == null && isByVarve() && table.transform() != null) {
       mark = UnmarkedExports.markOf(file, request).orElse(null);
     }
@@ -82,10 +83,10 @@ final class ParquetFields {
     return !new TransformInputs(table).ofAll().stream().allMatch(asEvents::contains);
   }
 
-  private @Nullable String markInFooter() {
+  private static @Nullable String valueIn(FileMetaData footer, String key) {
     return Stream.ofNullable(footer.getKey_value_metadata())
         .flatMap(List::stream)
-        .filter(entry -> entry.getKey().equals(MARK))
+        .filter(entry -> entry.getKey().equals(key))
         .findFirst()
         .map(KeyValue::getValue)
         .orElse(null);
@@ -97,7 +98,10 @@ final class ParquetFields {
 
   private @Nullable String firstMark(TableSchema table) throws IOException {
     RowGroup first =
-        footer.getRow_groups().stream().filter(group -> group.getNum_rows() > 0).findFirst().orElse(null);
+        footer.getRow_groups().stream()
+            .filter(group -> group.getNum_rows() > 0)
+            .findFirst()
+            .orElse(null);
     if (first == null || !names.contains(MARK)) {
       return null;
     }

@@ -1,24 +1,24 @@
 package io.varve.input;
 
-import org.apache.parquet.format.Type;
-import java.util.stream.Stream;
-import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
-import shaded.parquet.org.apache.thrift.TException;
-import shaded.parquet.org.apache.thrift.TBase;
-import java.io.ByteArrayInputStream;
-import java.util.Optional;
-import org.apache.parquet.format.InterningProtocol;
-import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.ColumnChunk;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.varve.base.VarveException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.InterningProtocol;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Type;
+import shaded.parquet.org.apache.thrift.TBase;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /** Reads a Parquet file's footer, and checks that it describes the file. */
 public final class ParquetLayout {

@@ -8,23 +8,54 @@ import java.util.function.LongConsumer;
 /**
  * Keeps a command's reading of Parquet within its heap. A page may be a column of a whole row
  * group, as DuckDB writes it.
- *
- * @param onHold hears about how many bytes a file's pages will hold
  */
-record ParquetMemory(LongConsumer onHold) implements RowFile.Memory {
+final class ParquetMemory implements RowFile.Memory {
   private static final long HEAP = Runtime.getRuntime().maxMemory();
   private static final int SHARED_MEBIBYTES = Math.toIntExact((HEAP / 3) >> 20);
 
   /** Files with large pages take turns. */
   private static final Semaphore SHARED = new Semaphore(SHARED_MEBIBYTES, true);
 
+  /**
+   * Encoded pages can spell far more than the footer's sizes show. One file at a time may go past
+   * what the others leave. It waits for nothing more, so those that wait for it get their turn.
+   */
+  private static final Semaphore OVERDRAFT = new Semaphore(1, true);
+
+  private final LongConsumer onHold;
+  private int mebibytes;
+  private boolean overdrawn;
+
+  /** For one file. {@code onHold} hears about how many bytes its pages will hold. */
+  ParquetMemory(LongConsumer onHold) {
+    this.onHold = onHold;
+  }
+
   /** Waits until other files leave room. */
   @Override
   public Closeable reserve(long bytes) {
-    int mebibytes = Math.clamp(bytes >> 20, 0, SHARED_MEBIBYTES);
+    mebibytes = Math.clamp(bytes >> 20, 0, SHARED_MEBIBYTES);
     SHARED.acquireUninterruptibly(mebibytes);
     onHold.accept(Math.clamp(bytes, 0, HEAP));
-    return () -> SHARED.release(mebibytes);
+    return () -> {
+      SHARED.release(mebibytes);
+      OVERDRAFT.release(overdrawn ? 1 : 0);
+    };
+  }
+
+  @Override
+  public void hold(long bytes) {
+    int more = Math.toIntExact(bytes >> 20) - mebibytes;
+    if (more <= 0) {
+      return;
+    }
+    onHold.accept(bytes);
+    if (SHARED.tryAcquire(more)) {
+      mebibytes += more;
+    } else if (!overdrawn) {
+      OVERDRAFT.acquireUninterruptibly();
+      overdrawn = true;
+    }
   }
 
   @Override

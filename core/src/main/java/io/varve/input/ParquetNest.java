@@ -1,11 +1,11 @@
 package io.varve.input;
 
-import org.apache.parquet.format.LogicalType;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.parquet.format.LogicalType;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a list's, a map's or a struct's values together from its leaves, in one row group. */
@@ -38,8 +38,7 @@ final class ParquetNest {
     }
 
     boolean repeats(ParquetNode node) {
-      return index < values.size()
-          && values.page().repetitions()[index] >= node.repetition();
+      return index < values.size() && values.page().repetitions()[index] >= node.repetition();
     }
 
     void advance() throws IOException {

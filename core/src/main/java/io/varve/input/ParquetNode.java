@@ -5,12 +5,14 @@ import io.varve.values.BadValue;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A field of a Parquet file's schema: a group, or a leaf that has a chunk in each row group.
@@ -18,6 +20,7 @@ import org.apache.parquet.format.Type;
  * @param firstLeaf the place of its first leaf among the file's
  * @param definition the definition level from which it is not null
  * @param repetition how many repeated fields lead to it, itself included
+ * @param declared what an Avro schema in the footer says about a leaf
  */
 record ParquetNode(
     SchemaElement element,
@@ -25,7 +28,8 @@ record ParquetNode(
     int firstLeaf,
     int leafCount,
     int definition,
-    int repetition) {
+    int repetition,
+    @Nullable ConnectType declared) {
 
   /** The footer lists the tree's fields depth first. */
   static ParquetNode rootOf(List<SchemaElement> schema) {
@@ -57,7 +61,19 @@ record ParquetNode(
               repetition + (occurs == FieldRepetitionType.REPEATED ? 1 : 0)));
       leaves += children.getLast().leafCount;
     }
-    return new ParquetNode(element, children, firstLeaf, leaves, definition, repetition);
+    return new ParquetNode(element, children, firstLeaf, leaves, definition, repetition, null);
+  }
+
+  /** The same tree with types for some leaves, by their places. */
+  ParquetNode declaring(Map<Integer, ConnectType> types) {
+    return new ParquetNode(
+        element,
+        children.stream().map(child -> child.declaring(types)).toList(),
+        firstLeaf,
+        leafCount,
+        definition,
+        repetition,
+        isLeaf() ? types.get(firstLeaf) : null);
   }
 
   private static SchemaElement next(Iterator<SchemaElement> rest) {

@@ -1,8 +1,5 @@
 package io.varve.input;
 
-import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.ColumnMetaData;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.values.BadValue;
@@ -19,6 +16,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
 
 /** Cuts Parquet's columns into slices. Whoever reads a slice fits its values to the table. */
 final class ParquetSlicer {
@@ -306,6 +306,7 @@ final class ParquetSlicer {
     if (heldBytes + textBytes > memory.limit()) {
       throw memory.refusal();
     }
+    memory.hold(heldBytes);
   }
 
   private void endSlice(long total) {

@@ -1,7 +1,6 @@
 package io.varve.input;
 
 import io.varve.input.ParquetMeaning.Simple;
-import org.apache.parquet.format.Type;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
@@ -20,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,35 +54,60 @@ record ParquetValues(int column, ParquetPage page, int nullBytes, boolean plainL
   static ParquetValues of(int column, ParquetNode leaf, ParquetPages pages) throws IOException {
     ParquetPage page = pages.next();
     ParquetMeaning meaning = ParquetMeaning.of(leaf.element());
-    long[] numbers = page.numbers();
-    Cells cells =
-        switch (leaf.type()) {
-          case BOOLEAN ->
-              (index, row) -> row.setLiteral(column, Boolean.toString(numbers[index] != 0));
-          case INT32 ->
-              switch (meaning) {
-                case Simple.ITSELF -> (index, row) -> row.setNarrowInteger(column, numbers[index]);
-                case Simple.UNSIGNED ->
-                    (index, row) ->
-                        row.setNarrowInteger(column, Integer.toUnsignedLong((int) numbers[index]));
-                default -> integers(column, numbers, meaning);
-              };
-          case INT64 -> integers(column, numbers, meaning);
-          case FLOAT ->
-              (index, row) -> row.setFloat(column, Float.intBitsToFloat((int) numbers[index]));
-          case DOUBLE ->
-              (index, row) -> row.setDouble(column, Double.longBitsToDouble(numbers[index]));
-          case INT96 ->
-              (index, row) ->
-                  row.setInstant(column, julian(ByteBuffer.wrap(page.binaries()[index])));
-          case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> binaries(column, page.binaries(), meaning);
+    ConnectType declared = leaf.declared();
+    boolean plain = meaning == Simple.ITSELF;
+    return declared != null && (plain || meaning == Simple.TEXT)
+        ? new ParquetValues(
+            column, page, leaf.fixedBytes(), false, declared(column, leaf, page, declared, meaning))
+        : new ParquetValues(
+            column,
+            page,
+            leaf.fixedBytes(),
+            plain && leaf.type() == Type.INT64,
+            cells(column, leaf, page, meaning));
+  }
+
+  private static Cells declared(
+      int column, ParquetNode leaf, ParquetPage page, ConnectType type, ParquetMeaning meaning) {
+    byte[][] bytes = page.binaries();
+    return switch (leaf.type()) {
+      case INT32, INT64 -> (index, row) -> type.setInteger(row, column, page.numbers()[index]);
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
+          meaning == Simple.TEXT
+              ? (index, row) -> type.setUtf8(row, column, bytes[index], 0, bytes[index].length)
+              : (index, row) -> type.setDecimal(row, column, bytes[index], 0, bytes[index].length);
+      case INT96 -> cells(column, leaf, page, meaning);
+      case BOOLEAN, FLOAT, DOUBLE -> {
+        Cells plain = cells(column, leaf, page, meaning);
+        yield (index, row) -> {
+          type.requireNoTimestamp(row, column);
+          plain.put(index, row);
         };
-    return new ParquetValues(
-        column,
-        page,
-        leaf.fixedBytes(),
-        leaf.type() == Type.INT64 && meaning == Simple.ITSELF,
-        cells);
+      }
+    };
+  }
+
+  private static Cells cells(
+      int column, ParquetNode leaf, ParquetPage page, ParquetMeaning meaning) {
+    long[] numbers = page.numbers();
+    return switch (leaf.type()) {
+      case BOOLEAN -> (index, row) -> row.setLiteral(column, Boolean.toString(numbers[index] != 0));
+      case INT32 ->
+          switch (meaning) {
+            case Simple.ITSELF -> (index, row) -> row.setNarrowInteger(column, numbers[index]);
+            case Simple.UNSIGNED ->
+                (index, row) ->
+                    row.setNarrowInteger(column, Integer.toUnsignedLong((int) numbers[index]));
+            default -> integers(column, numbers, meaning);
+          };
+      case INT64 -> integers(column, numbers, meaning);
+      case FLOAT ->
+          (index, row) -> row.setFloat(column, Float.intBitsToFloat((int) numbers[index]));
+      case DOUBLE -> (index, row) -> row.setDouble(column, Double.longBitsToDouble(numbers[index]));
+      case INT96 ->
+          (index, row) -> row.setInstant(column, julian(ByteBuffer.wrap(page.binaries()[index])));
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> binaries(column, page.binaries(), meaning);
+    };
   }
 
   /** A page of what a {@link NestedWriter} wrote. */
@@ -140,7 +165,9 @@ record ParquetValues(int column, ParquetPage page, int nullBytes, boolean plainL
     int first = rows.rows();
     boolean copied = plainLongs && row.takesAnyLong(column);
     Fitted known =
-        page.indexed() ? fitted.computeIfAbsent(page.binaries(), all -> new Fitted(all.length)) : null;
+        page.indexed()
+            ? fitted.computeIfAbsent(page.binaries(), all -> new Fitted(all.length))
+            : null;
     try {
       row.name(column);
       if (copied) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -41,6 +42,14 @@ public record Partitions(Map<String, String> values) {
       }
     }
     return new Partitions(values);
+  }
+
+  /** The same for files of one partition wherever it lies, and empty for a file in none. */
+  public String key() {
+    return new TreeMap<>(values)
+        .entrySet().stream()
+            .map(each -> "/" + each.getKey() + "=" + each.getValue())
+            .collect(Collectors.joining());
   }
 
   /** The export mark that the folders give. */

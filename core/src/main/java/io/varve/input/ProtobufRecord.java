@@ -12,6 +12,8 @@ import io.varve.values.Numbers;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +75,11 @@ final class ProtobufRecord {
   /** A default is no time, and is not what a required column asks for. */
   private @Nullable Object valueOf(FieldDescriptor field, ProtobufFields fields, FieldPaths place) {
     int column = place.column();
+    if (column != FieldPaths.NO_COLUMN
+        && (field.getJavaType() == FieldDescriptor.JavaType.ENUM
+            || field.getJavaType() == FieldDescriptor.JavaType.BOOLEAN)) {
+      row.noteChoice(column);
+    }
     if (fields.has(field) || column == FieldPaths.NO_COLUMN) {
       return fields.find(field);
     }
@@ -208,7 +215,9 @@ final class ProtobufRecord {
       }
       case ENUM -> setEnum(field, (Integer) value, column);
       case MESSAGE, GROUP -> {
-        if (!setWellKnown(field.getMessageType(), (ByteString) value, column)) {
+        Descriptor type = field.getMessageType();
+        if (!setWellKnown(type, (ByteString) value, column)
+            && !setCalendar(type, (ByteString) value, column)) {
           throw new BadValue("a message does not fit in a column of this type: use json");
         }
       }
@@ -259,6 +268,32 @@ final class ProtobufRecord {
       row.setExact(column, Numbers.unscaled(digits, 0, digits.length, scale));
     } else {
       return false;
+    }
+    return true;
+  }
+
+  /** How Kafka Connect writes its dates and its times of day. Says whether it was one. */
+  private boolean setCalendar(Descriptor type, ByteString bytes, int column) throws IOException {
+    boolean isDate = type.getFullName().equals("google.type.Date");
+    List<FieldDescriptor> fields = type.getFields();
+    if (!(isDate || type.getFullName().equals("google.type.TimeOfDay"))
+        || fields.size() != (isDate ? 3 : 4)
+        || !fields.stream()
+            .allMatch(field -> isScalar(field) && field.getType() == FieldDescriptor.Type.INT32)) {
+      return false;
+    }
+    ProtobufFields message = ProtobufFields.of(type, bytes);
+    int[] parts = fields.stream().mapToInt(field -> (Integer) message.get(field)).toArray();
+    try {
+      if (!isDate) {
+        row.setTimeOfDay(column, LocalTime.of(parts[0], parts[1], parts[2], parts[3]));
+      } else if (parts[0] > 0) {
+        row.setDate(column, LocalDate.of(parts[0], parts[1], parts[2]));
+      } else {
+        throw new BadValue("the date has no year");
+      }
+    } catch (DateTimeException _) {
+      throw new BadValue("the value is not a whole and valid " + type.getFullName());
     }
     return true;
   }

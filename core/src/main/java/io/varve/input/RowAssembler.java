@@ -90,6 +90,7 @@ final class RowAssembler {
   private long rowChars;
   private boolean byColumns;
   private int unsetRequired = FieldPaths.NO_COLUMN;
+  private @Nullable UnsentIds unsentIds;
   private @Nullable String objection;
   private char[] ascii = {};
 
@@ -632,6 +633,19 @@ final class RowAssembler {
     if (declared != null && declared.required()) {
       unsetRequired = column;
     }
+    unsentIds().noteUnsent(column);
+  }
+
+  /** For a field that is an enum or a boolean. */
+  void noteChoice(int column) {
+    unsentIds().noteChoice(column);
+  }
+
+  private UnsentIds unsentIds() {
+    if (unsentIds == null) {
+      unsentIds = new UnsentIds(layout.table());
+    }
+    return unsentIds;
   }
 
   /** Why the table's definition cannot be applied to this input, once a row has shown that. */
@@ -660,6 +674,8 @@ final class RowAssembler {
       objection =
           "column %s cannot be required, since its Protobuf field is not optional, and so looks the same whether it is unset, 0 or empty. Remove 'required' from the column"
               .formatted(BadValue.quote(fieldNames.get(unsetRequired)));
+    } else if (unsentIds != null) {
+      unsentIds.check();
     }
     for (int column : required) {
       if (!builder.isPut(column) && (column < storedWidth || !layout.holdsStoredRows())) {
@@ -696,6 +712,9 @@ final class RowAssembler {
     attempt++;
     rowChars = 0;
     unsetRequired = FieldPaths.NO_COLUMN;
+    if (unsentIds != null) {
+      unsentIds.startRow();
+    }
   }
 
   /** {@code filled} rows have cells, of which the last may not have been ended. */

@@ -98,10 +98,13 @@ public final class RowFile {
 
   /** Bounds the heap that a Parquet file's pages take. */
   public interface Memory {
-    /** Hears of an upper bound before the first slice. It is far too high for small pages. */
+    /** Hears of an estimate before the first slice. It is far too high for small pages. */
     default Closeable reserve(long bytes) {
       return () -> {};
     }
+
+    /** Hears what the pages are about to hold in all, which may be past that estimate. */
+    default void hold(long bytes) {}
 
     long limit();
 
@@ -150,7 +153,7 @@ public final class RowFile {
   /**
    * Cuts the file where it would be cut for a table of {@code width} columns.
    *
-   * @param onHold hears before the first slice if the cutting itself may take many bytes of heap
+   * @param onHold hears before a slice if the cutting itself may take many bytes of heap
    */
   public static void slice(
       Path file,

@@ -8,6 +8,7 @@ import io.varve.base.VarveException;
 import io.varve.input.HeaderColumns.Preference;
 import io.varve.schema.Transform;
 import io.varve.values.BadValue;
+import io.varve.values.CsvText;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -129,7 +130,7 @@ record TextInput(
         if (row.getStartingLineNumber() > header.line()
             && !row.getFields().stream().allMatch(String::isBlank)) {
           String mark = cell < row.getFieldCount() ? row.getField(cell).strip() : "";
-          return mark.isEmpty() ? null : mark;
+          return mark.isEmpty() || mark.equals(CsvText.NULL_MARKER) ? null : mark;
         }
       }
     } catch (UncheckedIOException unreadable) {

@@ -490,6 +490,15 @@ final class ProvenanceTest {
   }
 
   @Test
+  void aTextThatLooksLikeNullComesBackFromItsExport() {
+    byte[] json = "{\"ts\": 5, \"email\": \"\\\\N\"}".getBytes(UTF_8);
+    RowBatch row =
+        BatchReader.read(json, InputFormat.NDJSON, PLAIN, TimeWindow.ANY, _ -> {}).rows();
+
+    assertThat(read(export(PLAIN, "csv", row), PLAIN, OWN)).startsWith("5 \\N ");
+  }
+
+  @Test
   void aColumnThatIsNamedLikeTheMarkIsNone() {
     var table =
         new TableSchema(

@@ -123,7 +123,7 @@ class BinaryRecordsTest {
       value = {
         "\"logicalType\": \"decimal\", \"scale\": 2 | is not valid",
         "\"logicalType\": \"decimal\", \"precision\": \"9\" | is not valid",
-        "\"connect.name\": \"org.apache.kafka.connect.data.Decimal\" | only a string column"
+        "\"connect.name\": \"org.apache.kafka.connect.data.Decimal\" | not one of its type"
       })
   void anAvroDecimalThatIsNotDeclaredRightlyIsNotReadAsText(String declared, String reason)
       throws IOException {

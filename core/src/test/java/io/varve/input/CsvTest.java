@@ -25,6 +25,9 @@ class CsvTest {
         "\uFEFF" + CLEAN,
         CLEAN.replace("\n", "\r\n"),
         CLEAN.replace("\n", "\r"),
+        CLEAN.replace(",,,,", ",\\N".repeat(4)),
+        CLEAN.replace(",,,,", ",\\N".repeat(4)).replace(',', '\t'),
+        CLEAN.replace(",,,,", ",\\N".repeat(4)).replace(",", " | "),
         CLEAN.replace(',', ';'),
         CLEAN.replace(",", ", "),
         CLEAN.replace(",", " | "),
@@ -133,5 +136,13 @@ class CsvTest {
         .hasMessageContaining("not UTF-8");
     assertThatThrownBy(() -> Inputs.read(CLEAN.getBytes(UTF_16), InputFormat.CSV))
         .hasMessageContaining("not UTF-8");
+  }
+
+  @Test
+  void onlyAWholeUnquotedCellIsTheNullMarker() {
+    assertThat(csv("ts,name\n1,\"\\N\"\n2,\\No\n3,\\n\n4,\\\\N\n5,\\N\n"))
+        .map(row -> row.get(3))
+        .containsExactly("\\N", "\\No", "\\n", "\\\\N", null);
+    assertThatThrownBy(() -> csv("ts,name\n\\N,\\N\n")).hasMessageContaining("the time is missing");
   }
 }

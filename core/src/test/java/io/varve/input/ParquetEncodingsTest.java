@@ -1,6 +1,5 @@
 package io.varve.input;
 
-import java.util.function.LongSupplier;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForLong;
@@ -54,7 +54,8 @@ final class ParquetEncodingsTest {
       byte[] indexes =
           runs(bits, rows.stream().filter(Objects::nonNull).mapToLong(value -> value - 1));
       var file =
-          new OnePageFile(rows.size(), codec).dictionary(words, plain(LongStream.rangeClosed(1, words).toArray()));
+          new OnePageFile(rows.size(), codec)
+              .dictionary(words, plain(LongStream.rangeClosed(1, words).toArray()));
 
       assertReads(
           rows, file, Encoding.RLE_DICTIONARY, Bytes.concat(new byte[] {(byte) bits}, indexes));
@@ -83,9 +84,11 @@ final class ParquetEncodingsTest {
   @EnumSource(names = {"LZ4_BLOCK", "LZ4_FRAME"})
   void smallLz4PagesAreNotTakenForTheOtherKind(Codec codec) throws IOException {
     for (int words = 1; words < 40; words++) {
-      List<@Nullable Long> rows = new ArrayList<>(LongStream.rangeClosed(1, words).boxed().toList());
+      List<@Nullable Long> rows =
+          new ArrayList<>(LongStream.rangeClosed(1, words).boxed().toList());
       var file =
-          new OnePageFile(words, codec).dictionary(words, plain(LongStream.rangeClosed(1, words).toArray()));
+          new OnePageFile(words, codec)
+              .dictionary(words, plain(LongStream.rangeClosed(1, words).toArray()));
       byte[] indexes = Bytes.concat(new byte[] {6}, runs(6, LongStream.range(0, words)));
 
       assertReads(rows, file, Encoding.RLE_DICTIONARY, indexes);

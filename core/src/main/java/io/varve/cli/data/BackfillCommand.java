@@ -54,11 +54,6 @@ public final class BackfillCommand implements Runnable {
   boolean allowEmpty;
 
   @Option(
-      names = "--skip-readers",
-      description = "Pass over the exports of tokens that may not write.")
-  boolean skipReaders;
-
-  @Option(
       names = "--allow-null",
       paramLabel = "COLUMN",
       split = ",",
@@ -79,7 +74,7 @@ public final class BackfillCommand implements Runnable {
               router.api(),
               upload.table,
               upload.paths(),
-              skipReaders,
+              upload.skipReaders,
               upload.rows,
               allowed,
               upload.parallel(),
@@ -91,7 +86,7 @@ public final class BackfillCommand implements Runnable {
               router.api(),
               upload.table,
               upload.files.getFirst(),
-              skipReaders,
+              upload.skipReaders,
               upload.rows,
               allowed,
               RouterOptions.output());

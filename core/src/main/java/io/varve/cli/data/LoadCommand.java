@@ -3,6 +3,9 @@ package io.varve.cli.data;
 import io.varve.client.Api;
 import io.varve.client.LaggingStreams;
 import io.varve.client.Load;
+import io.varve.input.NamedFiles;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,13 +38,14 @@ public final class LoadCommand implements Callable<Integer> {
   public Integer call() {
     Api api = router.api();
     Load load = new Load(api, upload.table, upload.rows, upload.parallel(), RouterOptions.output());
+    List<Path> files = NamedFiles.toAppend(upload.paths(), upload.skipReaders);
     if (check) {
-      load.check(upload.paths());
+      load.check(files);
       return 0;
     }
     if (!ignoreStreams) {
       LaggingStreams.requireNoneOf(api, upload.table);
     }
-    return load.run(upload.paths(), label) ? 0 : NOT_LOADED;
+    return load.run(files, label) ? 0 : NOT_LOADED;
   }
 }

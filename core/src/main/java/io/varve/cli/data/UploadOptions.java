@@ -14,7 +14,7 @@ final class UploadOptions extends TransferOptions {
       index = "1..*",
       arity = "1..*",
       paramLabel = "FILE",
-      description = "NDJSON, CSV or Parquet, gzipped or not.")
+      description = "NDJSON, CSV or Parquet, gzipped or not, or a directory of them.")
   List<String> files = new ArrayList<>();
 
   @Option(
@@ -22,6 +22,11 @@ final class UploadOptions extends TransferOptions {
       paramLabel = "events|stored",
       description = "Whether the table's expr and where apply (default: as the export mark says).")
   @Nullable RowKind rows;
+
+  @Option(
+      names = "--skip-readers",
+      description = "Pass over the exports of tokens that may not write.")
+  boolean skipReaders;
 
   UploadOptions() {
     super(16);

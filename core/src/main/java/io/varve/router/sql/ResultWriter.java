@@ -11,6 +11,7 @@ import io.varve.schema.Column;
 import io.varve.schema.Decimal;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
+import io.varve.values.CsvText;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -202,7 +203,7 @@ final class ResultWriter {
     if (json) {
       out.putJson(value);
     } else {
-      out.putCsv(value);
+      out.put(CsvText.cell(value));
     }
   }
 }

@@ -99,14 +99,6 @@ final class TextBuffer {
     return count;
   }
 
-  /** The empty string is quoted, because an empty cell is null. */
-  void putCsv(String text) {
-    boolean quoted =
-        text.isEmpty()
-            || text.chars().anyMatch(c -> c == ',' || c == '"' || c == '\n' || c == '\r');
-    put(quoted ? '"' + text.replace("\"", "\"\"") + '"' : text);
-  }
-
   ByteBuf finish() {
     ByteBuf last = Unpooled.wrappedBuffer(piece).writerIndex(length);
     if (full.isEmpty()) {

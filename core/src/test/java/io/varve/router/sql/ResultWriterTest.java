@@ -124,8 +124,10 @@ class ResultWriterTest {
   }
 
   @Test
-  void aLoneCsvCellTellsNullFromTheEmptyString() {
+  void aLoneCsvCellTellsNullFromTextsThatLookLikeIt() {
     RowBatchBuilder rows = new RowBatchBuilder(List.of(ColumnType.STRING));
+    rows.putString(0, "\\N");
+    rows.endRow();
     rows.putString(0, "");
     rows.endRow();
     rows.endRow();
@@ -138,6 +140,6 @@ class ResultWriterTest {
                     ZoneOffset.UTC,
                     QueryMemory.UNCOUNTED)
                 .toString(UTF_8))
-        .isEqualTo("\"\"\n\n\n");
+        .isEqualTo("\"\\N\"\n\"\"\n\n\n");
   }
 }
