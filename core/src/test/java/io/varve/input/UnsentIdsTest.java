@@ -25,23 +25,23 @@ final class UnsentIdsTest {
         field {name: "ts" number: 1 type: TYPE_INT64}
         field {name: "id" number: 2 type: TYPE_INT64}
         field {name: "line" number: 3 type: TYPE_INT64}
-        field {name: "ref" number: 4 type: TYPE_STRING}
+        field {name: "token" number: 4 type: TYPE_STRING}
         field {name: "kind" number: 5 type_name: ".Kind"}
         field {name: "tenant" number: 6 type: TYPE_INT64}}
       """;
 
-  /** The fields are in hex: 10 is the id's tag, 18 the line's, 22 the ref's and 28 the kind's. */
+  /** The fields are in hex: 10 is the id's tag, 18 the line's, 22 the token's and 28 the kind's. */
   @ParameterizedTest
   @CsvSource({
     "id, '', id",
     "id, 1007, ",
     "id, 1000, ",
-    "ref, 1007, ref",
-    "ref, 220161, ",
+    "token, 1007, token",
+    "token, 220161, ",
     "id line, 1007, ",
     "id line, '', line",
-    "ref line, 1801, ref",
-    "ref line, 220161, ",
+    "token line, 1801, token",
+    "token line, 220161, ",
     "id kind, 2801, id",
     "id kind, 1007, ",
     "kind, '', ",
@@ -60,7 +60,7 @@ final class UnsentIdsTest {
                 new Column("tenant", ColumnType.LONG),
                 new Column("id", ColumnType.LONG),
                 new Column("line", ColumnType.LONG),
-                new Column("ref", ColumnType.STRING),
+                new Column("token", ColumnType.STRING),
                 new Column("kind", ColumnType.STRING),
                 new Column("lowered", ColumnType.STRING),
                 new Column("either", ColumnType.STRING)),
@@ -73,9 +73,9 @@ final class UnsentIdsTest {
             new Transform(
                 List.of(),
                 List.of(
-                    new Transform.Derived("lowered", "LOWER(ref)"),
+                    new Transform.Derived("lowered", "LOWER(token)"),
                     new Transform.Derived(
-                        "either", "COALESCE(NULLIF(ref, ''), CAST(id AS VARCHAR))")),
+                        "either", "COALESCE(NULLIF(token, ''), CAST(id AS VARCHAR))")),
                 null));
     var schema =
         new ProtobufSchema(
