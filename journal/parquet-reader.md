@@ -42,6 +42,10 @@ its module for Hadoop, which takes 50 MB with Hadoop's client. The jars grew fro
 ## Several files in one heap
 
 `load` reads up to four files at once, and each reserved what its footer's sizes suggested. Those leave out the prefixes that `DELTA_BYTE_ARRAY` repeats, and each file could then grow to the whole heap.
-@HEAP@
+Four files of 3 KB that each spell 150 MB exhausted a heap of 1 GiB, and one alone exhausted 500 MiB.
+
 A reservation now grows with each page. When the shared third of the heap is taken, one file at a time may go past it, and the others wait. Reserving for the worst case
 instead would have made all of parquet-java's files of version 2 take turns, however small their pages.
+
+That alone changed nothing. The reservation ended with the cutting, while the slices still held the pages, and a slice took 4,096 rows however long they were. It now lasts until the slices
+are read, and a slice ends at 48 MiB of text. The four files then passed in 500 MiB.

@@ -128,7 +128,6 @@ final class FileBatches {
   private void read(
       Path file, int files, int width, Consumer<RowBatch> seen, Consumer<Batch> batches) {
     long size = size(List.of(file));
-    double[] lastShare = {0};
     survey.add(FileSurvey.Findings.none(file.toString()));
     try (var reading =
         new InFlight<List<Batch>>(readers() / files, ready -> ready.forEach(batches))) {
@@ -140,17 +139,26 @@ final class FileBatches {
           window,
           width,
           held -> reading.narrow(readersBeside(held * files) / files),
-          (slice, share) -> {
-            double fileBytes = (share - lastShare[0]) * size;
-            lastShare[0] = share;
-            reading.start(() -> {
-              RowFile.Rows rows = slice.get();
-              survey.add(FileSurvey.Findings.of(file.toString(), rows));
-              seen.accept(rows.batch());
-              return batchesOf(withoutEmptyColumns(rows.batch(), width), fileBytes);
-            });
+          new RowFile.Slices() {
+            private double lastShare;
+
+            @Override
+            public void accept(RowFile.Slice slice, double share) {
+              double fileBytes = (share - lastShare) * size;
+              lastShare = share;
+              reading.start(() -> {
+                RowFile.Rows rows = slice.get();
+                survey.add(FileSurvey.Findings.of(file.toString(), rows));
+                seen.accept(rows.batch());
+                return batchesOf(withoutEmptyColumns(rows.batch(), width), fileBytes);
+              });
+            }
+
+            @Override
+            public void finish() {
+              reading.finish();
+            }
           });
-      reading.finish();
     }
     if (!window.replaces()) {
       survey.requireNotAllDropped(file.toString(), Set.of());

@@ -1,7 +1,6 @@
 package io.varve.input;
 
 import io.varve.base.VarveException;
-import java.io.Closeable;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 
@@ -9,7 +8,7 @@ import java.util.function.LongConsumer;
  * Keeps a command's reading of Parquet within its heap. A page may be a column of a whole row
  * group, as DuckDB writes it.
  */
-final class ParquetMemory implements RowFile.Memory {
+final class ParquetMemory implements RowFile.Memory, AutoCloseable {
   private static final long HEAP = Runtime.getRuntime().maxMemory();
   private static final int SHARED_MEBIBYTES = Math.toIntExact((HEAP / 3) >> 20);
 
@@ -33,14 +32,16 @@ final class ParquetMemory implements RowFile.Memory {
 
   /** Waits until other files leave room. */
   @Override
-  public Closeable reserve(long bytes) {
+  public void reserve(long bytes) {
     mebibytes = Math.clamp(bytes >> 20, 0, SHARED_MEBIBYTES);
     SHARED.acquireUninterruptibly(mebibytes);
     onHold.accept(Math.clamp(bytes, 0, HEAP));
-    return () -> {
-      SHARED.release(mebibytes);
-      OVERDRAFT.release(overdrawn ? 1 : 0);
-    };
+  }
+
+  @Override
+  public void close() {
+    SHARED.release(mebibytes);
+    OVERDRAFT.release(overdrawn ? 1 : 0);
   }
 
   @Override

@@ -1,11 +1,11 @@
 package io.varve.input;
 
+import java.util.stream.LongStream;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.values.BadValue;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
-import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +24,12 @@ import org.apache.parquet.format.RowGroup;
 final class ParquetSlicer {
   /** A slice ends at a multiple of this, which is few enough that long strings fit in memory. */
   private static final int STEP_ROWS = 4_096;
+
+  /** Where those rows are very long, this much text ends a slice sooner. */
+  private static final int MAX_TEXT_BYTES = 4 * RowFile.SLICE_BYTES;
+
+  /** Whoever reads a slice holds its text as strings, as a batch and as a request. */
+  private static final int COPIES_OF_TEXT = 3;
 
   /** Row groups up to this size are read whole, and larger ones column by column. */
   private static final int SMALL_GROUP_BYTES = 8 << 20;
@@ -103,9 +109,8 @@ final class ParquetSlicer {
       List<Group> groups = slicer.groupsOf(footer, part);
       long total = footer.getNum_rows();
       footer = null; // A large file's takes much of the heap.
-      try (Closeable _ = memory.reserve(slicer.mostHeldBytes(groups))) {
-        slicer.slice(groups, total);
-      }
+      memory.reserve(slicer.mostHeldBytes(groups));
+      slicer.slice(groups, total);
     } catch (VarveException | BadValue known) {
       throw known;
     } catch (StackOverflowError _) {
@@ -236,6 +241,7 @@ final class ParquetSlicer {
     int[] starts = new int[readers.size()];
     int step = Math.min(STEP_ROWS, sliceRows);
     for (long done = 0; done < group.rows(); ) {
+      boolean full = false;
       int count = (int) Math.min(step - rows % step, group.rows() - done);
       for (int i = 0; i < pages.length; i++) {
         if (done == 0 || starts[i] == pages[i].size()) {
@@ -244,20 +250,33 @@ final class ParquetSlicer {
         }
         count = Math.min(count, pages[i].size() - starts[i]);
       }
+      long[] text = textOf(pages, starts, count);
+      while (count > 1 && textBytes + LongStream.of(text).sum() > MAX_TEXT_BYTES) {
+        count /= 2;
+        text = textOf(pages, starts, count);
+        full = true;
+      }
       runs.add(new Run(group.firstRow() + done, count, pages.clone(), starts.clone()));
       for (int i = 0; i < pages.length; i++) {
-        long text = pages[i].textBytes(starts[i], count);
-        textBytes += text;
-        spelledBytes += fields.get(i).node().isNested() ? text : 0;
+        textBytes += text[i];
+        spelledBytes += fields.get(i).node().isNested() ? text[i] : 0;
         starts[i] += count;
       }
       rows += count;
       done += count;
-      if (spelledBytes >= maxSpelledBytes
+      if (full
+          || textBytes > MAX_TEXT_BYTES
+          || spelledBytes >= maxSpelledBytes
           || (rows % step == 0 && (rows >= sliceRows || textBytes >= RowFile.SLICE_BYTES))) {
         endSlice(total);
       }
     }
+  }
+
+  private static long[] textOf(ParquetValues[] pages, int[] starts, int count) {
+    return IntStream.range(0, pages.length)
+        .mapToLong(i -> pages[i].textBytes(starts[i], count))
+        .toArray();
   }
 
   private List<Values> readersOf(Group group, Function<ColumnMetaData, InputStream> bytes)
@@ -312,6 +331,9 @@ final class ParquetSlicer {
   private void endSlice(long total) {
     List<Run> slice = runs;
     if (rows > 0) {
+      if (textBytes > 2L * RowFile.SLICE_BYTES) {
+        memory.hold(heldBytes + COPIES_OF_TEXT * textBytes);
+      }
       slices.accept(
           row -> decode(slice, row),
           rows,

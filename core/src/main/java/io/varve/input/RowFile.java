@@ -6,7 +6,6 @@ import io.varve.segment.column.RowBatch;
 import io.varve.values.BadValue;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -74,6 +73,9 @@ public final class RowFile {
   /** Hears of each slice, and of the share of the file that ends with it. */
   public interface Slices {
     void accept(Slice slice, double share);
+
+    /** Returns once the slices so far have been read, and so hold no pages. */
+    default void finish() {}
   }
 
   /** Puts a slice's rows into an assembler. */
@@ -99,11 +101,9 @@ public final class RowFile {
   /** Bounds the heap that a Parquet file's pages take. */
   public interface Memory {
     /** Hears of an estimate before the first slice. It is far too high for small pages. */
-    default Closeable reserve(long bytes) {
-      return () -> {};
-    }
+    default void reserve(long bytes) {}
 
-    /** Hears what the pages are about to hold in all, which may be past that estimate. */
+    /** Hears what the pages and a large slice are about to hold, which may be past that estimate. */
     default void hold(long bytes) {}
 
     long limit();
@@ -164,10 +164,11 @@ public final class RowFile {
       int width,
       LongConsumer onHold,
       Slices slices) {
-    try (LocalFile bytes = LocalFile.open(file)) {
-      var whole = new Part(bytes, partitions);
-      new RowFile(whole, schema, provenance, window, width, new ParquetMemory(onHold), slices)
+    try (LocalFile bytes = LocalFile.open(file);
+        var memory = new ParquetMemory(onHold)) {
+      new RowFile(new Part(bytes, partitions), schema, provenance, window, width, memory, slices)
           .read();
+      slices.finish();
     } catch (IOException | VarveException | BadValue e) {
       throw named(file.toString(), e);
     }

@@ -10,7 +10,6 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
-import java.io.Closeable;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -34,11 +33,11 @@ final class ParquetMemoryTest {
             List.of(),
             null);
     var held = new LongAccumulator(Math::max, 0);
-    var other = new ParquetMemory(_ -> {});
 
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Future<?> reading;
-      try (Closeable _ = other.reserve(Runtime.getRuntime().maxMemory() / 3 - (2 << 20))) {
+      try (var other = new ParquetMemory(_ -> {})) {
+        other.reserve(Runtime.getRuntime().maxMemory() / 3 - (2 << 20));
         other.hold(Runtime.getRuntime().maxMemory() / 2);
         reading =
             thread.submit(() ->

@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import java.util.ArrayList;
 import static java.util.Arrays.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -116,6 +117,18 @@ class ParquetTest {
                         || rows.get(1, row) != row
                         || !("n" + row).equals(rows.value(3, row))))
         .containsExactly(7);
+  }
+
+  @Test
+  void veryLongRowsEndASliceEarly() throws SQLException {
+    Path file = write("SELECT i AS ts, repeat('x', 100000) AS name FROM range(1200) r(i)");
+    List<Integer> rows = new ArrayList<>();
+
+    RowFile.slice(
+        file, Inputs.SCHEMA, TimeWindow.ANY, (slice, _) -> rows.add(slice.get().batch().rows()));
+
+    assertThat(rows).allMatch(count -> count < 600);
+    assertThat(rows.stream().mapToInt(count -> count).sum()).isEqualTo(1200);
   }
 
   @Test
