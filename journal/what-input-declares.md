@@ -24,7 +24,7 @@ a JSON `payload`, and in the Avro schema that Connect's Parquet files keep in th
 listed. Both commands now find their files through `NamedFiles`, and every file takes its folders' values.
 
 A partition is a part of the names of a load's producers and marks. Treating it as an `--as` label was the first idea, and simpler. But a label overlooks all other loads, so a file that was
-loaded and then filed under `dt=.../`, or one that 0.5.0 had loaded there, would have counted twice. Such a file is refused. Only a load from another partition excuses an equal first row.
+loaded and then filed under `dt=.../`, or one that 0.5.0 had loaded there, would have counted twice. Such a file is refused. Only a load from another partition excuses an equal first row. Its mark leaves out the folders' values: with them, the null partition was refused, since its row looks like any other's.
 Plain folders still do not count, since a copy or a rotated log is the same file.
 
 ## An id that proto3 did not send

@@ -96,11 +96,10 @@ public record Backfill(
     RowsSum values = new RowsSum();
     long rows = check(batches, values::add);
     TableNow now = TableNow.of(api, table);
-    List<Path> paths = FileBatches.realPaths(files);
-    List<String> digests = paths.parallelStream().map(file -> Disk.digest(file, "")).toList();
+    List<String> digests = files.parallelStream().map(file -> Disk.digest(file, "")).toList();
     String bytes = Disk.digestOf(digests.stream().sorted().toList());
     // A lock is right only for the files, and the wait for streams, that it was taken for.
-    String run = bytes + " " + Disk.digestOf(paths, digests, consent.ignoreStreams());
+    String run = bytes + " " + Disk.digestOf(files, digests, consent.ignoreStreams());
     Function<Object, Path> stateOf =
         subject -> Disk.stateFile("backfill", now.cluster(), table, interval, subject);
     var earlier =
@@ -109,12 +108,12 @@ public record Backfill(
             subject -> Path.of(stateOf.apply(subject) + ".done"),
             now.id(),
             new EarlierBackfills.Given(
-                paths, FileBatches.size(files), bytes, rows, values.value()));
+                files, FileBatches.size(files), bytes, rows, values.value()));
     // For a machine that lacks the records. It precedes the commit, whose answer may be missed.
     var marks = new Marks(api, table, batches);
     String mark = "backfill-" + Disk.digestOf(interval, rows, values.value());
     var size = new BackfillSize(files.size(), FileBatches.size(files));
-    Path lockFile = stateOf.apply(paths.stream().sorted().toList());
+    Path lockFile = stateOf.apply(files.stream().sorted().toList());
     try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
       Lock lock = Lock.resume(api, lockFile, table, interval);
       if (lock == null && Files.exists(lockFile)) {
@@ -247,7 +246,7 @@ public record Backfill(
 
   /** A part cannot be taken back, so every file is checked before the first is sent. */
   private long check(FileBatches batches, Consumer<RowBatch> rows) {
-    return batches.check(FileBatches.realPaths(files), output, rows);
+    return batches.check(files, output, rows);
   }
 
   private BackfillGuards guards(Lock lock) {

@@ -4,7 +4,6 @@ import io.varve.base.Interval;
 import io.varve.base.Pools;
 import io.varve.input.ColumnBatch;
 import io.varve.input.FileSurvey;
-import io.varve.input.NamedFiles;
 import io.varve.input.Partitions;
 import io.varve.input.Provenance;
 import io.varve.input.RowFile;
@@ -71,10 +70,6 @@ final class FileBatches {
     implied = TransformInputs.implied(schema);
   }
 
-  static List<Path> realPaths(List<Path> files) {
-    return NamedFiles.toReplace(files, false);
-  }
-
   static long size(List<Path> files) {
     return files.stream().mapToLong(file -> Disk.at(file, () -> Files.size(file))).sum();
   }
@@ -90,6 +85,11 @@ final class FileBatches {
   /** Whether an {@code expr} makes a column from other stored ones alone. */
   boolean isImplied(int column) {
     return implied.get(column);
+  }
+
+  /** The columns that a file's folders name. */
+  Set<Integer> givenByFolders(Path file) {
+    return Partitions.in(file.toString()).columnsOf(schema);
   }
 
   byte[] emptyBody() {

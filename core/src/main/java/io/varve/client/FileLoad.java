@@ -38,9 +38,6 @@ final class FileLoad {
    */
   private static final String CONTINUED = "-continued";
 
-  /** The scope of a mark which says that a file of some partition begins with a row. */
-  private static final String ANY_PARTITION = "/";
-
   private static final int BEGUN = 1;
   private static final int FINISHED = 2;
 
@@ -282,6 +279,9 @@ final class FileLoad {
           throw repeats(
               "the load of a file with the same first row is unfinished, so their rows may");
         }
+        if (!partition.isEmpty()) {
+          job.marks().set(ofAnyPartition(start));
+        }
         add(first);
       }
       // A table without the first batch must have no other.
@@ -293,9 +293,6 @@ final class FileLoad {
       throw failure;
     }
     start.marks().forEach(this::mark);
-    if (!partition.isEmpty()) {
-      job.marks().set(markerOf(start.opening(), ANY_PARTITION));
-    }
     FirstLines lines = FirstLines.of(file);
     LongerFiles.note(lines);
     lines.marks().forEach(this::mark);
@@ -410,7 +407,12 @@ final class FileLoad {
 
   private boolean mayRepeatUnmarkedRows(FirstRows first, Loads alike) {
     return first.mayRepeatUnmarkedRowsOf(alike)
-        && (partition.isEmpty() || !first.opensAFileOf(new Loads(ANY_PARTITION)));
+        && (partition.isEmpty() || job.marks().nextSeq(ofAnyPartition(first)) == 0);
+  }
+
+  /** Says that a file in some partition begins so, but for what its folders give. */
+  private String ofAnyPartition(FirstRows first) {
+    return markerOf("partitioned " + first.openingWithout(job.batches().givenByFolders(file)), "");
   }
 
   /** The file may have been moved into its partition. Releases up to 0.5.0 saw no partitions. */

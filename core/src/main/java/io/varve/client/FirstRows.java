@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.segment.column.RowBatch;
@@ -76,8 +77,15 @@ record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
     return List.of(digests.getLast(), opening());
   }
 
-  String opening() {
+  private String opening() {
     return "opening " + digests.getFirst();
+  }
+
+  /** Names its first row by the values of all but some columns. */
+  String openingWithout(Set<Integer> columns) {
+    Map<Integer, Object> first = new TreeMap<>(rows.getFirst());
+    first.keySet().removeAll(columns);
+    return of(List.of(first)).opening();
   }
 
   boolean opensAFileOf(Table table) {

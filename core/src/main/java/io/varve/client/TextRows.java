@@ -50,7 +50,7 @@ final class TextRows {
 
   static byte[] csvHeader(TableSchema schema) {
     return bytes(
-        schema.fieldNames().stream().map(CsvText::cell).collect(Collectors.joining(",", "", "\n")));
+        schema.fieldNames().stream().map(TextRows::csvCell).collect(Collectors.joining(",", "", "\n")));
   }
 
   static byte[] csv(TableSchema schema, RowBatch rows) {
@@ -155,10 +155,15 @@ final class TextRows {
       spelled[code] =
           bytes(
               !json
-                  ? CsvText.cell(text)
+                  ? csvCell(text)
                   : columns.get(column).nested() == null ? NestedText.quoted(text) : text);
     }
     return spelled[code];
+  }
+
+  /** A tab could pass for the separator, so a file also quotes control characters. */
+  private static String csvCell(String text) {
+    return text.chars().anyMatch(c -> c < ' ') ? CsvText.quoted(text) : CsvText.cell(text);
   }
 
   private static byte[] bytes(String text) {

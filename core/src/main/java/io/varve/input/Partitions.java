@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import io.varve.schema.TableSchema;
 import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.schema.Transform;
@@ -96,6 +97,11 @@ public record Partitions(Map<String, String> values) {
                         BadValue.quote(written), BadValue.quote(layout.names().get(column))));
           }
         });
+  }
+
+  /** The columns of a table that the folders name. */
+  public Set<Integer> columnsOf(TableSchema table) {
+    return columnsOf(InputLayout.ofEvents(table));
   }
 
   Set<Integer> columnsOf(InputLayout layout) {

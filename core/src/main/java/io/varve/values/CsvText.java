@@ -14,10 +14,14 @@ public final class CsvText {
 
   /** A text as a cell, in quotes if it would otherwise be null or break its row. */
   public static String cell(String text) {
-    boolean plain = !text.isEmpty() && !text.equals(NULL_MARKER);
-    for (int i = 0; plain && i < text.length(); i++) {
-      plain = text.charAt(i) >= ' ' && text.charAt(i) != '"' && text.charAt(i) != ',';
-    }
-    return plain ? text : '"' + text.replace("\"", "\"\"") + '"';
+    boolean plain =
+        !text.isEmpty()
+            && !text.equals(NULL_MARKER)
+            && text.chars().noneMatch(c -> c == ',' || c == '"' || c == '\n' || c == '\r');
+    return plain ? text : quoted(text);
+  }
+
+  public static String quoted(String text) {
+    return '"' + text.replace("\"", "\"\"") + '"';
   }
 }
