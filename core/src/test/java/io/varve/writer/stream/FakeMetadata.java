@@ -9,6 +9,7 @@ import io.varve.cluster.metadata.Metadata;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.Rules;
@@ -110,6 +111,11 @@ public final class FakeMetadata implements Metadata {
   @Override
   public CompletableFuture<StreamProgress> progress(String table, String stream) {
     return CompletableFuture.completedFuture(catalog.image().progress(table, stream));
+  }
+
+  @Override
+  public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
+    return CompletableFuture.completedFuture(catalog.image().takenFiles(search));
   }
 
   @Override
