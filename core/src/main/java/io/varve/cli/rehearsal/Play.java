@@ -77,7 +77,7 @@ final class Play {
       List<Future<Integer>> running =
           Collections.nCopies(CLIENTS, client).stream().map(clients::submit).toList();
       for (MadeUpTable table : MadeUpTable.values()) {
-        if (!isOver()) {
+        if (!timeIsUp.getAsBoolean()) {
           loadHistory(router, table);
         }
       }
