@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param buckets those that hold an entry, sorted by start
  * @param cuts one for each task, unless that was created under rules before version 4
  * @param announced its {@link #arrivals}, or null if it has none
+ * @param committed one for each task, or null if it has none, as under rules before version 6
  */
 public record TableView(
     long id,
@@ -30,7 +31,8 @@ public record TableView(
     Width width,
     Rollups rollups,
     Inbox inbox,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> announced) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> announced,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<TaskOffsets> committed) {
   public static final Order<String, TableView> ORDER = Order.by(TableView::name);
 
   public TableView {
@@ -43,6 +45,8 @@ public record TableView(
     cuts = Index.of(TaskCut.ORDER, Objects.requireNonNullElse(cuts, List.of()));
     width = Objects.requireNonNullElse(width, Width.FULL);
     announced = announced == null || announced.isEmpty() ? null : List.copyOf(announced);
+    committed =
+        committed == null || committed.isEmpty() ? null : Index.of(TaskOffsets.ORDER, committed);
   }
 
   /** A table of full width, without rollups. */
@@ -67,7 +71,8 @@ public record TableView(
         Width.FULL,
         Rollups.NONE,
         Inbox.NONE,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** A table without streams. */
@@ -131,25 +136,22 @@ public record TableView(
         || (cuts.size() < tasks.size() && mayHaveLiveRows());
   }
 
-  /** Whether records that reached one of its streams' topics 5 s ago may not be rows yet. */
-  public boolean lags() {
-    return !tasks.stream().allMatch(Task::keepsUp)
-        || streams.stream().anyMatch(stream -> stream.state() == StreamView.State.FAILED);
-  }
-
   public TableView withSchema(TableSchema other) {
     return new TableView(
-        id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced);
+        id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
+        committed);
   }
 
   public TableView with(Inbox other) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other, announced);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other, announced,
+        committed);
   }
 
   public TableView withRollups(Rollups others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox, announced);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox, announced,
+        committed);
   }
 
   /** Rollups stand for the rows of its own buckets, so it has none. */
@@ -166,7 +168,8 @@ public record TableView(
         width,
         Rollups.NONE,
         inbox,
-        announced);
+        announced,
+        committed);
   }
 
   /** Visits the buckets that differ from an earlier view's, in time proportional to them. */
@@ -181,34 +184,50 @@ public record TableView(
 
   public TableView withStreams(List<StreamView> others) {
     return new TableView(
-        id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox, announced);
+        id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox, announced,
+        committed);
   }
 
   public TableView withTasks(List<Task> others) {
     return new TableView(
-        id, name, schema, buckets, streams, others, flushes, cuts, width, rollups, inbox,
-        announced);
+        id, name, schema, buckets, streams, others, flushes, cuts, width, rollups, inbox, announced,
+        committed);
   }
 
   public TableView withFlushes(List<Flush> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox, announced);
+        id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox, announced,
+        committed);
   }
 
   public TableView withWidth(Width other) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox, announced);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox, announced,
+        committed);
   }
 
   public TableView withCuts(List<TaskCut> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, others, width, rollups, inbox,
-        announced);
+        announced, committed);
   }
 
   public TableView withArrivals(List<Arrival> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, others);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, others,
+        committed);
+  }
+
+  public TableView withCommitted(List<TaskOffsets> others) {
+    return new TableView(
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
+        others);
+  }
+
+  public Index<Long, TaskOffsets> committedIndex() {
+    return committed == null
+        ? Index.empty(TaskOffsets.ORDER)
+        : Index.of(TaskOffsets.ORDER, committed);
   }
 
   public List<Arrival> arrivals() {

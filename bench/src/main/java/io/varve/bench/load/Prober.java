@@ -112,7 +112,10 @@ final class Prober {
               reply.commit(),
               reply.stale(),
               reply.partial(),
-              ledger.sent()),
+              ledger.sent(),
+              false,
+              reply.lagging(),
+              Receipt.ageOf(reply.age())),
           reply.body().getBytes(UTF_8));
     } catch (UncheckedIOException e) {
       return new Asked(

@@ -59,12 +59,11 @@ public final class WriterApi {
           Codec.of((task, out) -> out.writeLong(task), ByteBuf::readLong),
           Codec.of(TaskProgress::write, TaskProgress::read));
 
-  /** For routers, while the catalog does not keep which tasks lag. */
+  /** A router of 0.5.0 may ask as it starts. The timeline tells it all, so no table is named. */
   @Since(5)
   public static final Method<Empty, Lags> LAGS =
       new Method<>("writer.lags", Empty.CODEC, Codec.of(Lags.class));
 
-  /** The tables of a writer's tasks that lag. */
   @Since(5)
   public record Lags(List<String> tables) {}
 

@@ -5,6 +5,7 @@ import io.varve.base.VarveException;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +64,8 @@ public interface Metadata extends CommandSink {
 
   /** Retention has dropped no row of a table from this time on. */
   CompletableFuture<Long> retainedFrom(String table);
+
+  CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search);
 
   CompletableFuture<NamedSnapshot.All> snapshots();
 

@@ -9,6 +9,7 @@ import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
+import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.segment.column.RowBatch;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -31,6 +33,7 @@ final class CompoundQuery implements PlanRunner {
   private final TenantCores.Share cores;
   private final Limits limits;
   private final Function<Source, RowBatch> systemTables;
+  private final Consumer<PlannedQuery> onRead;
 
   /** Each system table is read once, so that all parts see the same rows. */
   private final Map<Source, RowBatch> systemRows = new HashMap<>();
@@ -43,7 +46,9 @@ final class CompoundQuery implements PlanRunner {
       LookupCache lookups,
       TenantCores.Share cores,
       Limits limits,
-      Function<Source, RowBatch> systemTables) {
+      Function<Source, RowBatch> systemTables,
+      Consumer<PlannedQuery> onRead) {
+    this.onRead = onRead;
     this.systemTables = systemTables;
     this.snapshot = snapshot;
     this.lookups = lookups;
@@ -58,12 +63,12 @@ final class CompoundQuery implements PlanRunner {
     SqlResult result =
         new SqlResult(
             last.columns(),
-            last.stages(),
+            GroupingKeys.stagesOf(last),
             rows,
             snapshot.timeline().commit(),
             snapshot.stale(),
             partial,
-            parts.stream().anyMatch(part -> part.answer().lagging()),
+            parts.stream().map(part -> part.answer().age()).reduce(snapshot.age(), Age::and),
             parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum(),
             parts.stream().mapToLong(part -> part.answer().stats().fetched()).sum());
     return last.explain() ? Explanation.of(last, result, parts, query, startNanos) : result;
@@ -79,15 +84,21 @@ final class CompoundQuery implements PlanRunner {
     if (!(plan.source() instanceof Source.Table(String name))) {
       return CompletableFuture.completedFuture(
           plan.source() instanceof Source.SystemTable
-              ? LocalStages.run(
-                  plan, 0, systemRows.computeIfAbsent(plan.source(), systemTables), limits)
+              ? readSystemTable(plan)
               : LocalStages.runAll(plan, limits));
     }
+    onRead.accept(plan);
     TableView table = snapshot.timeline().requireTable(name);
     boolean settled = lookup && table.streams().isEmpty();
     return settled && limits.fastPaths()
         ? lookups.get(table, plan, () -> scan(table, plan, false))
         : scan(table, plan, !settled);
+  }
+
+  private RowBatch readSystemTable(PlannedQuery plan) {
+    RowBatch rows = systemRows.computeIfAbsent(plan.source(), systemTables);
+    onRead.accept(plan);
+    return LocalStages.run(plan, 0, rows, limits);
   }
 
   private CompletableFuture<RowBatch> scan(TableView table, PlannedQuery plan, boolean live) {

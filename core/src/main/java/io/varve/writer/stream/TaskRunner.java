@@ -6,7 +6,6 @@ import io.varve.base.VarveException;
 import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.LivePace;
-import io.varve.cluster.api.WriterApi.Lags;
 import io.varve.cluster.api.WriterApi.Sightings;
 import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.cluster.api.WriterApi.TaskSighting;
@@ -195,11 +194,6 @@ public final class TaskRunner implements AutoCloseable {
       known.forEach((partition, end) -> progress.ends().merge(partition, end, Math::max));
       return progress;
     });
-  }
-
-  public Lags lags() {
-    return new Lags(
-        running.values().stream().filter(each -> each.core().lags()).map(Running::table).toList());
   }
 
   public Sightings sightings() {

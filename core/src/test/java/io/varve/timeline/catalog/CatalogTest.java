@@ -264,6 +264,18 @@ final class CatalogTest extends RaceSetting {
   }
 
   @Test
+  void aCommitMovesItsTasksOffsetsInTheTimelineAndNotInItsOutline() {
+    Timeline before = world.catalog.timeline();
+    writer.commit();
+    Timeline after = world.catalog.timeline();
+
+    assertThat(world.table().committed())
+        .isNotEmpty()
+        .isNotEqualTo(before.requireTable(TABLE).committed());
+    assertThat(Delta.between(before.outline(), after.outline()).changesNothing()).isTrue();
+  }
+
+  @Test
   void whatACommitLeavesAloneIsTheSameObject() {
     world.push(H + HOUR, World.ids(110, 120));
     TableView before = world.table();
