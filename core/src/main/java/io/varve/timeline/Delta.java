@@ -83,7 +83,10 @@ public record Delta(
         placement.applyTo(base.placementIndex()));
   }
 
-  /** The schema, the width, the rollups, the inbox and the arrivals are null if unchanged. */
+  /**
+   * The schema, the width, the rollups, the inbox, the arrivals and the offsets are null if
+   * unchanged.
+   */
   record TablePatch(
       long id,
       String name,
@@ -96,7 +99,9 @@ public record Delta(
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Width width,
       @JsonInclude(JsonInclude.Include.NON_NULL) Rollups.@Nullable Changes rollups,
       @JsonInclude(JsonInclude.Include.NON_NULL) Inbox.@Nullable Changes inbox,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> arrivals) {
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> arrivals,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable Patch<Long, TaskOffsets> committed) {
     /** Snapshots before format 4 hold deltas without cuts. */
     TablePatch {
       cuts = Objects.requireNonNullElseGet(cuts, () -> new Patch<>(List.of(), List.of()));
@@ -105,6 +110,8 @@ public record Delta(
     static @Nullable TablePatch between(@Nullable TableView older, TableView newer, Timeline base) {
       boolean known = older != null && older.id() == newer.id();
       TableView from = startingPoint(older, newer.id(), newer.name(), newer.schema());
+      Patch<Long, TaskOffsets> committed =
+          Patch.between(from.committedIndex(), newer.committedIndex());
       TablePatch patch =
           new TablePatch(
               newer.id(),
@@ -118,7 +125,8 @@ public record Delta(
               from.width().equals(newer.width()) ? null : newer.width(),
               Rollups.Changes.between(from.rollups(), newer.rollups()),
               Inbox.Changes.between(from.inbox(), newer.inbox()),
-              from.arrivals().equals(newer.arrivals()) ? null : newer.arrivals());
+              from.arrivals().equals(newer.arrivals()) ? null : newer.arrivals(),
+              committed.changesNothing() ? null : committed);
       return patch.changesNothing() ? null : patch;
     }
 
@@ -127,6 +135,7 @@ public record Delta(
           && rollups == null
           && inbox == null
           && arrivals == null
+          && committed == null
           && buckets.changesNothing()
           && streams.changesNothing()
           && tasks.changesNothing()
@@ -150,7 +159,8 @@ public record Delta(
           Objects.requireNonNullElse(width, from.width()),
           rollups == null ? from.rollups() : rollups.applyTo(from.rollups()),
           inbox == null ? from.inbox() : inbox.applyTo(from.inbox()),
-          Objects.requireNonNullElse(arrivals, from.arrivals()));
+          Objects.requireNonNullElse(arrivals, from.arrivals()),
+          committed == null ? from.committed() : committed.applyTo(from.committedIndex()));
     }
 
     private static TableView startingPoint(

@@ -1,7 +1,9 @@
 package io.varve.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.varve.cluster.api.WriterApi;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,9 +28,11 @@ final class Broker {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final byte[] GAP = new byte[0];
 
+  private final World world;
   private final Ledger ledger;
   private final Network network;
   private final List<List<byte[]>> partitions = new ArrayList<>();
+  private final List<NavigableMap<Long, Integer>> endsByTime = new ArrayList<>();
 
   /** Where each partition's open transaction begins. */
   private final Map<Integer, Long> openFrom = new TreeMap<>();
@@ -35,7 +40,8 @@ final class Broker {
   /** Under a quota that is used up, replies are empty, and tell nothing of the log. */
   boolean throttled;
 
-  Broker(Ledger ledger, Network network, int count) {
+  Broker(World world, Ledger ledger, Network network, int count) {
+    this.world = world;
     this.ledger = ledger;
     this.network = network;
     IntStream.range(0, count).forEach(_ -> addPartition());
@@ -51,21 +57,45 @@ final class Broker {
 
   void addPartition() {
     partitions.add(new ArrayList<>());
+    endsByTime.add(new TreeMap<>(Map.of(Long.MIN_VALUE, 0)));
+  }
+
+  private void append(int partition, byte[] value) {
+    partitions.get(partition).add(value);
+    endsByTime.get(partition).put(world.now(), end(partition));
+  }
+
+  int endAt(int partition, long nanos) {
+    return requireNonNull(endsByTime.get(partition).floorEntry(nanos)).getValue();
+  }
+
+  /** What a writer finds by asking all in-sync replicas. */
+  CompletableFuture<WriterApi.TopicEnds> ends(Host writer) {
+    return consumer(writer, 0)
+        .describe()
+        .thenApply(topic -> {
+          Map<Integer, Long> ends = new TreeMap<>();
+          for (int partition = 0; partition < topic.ranges().size(); partition++) {
+            ends.put(partition, topic.ranges().get(partition).latest());
+          }
+          ends.values().removeIf(end -> end == 0);
+          return new WriterApi.TopicEnds(topic.id(), ends, topic.openFrom());
+        });
   }
 
   void produce(int partition, int hour, int rows) {
     List<byte[]> log = partitions.get(partition);
     for (int i = 0; i < rows; i++) {
-      log.add(ledger.send(partition, log.size(), hour).getBytes(UTF_8));
+      append(partition, ledger.send(partition, log.size(), hour).getBytes(UTF_8));
     }
   }
 
   void leaveGap(int partition) {
-    partitions.get(partition).add(GAP);
+    append(partition, GAP);
   }
 
   void produceBadRecord(int partition) {
-    partitions.get(partition).add("{\"ts\":".getBytes(UTF_8));
+    append(partition, "{\"ts\":".getBytes(UTF_8));
   }
 
   /** Nothing from here on can be read until the transaction ends. */

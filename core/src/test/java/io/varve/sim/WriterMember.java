@@ -1,6 +1,7 @@
 package io.varve.sim;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LivePace;
@@ -48,7 +49,13 @@ final class WriterMember extends Member {
     this.cluster = cluster;
     env =
         new WriterEnv(
-            host.blockingPool(), cluster.objects, metadata, session::nextObjectKey, metrics);
+            host.blockingPool(),
+            cluster.objects,
+            metadata,
+            session::nextObjectKey,
+            metrics,
+            Suspects.none(),
+            () -> host.world.rules.number());
     Appender appender =
         new Appender(
             host,
@@ -68,7 +75,7 @@ final class WriterMember extends Member {
     host.serve(WriterApi.APPEND, appender::append);
     host.serve(ScatteredPushForwarder.GATHER, appender::gather);
     host.serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
-    host.serve(WriterApi.LAGS, _ -> CompletableFuture.completedFuture(lags()));
+    host.serve(WriterApi.ENDS, _ -> cluster.broker.ends(host));
     host.serve(LiveApi.READ_PACK, appender::read);
     host.serve(WriterApi.SIGHTINGS, _ -> CompletableFuture.completedFuture(sightings()));
     host.serveInParts(LiveApi.POLL, this::poll);
@@ -82,11 +89,6 @@ final class WriterMember extends Member {
     return task != null
         ? task.poll(poll, parts)
         : CompletableFuture.failedFuture(new VarveException(ErrorCode.NOT_FOUND, "No such task"));
-  }
-
-  private WriterApi.Lags lags() {
-    return new WriterApi.Lags(
-        tasks.values().stream().filter(StreamTask::lags).map(_ -> Table.NAME).toList());
   }
 
   private WriterApi.Sightings sightings() {

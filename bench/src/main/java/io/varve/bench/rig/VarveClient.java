@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -62,6 +63,14 @@ public final class VarveClient {
 
     public boolean stale() {
       return headers.firstValue("X-Varve-Stale").isPresent();
+    }
+
+    public boolean lagging() {
+      return headers.firstValue("X-Varve-Lagging").isPresent();
+    }
+
+    public @Nullable String age() {
+      return headers.firstValue("X-Varve-Age").orElse(null);
     }
 
     public boolean partial() {

@@ -82,6 +82,7 @@ class VerdictTest {
         0,
         0,
         partial,
+        0,
         late,
         events,
         1,

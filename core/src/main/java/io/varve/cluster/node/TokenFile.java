@@ -34,7 +34,8 @@ public record TokenFile(
       List<String> tokens,
       @Nullable String access,
       @Nullable Map<String, String> tables,
-      @Nullable List<String> exportTo) {
+      @Nullable List<String> exportTo,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refuseMarked) {
     public Named {
       if (name == null || name.isBlank() || tokens == null) {
         throw VarveException.badInput("Each entry of 'named' needs 'name' and 'tokens'");
@@ -42,6 +43,10 @@ public record TokenFile(
     }
 
     private Grant grant() {
+      return Boolean.TRUE.equals(refuseMarked) ? rights().refusingMarked() : rights();
+    }
+
+    private Grant rights() {
       if (exportTo == null) {
         return reading();
       }

@@ -23,6 +23,8 @@ final class ContextKeys {
           "sqlQueryId",
           "timeout",
           "minCommit",
+          "maxAgeMillis",
+          "refuseMarked",
           "live",
           "replace",
           "snapshot",
