@@ -1,12 +1,12 @@
 package io.varve.client;
 
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**

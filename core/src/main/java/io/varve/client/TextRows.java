@@ -50,7 +50,9 @@ final class TextRows {
 
   static byte[] csvHeader(TableSchema schema) {
     return bytes(
-        schema.fieldNames().stream().map(TextRows::csvCell).collect(Collectors.joining(",", "", "\n")));
+        schema.fieldNames().stream()
+            .map(TextRows::csvCell)
+            .collect(Collectors.joining(",", "", "\n")));
   }
 
   static byte[] csv(TableSchema schema, RowBatch rows) {

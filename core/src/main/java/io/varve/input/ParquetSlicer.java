@@ -1,6 +1,5 @@
 package io.varve.input;
 
-import java.util.stream.LongStream;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.values.BadValue;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;

@@ -1,8 +1,8 @@
 package io.varve.input;
 
-import io.varve.schema.TableSchema;
 import io.varve.base.Texts;
 import io.varve.base.VarveException;
+import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.values.BadValue;
 import java.util.HexFormat;

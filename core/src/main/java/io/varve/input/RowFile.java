@@ -103,7 +103,9 @@ public final class RowFile {
     /** Hears of an estimate before the first slice. It is far too high for small pages. */
     default void reserve(long bytes) {}
 
-    /** Hears what the pages and a large slice are about to hold, which may be past that estimate. */
+    /**
+     * Hears what the pages and a large slice are about to hold, which may be past that estimate.
+     */
     default void hold(long bytes) {}
 
     long limit();
