@@ -60,3 +60,23 @@ At 200 ms a request, on 8 reserved cores, the other 19 pushes of that run took 1
 ## Slow for all
 
 On a saturated disk, 20 writers stepped aside at once: their probes got 2.5 s, and the others' tries 8. Now both get the same.
+
+## Slow for all, and cut off for one
+
+That cure had a fault of its own (N2100). The others' tries got 1 s on a replica and 2.5 s on a writer, and a slower success counted as an outage for all.
+With writes of 1.1 s, a leader that was cut off kept its term, and no push succeeded in 60 s.
+
+| Option | Result |
+| --- | --- |
+| A longer limit for both | Every handover on quick storage pays for it, and some latency always beats it. Not built. |
+| A limit of some multiple of the first success elsewhere | It compares one sample with one, and the other side is the quicker of two peers. Not built. |
+| Races | Built. |
+
+In `Comparison`, a first success elsewhere opens four races in a row. Each starts a try here and one elsewhere. Any success here ends the comparison, even that of an earlier race,
+and so does a failure elsewhere. The old limit is now only the least time, over which the races are spread, so quick storage hands over as soon as before.
+
+With exponential delays for all and two peers, 0, 21 and 35 of 1,000 comparisons gave a wrong verdict, at means of 0.1, 1 and 5 s (`ComparisonTest`). By calculation, two races would give one in three
+at long delays. The work itself must also still be waiting, which makes a needless handover rarer again.
+
+The leader's check also has a loop of its own now. It had shared one that can wait 30 s for storage. That was found by reading.
+`CutOffLeaderTest` ran out of its 120 s before the change.

@@ -45,7 +45,7 @@ final class CutOffWatch {
       if (suspect != null) {
         busy = true;
         loop.await(
-            suspect.isCutOff(PATIENCE),
+            suspect.isCutOff(PATIENCE, loop),
             cutOff -> decide(suspect, cutOff && struggling.get().isPresent()),
             _ -> rest());
       }
@@ -67,7 +67,7 @@ final class CutOffWatch {
   /** It also returns if the others fail too, or two nodes might each leave all to the other. */
   private void awaitRepair(Dependency lost) {
     loop.await(
-        lost.isCutOff(PATIENCE),
+        lost.isCutOff(PATIENCE, loop),
         cutOff -> {
           if (cutOff) {
             awaitRepair(lost);

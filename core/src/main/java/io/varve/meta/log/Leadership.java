@@ -20,12 +20,13 @@ final class Leadership implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final Duration SWEEP_EVERY = Duration.ofMillis(500);
+  private static final Duration COMPARE_EVERY = Duration.ofMillis(250);
   private static final Duration INSPECT_EVERY = Duration.ofSeconds(5);
 
   /** A mark that takes longer is looked into, which costs a few requests. */
   private static final Duration SLOW = Duration.ofMillis(500);
 
-  /** A mark that takes longer is reported, and a probe that does counts as lost. */
+  /** A mark that takes longer is reported, and a probe gets at least as long. */
   private static final Duration OVERDUE = Duration.ofSeconds(1);
 
   static final String ON_A_COPY =
@@ -49,6 +50,10 @@ final class Leadership implements AutoCloseable {
   private final ThreadLoop recorder = new ThreadLoop("meta-witness");
   private final ThreadLoop sweeper = new ThreadLoop("meta-witness-sweep");
   private final ThreadLoop watcher = new ThreadLoop("meta-witness-watch");
+
+  /** The other loops wait for storage, and this one must not. */
+  private final ThreadLoop comparer = new ThreadLoop("meta-witness-compare");
+
   private final AtomicReference<@Nullable Claim> claim = new AtomicReference<>();
 
   private volatile Progress applied = new Progress(Position.NONE, 0, _ -> {});
@@ -56,7 +61,6 @@ final class Leadership implements AutoCloseable {
   private volatile @Nullable Wait waiting;
   private volatile @Nullable String lastFailure;
   private volatile @Nullable String found;
-  private volatile boolean comparing;
   private boolean retrying;
   private boolean sweepFails;
 
@@ -86,6 +90,7 @@ final class Leadership implements AutoCloseable {
     sweeper.schedule(SWEEP_EVERY, this::sweep);
     watcher.schedule(SWEEP_EVERY, this::noteWitnessed);
     watcher.schedule(SWEEP_EVERY, this::giveWayIfAsked);
+    comparer.schedule(COMPARE_EVERY, this::yieldIfCutOff);
   }
 
   /** Call this once the log is open. */
@@ -174,23 +179,24 @@ final class Leadership implements AutoCloseable {
     return true;
   }
 
-  /** Gives up the term if it alone can't reach storage. Call this regularly, from one thread. */
-  void yieldIfCutOff() {
+  /** Gives up the term if it alone can't reach storage. */
+  private void yieldIfCutOff() {
+    Runnable again = () -> comparer.schedule(COMPARE_EVERY, this::yieldIfCutOff);
     Wait wait = waiting;
-    if (wait != null && hasWaited(SLOW) && !comparing) {
-      comparing = true;
-      var _ =
-          storage
-              .isCutOff(OVERDUE)
-              .thenAccept(cutOff -> {
-                if (cutOff && wait.equals(waiting)) {
-                  found =
-                      "It cannot reach object storage, which other replicas can, so it does not lead.";
-                  giveUp(wait.claim(), "this replica alone is cut off from object storage");
-                }
-                comparing = false;
-              });
+    if (wait == null || !hasWaited(SLOW)) {
+      again.run();
+      return;
     }
+    comparer.await(
+        storage.isCutOff(OVERDUE, comparer),
+        cutOff -> {
+          if (cutOff && wait.equals(waiting)) {
+            found = "It cannot reach object storage, which other replicas can, so it does not lead.";
+            giveUp(wait.claim(), "this replica alone is cut off from object storage");
+          }
+          again.run();
+        },
+        _ -> again.run());
   }
 
   /** Records an entry, if it is of our term. Entries applied meanwhile share the next mark. */
@@ -310,7 +316,7 @@ final class Leadership implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(recorder, sweeper, watcher).forEach(ThreadLoop::close);
+    List.of(recorder, sweeper, watcher, comparer).forEach(ThreadLoop::close);
     heardOf.save();
   }
 }

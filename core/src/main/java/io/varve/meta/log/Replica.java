@@ -380,11 +380,8 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     return failure != null || !division.getInfo().isAlive();
   }
 
-  /**
-   * Whether it leads, but commits wait for object storage. If others would not, it stops leading.
-   */
+  /** Whether it leads, but commits wait for object storage. */
   boolean awaitsStorage() {
-    leadership.yieldIfCutOff();
     return leadership.isStalled();
   }
 

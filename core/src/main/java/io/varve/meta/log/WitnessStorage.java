@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Object storage as one replica and its peers find it. */
 record WitnessStorage(Witness witness, LogSettings settings, Peers peers) implements Dependency {
-  private static final Duration ASK_PEER = Duration.ofSeconds(2);
+  /** As long as a peer itself keeps trying a request. */
+  private static final Duration ASK_PEER = Duration.ofSeconds(30);
 
   @Override
   public String name() {

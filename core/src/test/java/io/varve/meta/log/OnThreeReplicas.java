@@ -4,6 +4,7 @@ import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.objects.MemoryObjectStore;
+import io.varve.objects.ObjectStore;
 import io.varve.rpc.Method;
 import io.varve.rpc.RpcServer;
 import java.io.InputStream;
@@ -47,9 +48,14 @@ abstract class OnThreeReplicas {
   void start(String name) {
     var settings = new LogSettings(name, NAMES, dir.resolve(name), Duration.ofMillis(250), 1 << 20);
     var member =
-        new Member(new ReplicatedLog(settings, new Witness(objects, Clock.SYSTEM), this::call));
+        new Member(new ReplicatedLog(settings, new Witness(storageOf(name), Clock.SYSTEM), this::call));
     members.put(name, member);
     member.log.start(member, member);
+  }
+
+  /** Object storage as one replica finds it. */
+  ObjectStore storageOf(String name) {
+    return objects;
   }
 
   @AfterEach
