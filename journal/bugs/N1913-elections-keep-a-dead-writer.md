@@ -20,9 +20,11 @@ So elections alone end no session: the writer must also be unreachable.
 In two runs of the tester's case, the stream went on after about 20 s. Until then, 10 of 17 and 4 of 14 answers still lacked the old event with no mark.
 With the same pauses and no kill, 32 elections ended no session.
 
-**Still open.** That delay, which grows with the number of replicas that take turns. Also a writer that hangs or whose host is lost, since it refuses nothing,
+**Left open at the time.** That delay, which grows with the number of replicas that take turns. Also a writer that hangs or whose host is lost, since it refuses nothing,
 and nodes of other roles, which serve no ping. `electionsThatKeepComingEndTheSessionOfAWriterThatHangs` is marked as expected to fail.
 A whole fix probably needs the silence to be handed from one leader to the next.
 
 **The fix is slower than we thought.** An independent tester paused all replicas for 0.9 s in every 1.65 to 1.8 s, with default settings. A killed writer's stream then stood still for 43, 63 and 96 s (N1940).
 Each replica must itself listen for two leases, so the delay grows as reigns shorten.
+
+**The whole fix** is [a count of silence on every replica](../session-silence.md), which replaced the pings.

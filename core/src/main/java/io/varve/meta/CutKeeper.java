@@ -126,7 +126,7 @@ public final class CutKeeper {
         && VarveException.of(ping.exceptionNow()).code() == ErrorCode.UNAVAILABLE;
   }
 
-  CompletableFuture<?> ping(Node writer) {
+  private CompletableFuture<?> ping(Node writer) {
     return rpc.call(writer.rpc(), WriterApi.PING, Empty.INSTANCE, PING_WAIT);
   }
 

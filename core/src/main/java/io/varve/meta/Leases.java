@@ -12,15 +12,13 @@ import java.util.Set;
 
 /**
  * When the leader last heard from each session. It is never replicated: a new leader starts every
- * lease afresh. Time in which the leader could not have heard is not counted.
+ * lease afresh. Time in which the leader could not have heard is not counted. Where elections keep coming, {@link Silences} ends sessions.
  */
 final class Leases {
   static final Duration CHECK_EVERY = Duration.ofMillis(50);
 
   /** A longer gap between checks means that the silence was ours. */
   static final Duration MAX_CHECK_GAP = Duration.ofMillis(400);
-
-  private static final Duration PING_EVERY = Duration.ofMillis(250);
 
   private final Duration writerLease;
   private final Duration otherLease;
@@ -32,9 +30,6 @@ final class Leases {
 
   /** The sessions that were given a fresh lease after a gap, and have not been heard since. */
   private final Set<Long> excused = new HashSet<>();
-
-  /** For how long this replica has listened in vain for each session, over all of its reigns. */
-  private final Map<Long, Long> unheardNanos = new HashMap<>();
 
   private long checkedNanos;
 
@@ -55,32 +50,6 @@ final class Leases {
     heardNanos.put(session, nanos);
     inTouch.add(session);
     excused.remove(session);
-    unheardNanos.remove(session);
-  }
-
-  /**
-   * The writers to ping now, since only elections have kept their sessions open. That is no proof
-   * of death: other leaders may have heard them, or each reign was too short to be found.
-   */
-  synchronized List<Node> takeOverdueWriters(List<Node> open) {
-    List<Node> overdue = new ArrayList<>();
-    for (Node node : open) {
-      long unheard = unheardNanos.getOrDefault(node.session(), 0L);
-      if (node.role().equals(Node.WRITER) && unheard > 2 * writerLease.toNanos()) {
-        unheardNanos.put(node.session(), unheard - PING_EVERY.toNanos());
-        overdue.add(node);
-      }
-    }
-    return overdue;
-  }
-
-  /** The writer was not found gone, so the count starts again. Its lease is not renewed. */
-  synchronized void acquit(long session) {
-    unheardNanos.remove(session);
-  }
-
-  synchronized boolean isInTouch(long session) {
-    return inTouch.contains(session);
   }
 
   synchronized Contact contactWith(long session, long nanos) {
@@ -121,7 +90,6 @@ final class Leases {
     long listened = nanos - checkedNanos;
     if (listened > MAX_CHECK_GAP.toNanos()) {
       excuse(listened - CHECK_EVERY.toNanos(), nanos);
-      listened = 0;
     }
     checkedNanos = nanos;
     Map<Long, Long> kept = new HashMap<>();
@@ -132,13 +100,11 @@ final class Leases {
         expired.add(node);
       } else {
         kept.put(node.session(), heard);
-        unheardNanos.merge(node.session(), Math.min(nanos - heard, listened), Long::sum);
       }
     }
     heardNanos = kept;
     inTouch.retainAll(kept.keySet());
     excused.retainAll(kept.keySet());
-    unheardNanos.keySet().retainAll(kept.keySet());
     problems.keySet().retainAll(kept.keySet());
     return expired;
   }

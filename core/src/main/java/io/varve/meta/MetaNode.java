@@ -1,5 +1,8 @@
 package io.varve.meta;
 
+import java.util.function.Supplier;
+import io.varve.timeline.Node;
+import io.varve.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
@@ -118,7 +121,9 @@ public final class MetaNode implements RoleNode {
                     () -> upgrades.finalizeAt(protocol), Thread::startVirtualThread));
     var storageClock = new StorageClock(node.objects(), timing);
     storageClock.start(leader);
-    new Timekeeper(log, feed, proposer, leases, cuts, storageClock::millis, commands).start();
+    var time = new Timekeeper(log, feed, proposer, leases, cuts, storageClock::millis, commands);
+    time.start();
+    listenForPulses(node, feed, leases, time);
     int copies = Math.toIntExact(positive(config, "meta.shardCopies", Assignment.COPIES));
     new Balancer(
             placing,
@@ -135,11 +140,30 @@ public final class MetaNode implements RoleNode {
     reaper.start();
   }
 
+  private void listenForPulses(NodeContext node, Feed feed, Leases leases, Timekeeper time) {
+    // Nodes of 0.5.0 send none, and may run until the upgrade is finalized.
+    Supplier<List<Node>> open =
+        () ->
+            feed.commit() >= 0 && feed.imageOfLeader().protocol() >= 6
+                ? feed.imageOfLeader().timeline().nodes()
+                : List.of();
+    var silences =
+        new Silences(others(node), replicas::call, open, leases::leaseOf, time::close, commands);
+    RpcServer server = node.rpcServer();
+    server.serve(MetaApi.PULSE, id -> CompletableFuture.completedFuture(silences.heard(id)));
+    server.serve(Silences.SILENT, _ -> CompletableFuture.completedFuture(silences.silent()));
+    silences.start();
+  }
+
+  private List<String> others(NodeContext node) {
+    return replicas.names().stream().filter(name -> !name.equals(node.config().name())).toList();
+  }
+
   private Agreement agree(NodeContext node, Feed feed) {
     NodeConfig config = node.config();
     Agreement agreement =
         new Agreement(
-            replicas.names().stream().filter(name -> !name.equals(config.name())).toList(),
+            others(node),
             replicas::call,
             Duration.ofSeconds(positive(config, "meta.digestSeconds", 30)),
             digesting,

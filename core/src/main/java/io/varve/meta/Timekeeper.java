@@ -1,6 +1,7 @@
 package io.varve.meta;
 
-import io.varve.base.ErrorCode;
+import java.util.HashSet;
+import java.util.Set;
 import io.varve.base.Loop;
 import io.varve.meta.log.Log;
 import io.varve.timeline.Node;
@@ -31,6 +32,7 @@ final class Timekeeper {
   private final CutKeeper cuts;
   private final LongSupplier storageMillis;
   private final Loop loop;
+  private final Set<Long> closing = new HashSet<>();
   private Log.@Nullable Reign checkedIn;
   private Log.@Nullable Reign tickedIn;
   private boolean calendarDoubted;
@@ -75,38 +77,25 @@ final class Timekeeper {
     long now = loop.nanos();
     if (confirmed.isPresent() && now - confirmed.getAsLong() < Leases.MAX_CHECK_GAP.toNanos()) {
       leases.expire(feed.imageOfLeader().timeline().nodes(), now).forEach(this::close);
-      leases.takeOverdueWriters(feed.imageOfLeader().timeline().nodes()).forEach(this::closeIfGone);
       cuts.watch(feed.imageOfLeader(), session -> leases.contactWith(session, now));
     }
   }
 
-  /** Only a prompt refusal counts, since a later failure may come from our own pause. */
-  private void closeIfGone(Node writer) {
-    Log.Reign askedIn = checkedIn;
-    long askedNanos = loop.nanos();
-    loop.await(
-        cuts.ping(writer),
-        _ -> leases.acquit(writer.session()),
-        failure -> {
-          if (failure.code() == ErrorCode.UNAVAILABLE
-              && loop.nanos() - askedNanos < Leases.MAX_CHECK_GAP.toNanos()
-              && askedIn != null
-              && askedIn.equals(log.reign())
-              && !leases.isInTouch(writer.session())) {
-            close(writer);
-          }
-        });
-  }
-
-  private void close(Node node) {
+  /** Ends a silent node's session, if this replica leads. */
+  void close(Node node) {
+    if (log.reign() == null || !closing.add(node.session())) {
+      return;
+    }
     loop.await(
         proposer.submit(new Command.CloseSession(node.session())),
-        _ ->
-            LOG.warn(
-                "{} has gone silent, so its session {} is over and its work goes to other nodes. See its log, and start it again if it has died.",
-                node.name(),
-                node.session()),
-        _ -> {});
+        _ -> {
+          closing.remove(node.session());
+          LOG.warn(
+              "{} has gone silent, so its session {} is over and its work goes to other nodes. See its log, and start it again if it has died.",
+              node.name(),
+              node.session());
+        },
+        _ -> closing.remove(node.session()));
   }
 
   private void tick() {

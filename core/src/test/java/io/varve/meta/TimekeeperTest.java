@@ -3,17 +3,15 @@ package io.varve.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.varve.cluster.link.Pulses;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
-import io.varve.known.KnownBug;
 import io.varve.meta.log.Log;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.NumberedKey;
 import io.varve.objects.ObjectStore;
-import io.varve.rpc.Method;
-import io.varve.rpc.Rpc;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
 import io.varve.timeline.Node;
@@ -21,7 +19,6 @@ import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,24 +36,6 @@ class TimekeeperTest {
     return leader.feed.image().timeline().nodes().stream().map(Node::session).toList();
   }
 
-  /** Each ping of the leader's is handed to {@code writer} after a while. */
-  private void startWithPings(long millis, Consumer<CompletableFuture<?>> writer) {
-    start(
-        new Rpc() {
-          @Override
-          public <Q, R> CompletableFuture<R> call(
-              String address, Method<Q, R> method, Q request, Duration timeout) {
-            var reply = new CompletableFuture<R>();
-            leader.loop.schedule(Duration.ofMillis(millis), () -> writer.accept(reply));
-            return reply;
-          }
-        });
-  }
-
-  private static void refuse(CompletableFuture<?> ping) {
-    ping.completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, "Connection refused"));
-  }
-
   /** Each reign is shorter than a lease. */
   private void winElections(int count) {
     for (int i = 0; i < count; i++) {
@@ -67,20 +46,35 @@ class TimekeeperTest {
     }
   }
 
-  private void start() {
-    start(new SilentRpc());
-  }
-
-  private void start(Rpc rpc) {
-    new Timekeeper(
+  private Timekeeper start() {
+    var time =
+        new Timekeeper(
             leader,
             leader.feed,
             leader.proposer,
             leases,
-            new CutKeeper(leader.loop, rpc, leader.proposer::submit),
+            new CutKeeper(leader.loop, new SilentRpc(), leader.proposer::submit),
             () -> 0,
-            leader.loop)
-        .start();
+            leader.loop);
+    time.start();
+    return time;
+  }
+
+  /** With the count of a sole replica, which hears the pulses of those sessions. */
+  private void startWithPulsesOf(long... sessions) {
+    var silences =
+        new Silences(
+            List.of(),
+            new SilentRpc()::call,
+            () -> leader.feed.image().timeline().nodes(),
+            leases::leaseOf,
+            start()::close,
+            leader.loop);
+    silences.start();
+    for (long session : sessions) {
+      Pulses.Sender sender = (_, id, _) -> CompletableFuture.completedFuture(silences.heard(id));
+      new Pulses(List.of("meta"), sender, () -> session, leader.loop).start();
+    }
   }
 
   @Test
@@ -105,59 +99,34 @@ class TimekeeperTest {
   }
 
   @Test
-  void electionsThatKeepComingEndTheSessionOfAKilledWriter() {
-    startWithPings(1, TimekeeperTest::refuse);
+  void electionsThatKeepComingEndTheSessionOfAWriterThatHangsOrIsKilled() {
+    startWithPulsesOf(store);
 
-    winElections(4);
+    winElections(1);
     assertThat(openAfter(0)).containsExactly(writer, store);
     winElections(1);
     assertThat(openAfter(0)).containsExactly(store);
   }
 
   @Test
-  @KnownBug(id = "N1913", failsWith = "outlived the elections")
-  void electionsThatKeepComingEndTheSessionOfAWriterThatHangs() {
+  void theyEndThatOfAnyOtherRoleToo() {
+    startWithPulsesOf(writer);
+    winElections(3);
+
+    assertThat(openAfter(0)).containsExactly(writer);
+  }
+
+  @Test
+  void electionsSpareLiveNodesThatNeverFindTheLeaderInTime() {
+    startWithPulsesOf(writer, store);
+    winElections(30);
+
+    assertThat(openAfter(0)).containsExactly(writer, store);
+  }
+
+  @Test
+  void electionsAloneSpareNodesThatSendNoPulsesBeforeAnUpgrade() {
     start();
-    winElections(30);
-
-    assertThat(openAfter(0)).as("sessions that outlived the elections").doesNotContain(writer);
-  }
-
-  @Test
-  void electionsSpareALiveWriterThatNeverFindsTheLeaderInTime() {
-    startWithPings(1, ping -> ping.complete(null));
-    winElections(30);
-
-    assertThat(openAfter(0)).containsExactly(writer, store);
-  }
-
-  @Test
-  void electionsSpareAWriterThatTheLeaderHearsButCannotCall() {
-    startWithPings(1, TimekeeperTest::refuse);
-    for (int i = 0; i < 10; i++) {
-      winElections(3);
-      leases.heard(writer, leader.loop.nanos());
-    }
-
-    assertThat(openAfter(0)).containsExactly(writer, store);
-  }
-
-  @Test
-  void aHeartbeatOutweighsAPingThatWasUnderWay() {
-    startWithPings(
-        1,
-        ping -> {
-          leases.heard(writer, leader.loop.nanos());
-          refuse(ping);
-        });
-    winElections(30);
-
-    assertThat(openAfter(0)).containsExactly(writer, store);
-  }
-
-  @Test
-  void aPingThatFailsLateMayHaveMetTheLeadersOwnPause() {
-    startWithPings(500, TimekeeperTest::refuse);
     winElections(30);
 
     assertThat(openAfter(0)).containsExactly(writer, store);

@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps a session open by heartbeats, and opens another when one is lost. */
 final class LeasedSession implements Session {
   private static final Logger LOG = LoggerFactory.getLogger(LeasedSession.class);
-  private static final int HEARTBEATS_A_LEASE = 4;
   private static final Duration RETRY = Duration.ofMillis(400);
 
   private final NodeConfig node;
@@ -105,7 +104,7 @@ final class LeasedSession implements Session {
               } else if (leaseMillis > 0) {
                 onHeartbeat.run();
                 loop.schedule(
-                    Duration.ofMillis(leaseMillis).dividedBy(HEARTBEATS_A_LEASE), this::heartbeat);
+                    Duration.ofMillis(leaseMillis).dividedBy(Pulses.BEATS_A_LEASE), this::heartbeat);
               } else {
                 loop.execute(this::lose);
               }

@@ -106,10 +106,16 @@ public final class MetaClient implements Metadata, AutoCloseable {
         .description("The latest commit that this node knows, or -1")
         .register(node.metrics());
     client.feedLoop.execute(client.follower::poll);
+    client.startPulses();
     var seen = new SeenCommit(node.config().dataDir(), client.follower::told);
     client.timers.execute(
         () -> new StorageCheck(node, client.link, seen, client.timers).seek(client.session::open));
     return client;
+  }
+
+  private void startPulses() {
+    Pulses.Sender sender = (name, id, timeout) -> replicas.call(name, MetaApi.PULSE, id, timeout);
+    new Pulses(replicas.names(), sender, session::id, timers).start();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.varve.cluster.metadata;
 
+import io.varve.base.Since;
 import io.netty.buffer.ByteBuf;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
@@ -59,6 +60,14 @@ public final class MetaApi {
   /** Renews a session's lease, and gives its length in milliseconds, or 0 if it has ended. */
   public static final Method<Heartbeat, Long> HEARTBEAT =
       new Method<>("meta.heartbeat", Codec.of(Heartbeat::write, Heartbeat::read), LONG);
+
+  /**
+   * Says that a session is alive. Any replica answers, with its lease in milliseconds, or with 0 if
+   * it does not watch that session. Nodes send it before the upgrade is finalized too, since they
+   * may hear of that late, and an older replica merely refuses it.
+   */
+  @Since(6)
+  public static final Method<Long, Long> PULSE = new Method<>("meta.pulse", LONG, LONG);
 
   /** Is answered before the report is logged. */
   public static final Method<CutReport, Empty> REPORT =

@@ -112,6 +112,5 @@ class ComparisonTest {
     }
 
     assertThat(cuts).isLessThan(50);
-    System.out.println("CUTS " + meanMillis + " " + cuts);
   }
 }
