@@ -98,14 +98,20 @@ final class S3Calls {
   private final S3Client s3;
   private final String bucket;
   private final S3Deadlines deadlines;
+  private final S3Backoff backoff;
 
   S3Calls(S3Location location, AwsCredentialsProvider credentials, S3Deadlines deadlines) {
+    this(location, credentials, deadlines, S3Backoff.Patience.USUAL);
+  }
+
+  S3Calls(S3Location location, AwsCredentialsProvider credentials, S3Deadlines deadlines, S3Backoff.Patience patience) {
     s3 = client(location, credentials);
     bucket = location.bucket();
     this.deadlines = deadlines;
+    backoff = new S3Backoff(bucket, patience);
   }
 
-  /** It retries throttling, server errors and broken connections. */
+  /** It retries server errors and broken connections. */
   static S3Client client(S3Location location, AwsCredentialsProvider credentials) {
     S3ClientBuilder builder =
         S3Client.builder()
@@ -406,7 +412,7 @@ final class S3Calls {
   private <T> T send(long bytes, Function<AwsRequestOverrideConfiguration, T> request)
       throws Failure {
     try {
-      return deadlines.send(bytes, request);
+      return backoff.send(() -> deadlines.send(bytes, request));
     } catch (RuntimeException reason) {
       throw new Failure(reason);
     }

@@ -18,7 +18,6 @@ import java.util.Optional;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Objects in an S3 bucket. */
 final class S3ObjectStore implements ObjectStore {
@@ -27,7 +26,6 @@ final class S3ObjectStore implements ObjectStore {
 
   private static final int COPY_BYTES = 64 << 10;
   private static final int MAX_PARTS = 10_000;
-  private static final int SERVICE_UNAVAILABLE = 503;
 
   private final S3Calls s3;
   private final String prefix;
@@ -43,8 +41,12 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   S3ObjectStore(S3Location location, AwsCredentialsProvider credentials, S3Deadlines deadlines) {
-    s3 = new S3Calls(location, credentials, deadlines);
-    prefix = location.prefix();
+    this(new S3Calls(location, credentials, deadlines), location.prefix());
+  }
+
+  S3ObjectStore(S3Calls s3, String prefix) {
+    this.s3 = s3;
+    this.prefix = prefix;
     creator = new S3Creator(s3, prefix);
   }
 
@@ -215,8 +217,7 @@ final class S3ObjectStore implements ObjectStore {
   private static boolean isOfLoad(Throwable failure) {
     return failure instanceof ApiCallTimeoutException
         || failure instanceof AbortedException
-        || (failure instanceof S3Exception refusal
-            && (refusal.isThrottlingException() || refusal.statusCode() == SERVICE_UNAVAILABLE))
+        || failure instanceof S3Backoff.Shed
         || failure instanceof InterruptedIOException
         || (failure.getCause() != null && isOfLoad(failure.getCause()));
   }

@@ -19,7 +19,8 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 
 /**
  * Has the SDK repeat a request whose reply is cut, or lacks its document. By itself the SDK parses
- * an empty body as a result with no fields, such as a listing of nothing.
+ * an empty body as a result with no fields, such as a listing of nothing. A request that
+ * the server has shed goes past the SDK, to {@link S3Backoff}.
  */
 final class S3WholeReplies implements ExecutionInterceptor {
   private static final Map<Class<?>, String> DOCUMENTS =
@@ -42,13 +43,15 @@ final class S3WholeReplies implements ExecutionInterceptor {
     } catch (IOException cut) {
       throw RetryableException.create("The reply was cut: " + cut, cut);
     }
+    String text = new String(body, UTF_8);
+    S3Backoff.Shed shed = S3Backoff.Shed.in(context.httpResponse().statusCode(), text);
+    if (shed != null) {
+      throw shed;
+    }
     String element = DOCUMENTS.get(context.request().getClass());
-    if (accepted && element != null) {
-      String text = new String(body, UTF_8);
-      // The SDK reports an error that comes inside the 200 of such a call.
-      if (!text.contains("<" + element) && !text.contains("<Error>")) {
-        throw RetryableException.create("The reply is a 200 without a result");
-      }
+    // The SDK reports an error that comes inside the 200 of such a call.
+    if (accepted && element != null && !text.contains("<" + element) && !text.contains("<Error>")) {
+      throw RetryableException.create("The reply is a 200 without a result");
     }
     return context.responseBody().map(_ -> new ByteArrayInputStream(body));
   }

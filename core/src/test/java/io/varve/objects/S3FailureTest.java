@@ -4,6 +4,10 @@ import static io.varve.objects.ObjectStoreContract.assertFails;
 import static io.varve.objects.ObjectStoreContract.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.Consumer;
+import io.varve.objects.S3Backoff.Patience;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -35,6 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The documented failures of S3 that a healthy server won't produce, from a scripted one. */
 final class S3FailureTest {
   private static final String CREATOR = "x-amz-meta-varve-creator";
+  private static final Duration SHORT = Duration.ofMillis(300);
+  private static final Duration LONG = Duration.ofHours(1);
 
   private final Queue<HttpHandler> script = new ConcurrentLinkedQueue<>();
   private final List<String> verbs = new CopyOnWriteArrayList<>();
@@ -121,7 +127,80 @@ final class S3FailureTest {
     assertThat(store.get("key", 0, 4)).isEqualTo(bytes("abcd"));
 
     script.addAll(Collections.nCopies(50, error(503, "SlowDown")));
-    assertFails(ErrorCode.UNAVAILABLE, "SlowDown", () -> store.get("key", 0, 4));
+    ObjectStore hasty = storeWith(new Patience(SHORT, SHORT, LONG));
+    assertFails(ErrorCode.UNAVAILABLE, "SlowDown", () -> hasty.get("key", 0, 4));
+  }
+
+  private S3Calls callsWith(Patience patience) {
+    var location =
+        S3Location.parse("s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort());
+    return new S3Calls(location, SeaweedFs.CREDENTIALS, S3Deadlines.USUAL, patience);
+  }
+
+  private ObjectStore storeWith(Patience patience) {
+    return new S3ObjectStore(callsWith(patience), "");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"503, SlowDown", "429, TooManyRequests", "503, ServiceUnavailable"})
+  void everyKindOfRequestWaitsOutAServerThatShedsLoad(int status, String code) {
+    Consumer<HttpHandler> atLast =
+        reply -> {
+          script.addAll(Collections.nCopies(4, error(status, code)));
+          script.add(reply);
+        };
+    var lake = new S3LakeFolder(callsWith(Patience.USUAL), "", true);
+
+    atLast.accept(reply(206, "abcd"));
+    assertThat(lake.read(new LakeFolder.Version("key", 4, "tag"), 0, 4)).isEqualTo(bytes("abcd"));
+    atLast.accept(reply(200, "<ListBucketResult></ListBucketResult>"));
+    assertThat(lake.list(10)).isEmpty();
+    atLast.accept(reply(200, "x"));
+    assertThat(store.get("key")).isEqualTo(bytes("x"));
+    atLast.accept(reply(200, ""));
+    assertThat(store.putIfAbsent("key", bytes("x"))).isTrue();
+    atLast.accept(reply(204, ""));
+    store.delete("key");
+    assertThat(script).isEmpty();
+  }
+
+  @Test
+  void throttlingInsideA200IsWaitedOutToo() {
+    script.addAll(Collections.nCopies(4, error(200, "SlowDown")));
+    script.add(reply(200, "<CompleteMultipartUploadResult></CompleteMultipartUploadResult>"));
+
+    new S3LakeFolder(callsWith(Patience.USUAL), "", true)
+        .publish(new LakeFolder.Draft("key", "upload", "tag"));
+
+    assertThat(script).isEmpty();
+  }
+
+  @Test
+  @Timeout(30)
+  void aServerThatTakesNothingAndGivesNoReasonIsSoonAnOutage() {
+    script.addAll(Collections.nCopies(50, reply(503, "<html>No healthy upstream</html>")));
+    ObjectStore patient = storeWith(new Patience(LONG, SHORT, LONG));
+
+    assertFails(ErrorCode.UNAVAILABLE, "status 503", () -> patient.put("key", bytes("x")));
+  }
+
+  @Test
+  @Timeout(60)
+  void aRequestWaitsWhileOthersAreServedButNotForEver() {
+    servesOthers = true;
+    Duration longest = Duration.ofSeconds(4);
+    ObjectStore busy = storeWith(new Patience(longest.dividedBy(2), SHORT, longest));
+    script.addAll(
+        Collections.nCopies(
+            200,
+            exchange -> {
+              busy.get(ObjectStore.ID_KEY);
+              error(503, "SlowDown").handle(exchange);
+            }));
+    long began = System.nanoTime();
+
+    assertFails(ErrorCode.UNAVAILABLE, "SlowDown", () -> busy.get("key"));
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(longest);
   }
 
   @Test
