@@ -69,6 +69,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Keeping damaged bytes out of answers](checked-pages.md)
 - [Object storage: a directory and S3 under one contract](object-storage.md)
 - [Slow storage, and one node without it](storage-trouble.md)
+- [A copy of storage must not call its original](copies-of-storage.md)
 - [Throttled storage](throttled-storage.md)
 - [A session's silence outlasts elections](session-silence.md)
 - [When to merge](merge-policy.md)

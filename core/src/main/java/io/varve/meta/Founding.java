@@ -92,7 +92,9 @@ final class Founding {
       leader.submit(new Command.Identify(id));
     } else if (!own.equals(id)) {
       node.identity().refuse(Identity.wrongStorage(node.config().objects(), id, own));
+      return;
     }
+    replicas.home().note();
   }
 
   /** Why it is not known yet, if something is in the way. */

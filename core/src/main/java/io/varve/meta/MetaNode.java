@@ -67,7 +67,7 @@ public final class MetaNode implements RoleNode {
     }
     MetaNode meta =
         new MetaNode(
-            node, new ReplicaAddresses(config.metaRpcAddresses(), node.objects(), node.rpc()));
+            node, new ReplicaAddresses(config, node.objects(), node.rpc()));
     meta.run(node);
     return meta;
   }

@@ -61,7 +61,7 @@ final class MetaCluster implements AutoCloseable {
     processes = Launcher.attached(dir);
     shared = file.configOf(members.getFirst()).toConfig();
     objects = ObjectStores.open(location);
-    admin = new MetaAdmin(shared.metaRpcAddresses(), objects, new NettyRpc(transport, null));
+    admin = new MetaAdmin(shared, objects, new NettyRpc(transport, null));
   }
 
   private Member member(String name, int port) {

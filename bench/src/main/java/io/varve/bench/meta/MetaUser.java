@@ -100,7 +100,7 @@ public final class MetaUser {
   /** Takes a backup, and reads its timeline. Unlike the feed's, that has the segments' totals. */
   public Timeline backUp() {
     NodeContext node = context.join();
-    try (var admin = new MetaAdmin(node.config().metaRpcAddresses(), node.objects(), node.rpc())) {
+    try (var admin = new MetaAdmin(node.config(), node.objects(), node.rpc())) {
       return StoredImages.backups(node.objects()).read(admin.backUp()).timeline();
     }
   }

@@ -54,7 +54,7 @@ final class MetaTarget {
     try (Transport transport = new Transport(1);
         MetaAdmin metadata =
             new MetaAdmin(
-                node.metaRpcAddresses(),
+                node,
                 objects,
                 new NettyRpc(transport, file.loadSecrets().clusterKey(), () -> cluster))) {
       return work.run(node, objects, metadata);

@@ -1,5 +1,7 @@
 package io.varve.cli.admin;
 
+import io.varve.timeline.catalog.KnownStores;
+import io.varve.timeline.catalog.CatalogImage;
 import io.varve.base.Clock;
 import io.varve.cli.node.NodeFile;
 import io.varve.cluster.link.MetaAdmin;
@@ -94,9 +96,24 @@ public final class RestoreCommand implements Callable<Integer> {
         force
             ? null
             : new RestoreGuard(witness, metadata.replicas(), target.emptiedReplicas()).check();
+    boolean onACopy = metadata.isOnACopy();
+    RestoreReport report =
+        restoreOf(objects)
+            .run(
+                still,
+                state -> metadata.highestSeenBy(state, target.dataDirs()),
+                beginning -> onACopy ? leaveOriginal(beginning, metadata) : beginning);
+    if (onACopy) {
+      metadata.takeOverCopy();
+    }
     print(
-        restoreOf(objects).run(still, state -> metadata.highestSeenBy(state, target.dataDirs())),
+        report,
         "Restored. Replicas go on from here by themselves; start any that are down.");
+  }
+
+  private static CatalogImage leaveOriginal(CatalogImage beginning, MetaAdmin metadata) {
+    metadata.forgetMoves();
+    return KnownStores.withoutAddresses(beginning);
   }
 
   private static void print(RestoreReport report, String ending) {

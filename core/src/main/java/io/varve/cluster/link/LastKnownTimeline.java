@@ -65,7 +65,7 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
     return loading && best.holding().state() != Holding.State.COMPLETE ? null : best;
   }
 
-  /** Null if there is none to be had yet. */
+  /** Null if there is none to be had yet, or it may name the nodes of another {@link Home}. */
   @Nullable Timeline find() {
     Holder replica = bestReplica();
     if (replica == null) {
@@ -75,15 +75,26 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
     if (replica.holding().state() == Holding.State.COMPLETE) {
       return found;
     }
-    found = orStored(found, this::newerBackup);
-    if (found != null) {
-      Holder peer = bestPeer(found);
-      if (peer.commit() > found.commit()) {
-        return fetch(peer.address());
+    try {
+      if (!replicas.home().isHere()) {
+        return null;
       }
+    } catch (VarveException outOfReach) {
+      if (found == null) {
+        throw outOfReach;
+      }
+      return newerOfPeers(found).orElse(found);
     }
-    Timeline known = found == null ? Timeline.EMPTY : found;
-    return orStored(found, _ -> newerLog(known));
+    Timeline stored = orStored(found, this::newerBackup);
+    Optional<Timeline> ofPeers = stored == null ? Optional.empty() : newerOfPeers(stored);
+    return ofPeers.isPresent()
+        ? ofPeers.get()
+        : orStored(stored, _ -> newerLog(stored == null ? Timeline.EMPTY : stored));
+  }
+
+  private Optional<Timeline> newerOfPeers(Timeline known) {
+    Holder peer = bestPeer(known);
+    return peer.commit() > known.commit() ? Optional.of(fetch(peer.address())) : Optional.empty();
   }
 
   /** What object storage has after the commit that was found, if it can be read. */
@@ -99,7 +110,7 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
     }
   }
 
-  private Optional<Timeline> newerBackup(long known) {
+  Optional<Timeline> newerBackup(long known) {
     List<StoredImages.Stored> stored = backups.list();
     // One past the end of the log is of another history, which no leader would ever reach. One
     // from before a restore names the nodes of the history that was left, which may still run.

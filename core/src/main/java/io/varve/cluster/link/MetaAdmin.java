@@ -1,5 +1,6 @@
 package io.varve.cluster.link;
 
+import io.varve.cluster.node.NodeConfig;
 import io.varve.base.ErrorCode;
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
@@ -16,7 +17,6 @@ import io.varve.timeline.catalog.CatalogImage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -29,11 +29,8 @@ public final class MetaAdmin implements AutoCloseable {
   private final LeaderLink link;
   private final LastKnownTimeline sources;
 
-  /**
-   * @param replicas each replica's RPC address
-   */
-  public MetaAdmin(Map<String, String> replicas, ObjectStore objects, Rpc rpc) {
-    ReplicaAddresses addresses = new ReplicaAddresses(replicas, objects, rpc);
+  public MetaAdmin(NodeConfig node, ObjectStore objects, Rpc rpc) {
+    ReplicaAddresses addresses = new ReplicaAddresses(node, objects, rpc);
     addresses.lookForMoves();
     link = new LeaderLink(addresses, timers);
     sources =
@@ -56,7 +53,22 @@ public final class MetaAdmin implements AutoCloseable {
     return dataDirs.stream()
         .mapToLong(
             folder -> cluster == null ? 0 : new SeenCommit(folder, () -> 0).earlierIn(cluster))
-        .reduce(sources.highestAmong(nodes), Math::max);
+        .reduce(isOnACopy() ? -1 : sources.highestAmong(nodes), Math::max);
+  }
+
+  /** Whether the storage may be a plain copy, whose nodes are another cluster's. */
+  public boolean isOnACopy() {
+    return !replicas().home().isHere();
+  }
+
+  /** Comes before a copy gets a leader, which would follow the original's moves. */
+  public void forgetMoves() {
+    replicas().forgetMoves();
+  }
+
+  /** Comes after a restore has rid a copy's catalog of the original's nodes. */
+  public void takeOverCopy() {
+    replicas().home().takeOver();
   }
 
   public ReplicaAddresses replicas() {
@@ -66,6 +78,9 @@ public final class MetaAdmin implements AutoCloseable {
   /** The newest timeline that can be had, with or without quorum. */
   public Timeline timeline() {
     Timeline found = sources.find();
+    if (found == null && isOnACopy()) {
+      found = sources.newerBackup(-1).orElse(Timeline.EMPTY);
+    }
     if (found == null) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "No metadata replica is ready, and there is no readable backup");

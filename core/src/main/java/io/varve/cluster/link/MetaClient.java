@@ -63,7 +63,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
 
   private MetaClient(NodeContext node, boolean outline, StoredLog log) {
     this.node = node;
-    replicas = new ReplicaAddresses(node.config().metaRpcAddresses(), node.objects(), node.rpc());
+    replicas = new ReplicaAddresses(node.config(), node.objects(), node.rpc());
     link = new LeaderLink(replicas, timers);
     LastKnownTimeline others =
         new LastKnownTimeline(replicas, node.rpc(), StoredImages.backups(node.objects()), log);
@@ -109,7 +109,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
     client.startPulses();
     var seen = new SeenCommit(node.config().dataDir(), client.follower::told);
     client.timers.execute(
-        () -> new StorageCheck(node, client.link, seen, client.timers).seek(client.session::open));
+        () -> new StorageCheck(node, client.link, client.replicas.home(), seen, client.timers).seek(client.session::open));
     return client;
   }
 
@@ -207,7 +207,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
 
   /**
    * The nodes whose sessions have ended, by the account of a replica that knows as much as this
-   * node, or else of object storage.
+   * node, or else of object storage. Those that a copy has inherited have no address, and are left out.
    */
   public CompletableFuture<List<Node>> gone() {
     long known = follower.state().commit();
@@ -217,7 +217,8 @@ public final class MetaClient implements Metadata, AutoCloseable {
                 ? CompletableFuture.completedFuture(status.gone())
                 : stored.besides(
                     latestCommit().thenCompose(_ -> status()).thenApply(MetaStatus::gone),
-                    CatalogImage::gone));
+                    CatalogImage::gone))
+        .thenApply(gone -> gone.stream().filter(each -> !each.rpc().isEmpty()).toList());
   }
 
   public CompletableFuture<Timeline> latest() {

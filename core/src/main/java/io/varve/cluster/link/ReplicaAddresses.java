@@ -37,13 +37,20 @@ public final class ReplicaAddresses {
   private final Map<String, String> configured;
   private final Map<String, String> addresses;
   private final ObjectStore objects;
+  private final Home home;
   private final Rpc rpc;
   private final AtomicLong lookAfterNanos = new AtomicLong(Clock.SYSTEM.nanos());
 
+  public ReplicaAddresses(NodeConfig node, ObjectStore objects, Rpc rpc) {
+    this(node.metaRpcAddresses(), node.objects(), objects, rpc);
+  }
+
   /**
    * @param configured each replica's RPC address
+   * @param location of {@code objects}, as the configuration has it
    */
-  public ReplicaAddresses(Map<String, String> configured, ObjectStore objects, Rpc rpc) {
+  public ReplicaAddresses(Map<String, String> configured, String location, ObjectStore objects, Rpc rpc) {
+    this.home = new Home(objects, location, configured.values());
     this.names = configured.keySet().stream().sorted().toList();
     this.configured = Map.copyOf(configured);
     this.addresses = new ConcurrentHashMap<>(configured);
@@ -54,6 +61,14 @@ public final class ReplicaAddresses {
   /** Tells every node, running or not, that a replica now has another {@code host:port}. */
   public static void move(ObjectStore objects, String name, String httpAddress) {
     objects.put(PREFIX + name, httpAddress.getBytes(UTF_8));
+  }
+
+  void forgetMoves() {
+    objects.list(PREFIX).forEach(move -> objects.delete(move.key()));
+  }
+
+  public Home home() {
+    return home;
   }
 
   public List<String> names() {
@@ -86,7 +101,7 @@ public final class ReplicaAddresses {
     try {
       for (ObjectInfo info : objects.list(PREFIX)) {
         String name = info.key().substring(PREFIX.length());
-        if (names.contains(name)) {
+        if (names.contains(name) && home.isHere()) {
           follow(name, new String(objects.get(info.key()), UTF_8));
         }
       }

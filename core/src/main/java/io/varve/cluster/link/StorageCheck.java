@@ -34,12 +34,14 @@ final class StorageCheck {
 
   private final NodeContext node;
   private final LeaderLink link;
+  private final Home home;
   private final SeenCommit seen;
   private final Loop loop;
   private final Outage outage;
   private boolean warned;
 
-  StorageCheck(NodeContext node, LeaderLink link, SeenCommit seen, Loop loop) {
+  StorageCheck(NodeContext node, LeaderLink link, Home home, SeenCommit seen, Loop loop) {
+    this.home = home;
     this.seen = seen;
     this.node = node;
     this.link = link;
@@ -102,6 +104,8 @@ final class StorageCheck {
     seen.save(cluster());
     if (node.objects().isAway()) {
       test().join();
+    } else {
+      home.note();
     }
   }
 

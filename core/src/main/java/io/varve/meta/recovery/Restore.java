@@ -1,5 +1,6 @@
 package io.varve.meta.recovery;
 
+import java.util.function.UnaryOperator;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -57,14 +58,21 @@ public record Restore(
     return run(still, _ -> 0);
   }
 
+  /** Restores in place, on the cluster's own storage. */
+  public RestoreReport run(@Nullable Mark still, ToLongFunction<CatalogImage> seen)
+      throws WouldLose {
+    return run(still, seen, UnaryOperator.identity());
+  }
+
   /**
    * Restores in place.
    *
    * @param still the last mark, if the restore is to happen only as long as no other follows it
    * @param seen gives the highest commit that a state's nodes have seen. If storage is an old copy,
    *     only they know which numbers have been used.
+   * @param settleIn has the last word on the state, once all checks have passed
    */
-  public RestoreReport run(@Nullable Mark still, ToLongFunction<CatalogImage> seen)
+  public RestoreReport run(@Nullable Mark still, ToLongFunction<CatalogImage> seen, UnaryOperator<CatalogImage> settleIn)
       throws WouldLose {
     RestorePlan plan = plan();
     try (var _ = new Hold(objects, plan.commit())) {
@@ -98,7 +106,7 @@ public record Restore(
           new Opening(
                   objects,
                   planned,
-                  KnownStores.carriedBack(plan.history().latest(), plan.withJobsCancelled()),
+                  settleIn.apply(KnownStores.carriedBack(plan.history().latest(), plan.withJobsCancelled())),
                   seen.applyAsLong(plan.history().latest()),
                   kept)
               .make(planned, allowed);
@@ -118,7 +126,7 @@ public record Restore(
     try (var _ = new Hold(objects, plan.commit())) {
       RestoreReport report = plan.report(objects, last, plan.faultsIn(objects, true));
       requireAskedFor(plan, report);
-      copy.make(plan.withJobsCancelled().ofNoCluster(), last, report.faults());
+      copy.make(KnownStores.withoutAddresses(plan.withJobsCancelled().ofNoCluster()), last, report.faults());
       return report;
     }
   }

@@ -15,4 +15,16 @@ public final class KnownStores {
         .forEach(store -> SessionRules.miss(copy, store.asDraining()));
     return new CatalogImage(copy);
   }
+
+  /** For a copy, which keeps the names of the nodes that are gone, but must never call them. */
+  public static CatalogImage withoutAddresses(CatalogImage state) {
+    State copy = state.thaw();
+    for (Node node : state.gone()) {
+      copy.lost =
+          copy.lost.with(
+              new Node(
+                  node.session(), node.name(), node.role(), "", "", node.draining(), node.zone(), node.version(), node.protocol()));
+    }
+    return new CatalogImage(copy);
+  }
 }

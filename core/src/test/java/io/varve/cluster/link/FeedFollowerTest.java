@@ -30,7 +30,7 @@ final class FeedFollowerTest implements Rpc {
   void itKnowsTheProtocolBeforeAnyCommitUnderIt() {
     var loop = new VirtualLoop();
     var objects = new MemoryObjectStore();
-    var replicas = new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), objects, this);
+    var replicas = new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), "here", objects, this);
     var others =
         new LastKnownTimeline(replicas, this, StoredImages.backups(objects), StoredLog.UNREAD);
     var follower =

@@ -47,7 +47,7 @@ final class LastCommitSearchTest implements StoredLog, Rpc {
 
   LastCommitSearchTest() {
     var objects = new MemoryObjectStore();
-    var replicas = new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), objects, this);
+    var replicas = new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), "here", objects, this);
     var others = new LastKnownTimeline(replicas, this, StoredImages.backups(objects), this);
     follower =
         new FeedFollower(

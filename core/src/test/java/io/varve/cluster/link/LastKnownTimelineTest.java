@@ -2,6 +2,9 @@ package io.varve.cluster.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
@@ -15,7 +18,6 @@ import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class LastKnownTimelineTest implements StoredLog, Rpc {
   private static final String STORE = "store:1";
 
-  private final List<String> called = new ArrayList<>();
+  private final List<String> called = new CopyOnWriteArrayList<>();
+  private final MemoryObjectStore objects = new MemoryObjectStore();
   private final CatalogImage backup;
   private CatalogImage last;
 
@@ -40,10 +43,9 @@ final class LastKnownTimelineTest implements StoredLog, Rpc {
   }
 
   private Timeline find() {
-    var objects = new MemoryObjectStore();
     StoredImages backups = StoredImages.backups(objects);
     backups.write(backup.timeline().commit(), backup, scratch.resolve("backup"));
-    var replicas = new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), objects, this);
+    var replicas = new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), "here", objects, this);
     return new LastKnownTimeline(replicas, this, backups, this).find();
   }
 
@@ -59,6 +61,34 @@ final class LastKnownTimelineTest implements StoredLog, Rpc {
 
     assertThat(find().commit()).isEqualTo(last.timeline().commit());
     assertThat(called).doesNotContain(STORE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"elsewhere, meta-1:1", "here, original:1", "elsewhere, original:1"})
+  void callsNobodyThatAPlainCopyNames(String originalStorage, String originalReplica) {
+    new Home(objects, originalStorage, List.of(originalReplica)).note();
+    ReplicaAddresses.move(objects, "meta-1", "moved:1");
+
+    assertThat(find()).isNull();
+    new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), "here", objects, this).lookForMoves();
+
+    assertThat(called).containsOnly("meta-1:1");
+  }
+
+  @Test
+  void isAtHomeIfOneOfItsReplicasHasServedItsStorage() {
+    new Home(objects, "here", List.of("meta-1:1", "since-moved:1")).note();
+
+    assertThat(find().commit()).isEqualTo(last.timeline().commit());
+    assertThat(called).contains(STORE);
+  }
+
+  @Test
+  void aCopyThatHasBecomeAClusterIsACopyAtItsOriginalsPlace() {
+    new Home(objects, "here", List.of("meta-1:1")).note();
+    new Home(objects, "elsewhere", List.of("standby:1")).takeOver();
+
+    assertThat(find()).isNull();
   }
 
   @Override

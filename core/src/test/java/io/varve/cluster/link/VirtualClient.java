@@ -21,7 +21,7 @@ public record VirtualClient(Session session, TimelineFeed feed) {
   public static VirtualClient start(
       NodeConfig node, Function<Command, CompletableFuture<Outcome>> submit, Rpc rpc, Loop loop) {
     ObjectStore objects = new MemoryObjectStore();
-    ReplicaAddresses replicas = new ReplicaAddresses(node.metaRpcAddresses(), objects, rpc);
+    ReplicaAddresses replicas = new ReplicaAddresses(node, objects, rpc);
     LeaderLink link = new LeaderLink(replicas, loop);
     LastKnownTimeline others =
         new LastKnownTimeline(replicas, rpc, StoredImages.backups(objects), StoredLog.UNREAD);

@@ -32,7 +32,7 @@ class RestoreGuardTest {
         };
     var objects = new MemoryObjectStore();
     var witness = new Witness(objects, Clock.SYSTEM);
-    var replicas = new ReplicaAddresses(Map.of("meta-1", "replica:1"), objects, cold);
+    var replicas = new ReplicaAddresses(Map.of("meta-1", "replica:1"), "here", objects, cold);
 
     assertThat(new RestoreGuard(witness, replicas, Set.of()).check()).isEqualTo(witness.read());
   }
