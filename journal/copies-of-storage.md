@@ -20,5 +20,3 @@ A wrong "copy" costs only the fallback without quorum, and the moves, until that
 
 **What it does not cover.** Storage that has no notes is trusted as before, or a node with an outdated address could not be upgraded. A clone that includes the replicas' disks leads at once, with the original's sessions until their leases end.
 A copy keeps the cluster's id through a restore, so that a cluster can go on from a copy with its nodes' folders. A standby will need an id of its own, or a fence.
-
-@RESULTS

@@ -18,15 +18,23 @@ The leader's own lease stays. It is quicker in calm weather, and it ends the ses
 - **Counting starts half a lease late.** To know that it hears a majority, a replica must call the others. Doing so always would cost an idle cluster 60 calls a second.
   So it calls only while some session is overdue. That also gives a live node a whole lease after any outage, with no rule for that.
 - **A replica's own pulse outweighs the others' counts,** which may be up to 400 ms old.
+- **A replica takes over the count that a majority has reached.** The first version sent only verdicts. With a replica restarted every 2 s, a majority seldom ran for 3 s together, and seed 163 kept a dead node for over 15 s.
 - **Pulses do not wait for the upgrade.** A writer hears of a finalized upgrade up to 4 s late, which is two of its leases. Only the counting waits.
 - **A pulse is a call of its own.** An old follower answers a heartbeat with an error, and a new one would have had to as well.
 
 ## Results
 
-`SilencesTest` runs the real classes on the simulation's hosts and network, with 3 or 5 replicas and 200 seeds for each kind of trouble. No live node's session ended.
+`PulsesTest` runs the real classes on the simulation's hosts and network, with 3 or 5 replicas and 200 seeds for each kind of trouble. No live node's session ended.
 The lease is 2 s, and the calm between two troubles lasts 0.75 to 1.6 s.
 
-@TABLE
+| Trouble | It lasts up to | A dead node's session lasted up to |
+| --- | --- | --- |
+| None | | 3.3 s |
+| One replica is paused | 3 s | 5.0 s |
+| All are paused | 0.9 s | 5.8 s |
+| One is killed and started again | 1 s | 8.7 s |
+| One is cut off | 6 s | 4.4 s |
+| All are paused, or the whole network is down | 6 s | 23.4 s, most of it without a majority |
 
 The main simulation has one stand-in for all replicas, and is unchanged. Its storms already end sessions at any moment.
 

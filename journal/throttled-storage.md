@@ -15,5 +15,3 @@ They start short because a commit may be waiting. Callers have few threads, so t
 
 An outage is told from throttling by two facts: whether the server asks for fewer requests, and whether it has taken any other request of this client meanwhile.
 Limits remain for a server that takes nothing, and for one object that is refused for ever. Nothing that watches for an outage waits for them, since a slow request already counts as trouble.
-
-@RESULTS

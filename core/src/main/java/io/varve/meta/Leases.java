@@ -12,7 +12,8 @@ import java.util.Set;
 
 /**
  * When the leader last heard from each session. It is never replicated: a new leader starts every
- * lease afresh. Time in which the leader could not have heard is not counted. Where elections keep coming, {@link Silences} ends sessions.
+ * lease afresh. Time in which the leader could not have heard is not counted. Where elections keep
+ * coming, {@link PulseWatch} ends sessions.
  */
 final class Leases {
   static final Duration CHECK_EVERY = Duration.ofMillis(50);

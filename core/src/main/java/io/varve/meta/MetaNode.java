@@ -1,8 +1,5 @@
 package io.varve.meta;
 
-import java.util.function.Supplier;
-import io.varve.timeline.Node;
-import io.varve.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
@@ -21,11 +18,14 @@ import io.varve.meta.log.LogSettings;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.meta.log.Witness;
 import io.varve.meta.placement.Balancer;
+import io.varve.rpc.RpcServer;
 import io.varve.timeline.Assignment;
+import io.varve.timeline.Node;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** One metadata replica, put together. */
 public final class MetaNode implements RoleNode {
@@ -65,9 +65,7 @@ public final class MetaNode implements RoleNode {
       throw VarveException.badInput(
           config.name() + " is not one of the metadata replicas " + config.meta().keySet());
     }
-    MetaNode meta =
-        new MetaNode(
-            node, new ReplicaAddresses(config, node.objects(), node.rpc()));
+    MetaNode meta = new MetaNode(node, new ReplicaAddresses(config, node.objects(), node.rpc()));
     meta.run(node);
     return meta;
   }
@@ -147,12 +145,12 @@ public final class MetaNode implements RoleNode {
             feed.commit() >= 0 && feed.imageOfLeader().protocol() >= 6
                 ? feed.imageOfLeader().timeline().nodes()
                 : List.of();
-    var silences =
-        new Silences(others(node), replicas::call, open, leases::leaseOf, time::close, commands);
+    var watch =
+        new PulseWatch(others(node), replicas::call, open, leases::leaseOf, time::close, commands);
     RpcServer server = node.rpcServer();
-    server.serve(MetaApi.PULSE, id -> CompletableFuture.completedFuture(silences.heard(id)));
-    server.serve(Silences.SILENT, _ -> CompletableFuture.completedFuture(silences.silent()));
-    silences.start();
+    server.serve(MetaApi.PULSE, id -> CompletableFuture.completedFuture(watch.heard(id)));
+    server.serve(PulseWatch.COUNTS, _ -> CompletableFuture.completedFuture(watch.counts()));
+    watch.start();
   }
 
   private List<String> others(NodeContext node) {

@@ -1,7 +1,5 @@
 package io.varve.meta;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.varve.base.Loop;
 import io.varve.meta.log.Log;
 import io.varve.timeline.Node;
@@ -9,7 +7,9 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

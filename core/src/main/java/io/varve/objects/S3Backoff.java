@@ -40,7 +40,8 @@ final class S3Backoff {
     private static final long serialVersionUID = 1;
     private static final int TOO_MANY_REQUESTS = 429;
     private static final int SERVICE_UNAVAILABLE = 503;
-    private static final Pattern CODE = Pattern.compile("<Error\\b.*?<Code>(\\w+)<", Pattern.DOTALL);
+    private static final Pattern CODE =
+        Pattern.compile("<Error\\b.*?<Code>(\\w+)<", Pattern.DOTALL);
     private static final Pattern THROTTLING =
         Pattern.compile("SlowDown.*|.*Throttl.*|(Request|Qps)LimitExceeded|TooManyRequests.*");
 
@@ -57,7 +58,8 @@ final class S3Backoff {
       String code = found.find() ? found.group(1) : "no reason";
       boolean throttled = status == TOO_MANY_REQUESTS || THROTTLING.matcher(code).matches();
       return throttled || status == SERVICE_UNAVAILABLE
-          ? new Shed("The server keeps refusing, with status %d and %s".formatted(status, code), throttled)
+          ? new Shed(
+              "The server keeps refusing, with status %d and %s".formatted(status, code), throttled)
           : null;
     }
   }
@@ -76,7 +78,9 @@ final class S3Backoff {
     long began = Clock.SYSTEM.nanos();
     // A proxy's bare 503 among the server's own replies does not end the throttling.
     boolean throttled = false;
-    for (long pause = FIRST_PAUSE.toNanos(); ; pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
+    for (long pause = FIRST_PAUSE.toNanos();
+        ;
+        pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
       try {
         T reply = request.get();
         servedNanos = Clock.SYSTEM.nanos();

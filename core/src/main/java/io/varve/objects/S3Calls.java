@@ -104,7 +104,11 @@ final class S3Calls {
     this(location, credentials, deadlines, S3Backoff.Patience.USUAL);
   }
 
-  S3Calls(S3Location location, AwsCredentialsProvider credentials, S3Deadlines deadlines, S3Backoff.Patience patience) {
+  S3Calls(
+      S3Location location,
+      AwsCredentialsProvider credentials,
+      S3Deadlines deadlines,
+      S3Backoff.Patience patience) {
     s3 = client(location, credentials);
     bucket = location.bucket();
     this.deadlines = deadlines;

@@ -19,8 +19,8 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 
 /**
  * Has the SDK repeat a request whose reply is cut, or lacks its document. By itself the SDK parses
- * an empty body as a result with no fields, such as a listing of nothing. A request that
- * the server has shed goes past the SDK, to {@link S3Backoff}.
+ * an empty body as a result with no fields, such as a listing of nothing. A request that the server
+ * has shed goes past the SDK, to {@link S3Backoff}.
  */
 final class S3WholeReplies implements ExecutionInterceptor {
   private static final Map<Class<?>, String> DOCUMENTS =

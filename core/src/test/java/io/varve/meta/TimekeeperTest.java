@@ -3,11 +3,11 @@ package io.varve.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import io.varve.cluster.link.Pulses;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.cluster.link.Pulses;
 import io.varve.meta.log.Log;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.NumberedKey;
@@ -62,17 +62,17 @@ class TimekeeperTest {
 
   /** With the count of a sole replica, which hears the pulses of those sessions. */
   private void startWithPulsesOf(long... sessions) {
-    var silences =
-        new Silences(
+    var watch =
+        new PulseWatch(
             List.of(),
             new SilentRpc()::call,
             () -> leader.feed.image().timeline().nodes(),
             leases::leaseOf,
             start()::close,
             leader.loop);
-    silences.start();
+    watch.start();
     for (long session : sessions) {
-      Pulses.Sender sender = (_, id, _) -> CompletableFuture.completedFuture(silences.heard(id));
+      Pulses.Sender sender = (_, id, _) -> CompletableFuture.completedFuture(watch.heard(id));
       new Pulses(List.of("meta"), sender, () -> session, leader.loop).start();
     }
   }

@@ -220,6 +220,31 @@ class WholeClusterTest {
   }
 
   @Test
+  void aPlainCopyIsVerifiedAndRestoredWithoutItsOriginal(@TempDir Path standby) throws Exception {
+    push(0, 1);
+    cluster.varve("backup");
+    REPLICAS.forEach(cluster::pause);
+    Path copy = standby.resolve("objects");
+    new ProcessBuilder("cp", "-r", cluster.objects().toString(), copy.toString()).start().waitFor();
+    REPLICAS.forEach(cluster::resume);
+    push(1, 10);
+    String config =
+        "{\"meta\": {\"meta-1\": \"127.0.0.1:%d\"}, \"objects\": \"%s\"}"
+            .formatted(Processes.freePorts(2), copy);
+    String own = "--config=" + Files.writeString(standby.resolve("node.json"), config);
+
+    cluster.varve("verify", own); // It fails if it finds a fault.
+    cluster.varve("restore", own, "--force");
+
+    try (LocalCluster second = LocalCluster.up(standby, new LocalCluster.Shape(1, 0, 1, 1, 0))) {
+      assertThat(totalIn(second.client().sql(TOTAL, Map.of()))).isEqualTo(1);
+      assertThat(second.client().status().toString())
+          .doesNotContain(cluster.node("store-2").http().getAuthority());
+    }
+    assertThat(total()).isEqualTo(11);
+  }
+
+  @Test
   void aRestoreTakesNoSilenceForPermission(@TempDir Path drill) throws IOException {
     push(0, 1);
     cluster.varve("backup");

@@ -1,7 +1,5 @@
 package io.varve.cli.admin;
 
-import io.varve.timeline.catalog.KnownStores;
-import io.varve.timeline.catalog.CatalogImage;
 import io.varve.base.Clock;
 import io.varve.cli.node.NodeFile;
 import io.varve.cluster.link.MetaAdmin;
@@ -12,6 +10,8 @@ import io.varve.meta.recovery.RestoreGuard;
 import io.varve.meta.recovery.RestoreReport;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
+import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.KnownStores;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -106,9 +106,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (onACopy) {
       metadata.takeOverCopy();
     }
-    print(
-        report,
-        "Restored. Replicas go on from here by themselves; start any that are down.");
+    print(report, "Restored. Replicas go on from here by themselves; start any that are down.");
   }
 
   private static CatalogImage leaveOriginal(CatalogImage beginning, MetaAdmin metadata) {

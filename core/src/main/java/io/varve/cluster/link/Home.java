@@ -57,7 +57,9 @@ public final class Home {
     proven = true;
     if (!noted) {
       List<String> notes = notes();
-      own.stream().filter(key -> !notes.contains(key)).forEach(key -> objects.put(key, new byte[] {1}));
+      own.stream()
+          .filter(key -> !notes.contains(key))
+          .forEach(key -> objects.put(key, new byte[] {1}));
       noted = true;
     }
   }

@@ -104,7 +104,8 @@ final class LeasedSession implements Session {
               } else if (leaseMillis > 0) {
                 onHeartbeat.run();
                 loop.schedule(
-                    Duration.ofMillis(leaseMillis).dividedBy(Pulses.BEATS_A_LEASE), this::heartbeat);
+                    Duration.ofMillis(leaseMillis).dividedBy(Pulses.BEATS_A_LEASE),
+                    this::heartbeat);
               } else {
                 loop.execute(this::lose);
               }

@@ -1,6 +1,5 @@
 package io.varve.cluster.link;
 
-import io.varve.cluster.node.NodeConfig;
 import io.varve.base.ErrorCode;
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
@@ -8,6 +7,7 @@ import io.varve.base.Version;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.MetaStatus;
 import io.varve.cluster.metadata.StoredImages;
+import io.varve.cluster.node.NodeConfig;
 import io.varve.objects.ObjectStore;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;

@@ -108,8 +108,9 @@ public final class MetaClient implements Metadata, AutoCloseable {
     client.feedLoop.execute(client.follower::poll);
     client.startPulses();
     var seen = new SeenCommit(node.config().dataDir(), client.follower::told);
-    client.timers.execute(
-        () -> new StorageCheck(node, client.link, client.replicas.home(), seen, client.timers).seek(client.session::open));
+    client.timers.execute(() ->
+        new StorageCheck(node, client.link, client.replicas.home(), seen, client.timers)
+            .seek(client.session::open));
     return client;
   }
 
@@ -207,7 +208,8 @@ public final class MetaClient implements Metadata, AutoCloseable {
 
   /**
    * The nodes whose sessions have ended, by the account of a replica that knows as much as this
-   * node, or else of object storage. Those that a copy has inherited have no address, and are left out.
+   * node, or else of object storage. Those that a copy has inherited have no address, and are left
+   * out.
    */
   public CompletableFuture<List<Node>> gone() {
     long known = follower.state().commit();

@@ -49,7 +49,8 @@ public final class ReplicaAddresses {
    * @param configured each replica's RPC address
    * @param location of {@code objects}, as the configuration has it
    */
-  public ReplicaAddresses(Map<String, String> configured, String location, ObjectStore objects, Rpc rpc) {
+  public ReplicaAddresses(
+      Map<String, String> configured, String location, ObjectStore objects, Rpc rpc) {
     this.home = new Home(objects, location, configured.values());
     this.names = configured.keySet().stream().sorted().toList();
     this.configured = Map.copyOf(configured);

@@ -61,7 +61,8 @@ final class Comparison {
       firstTryNanos = loop.nanos();
     }
     int next = ++race;
-    // The last begins after the patience, which tells a cut from a stall of all that came meanwhile.
+    // The last begins after the patience, which tells a cut from a stall of all that came
+    // meanwhile.
     Duration due = patience.multipliedBy(next - 1).dividedBy(LOST_RACES - 1);
     loop.schedule(due.minusNanos(loop.nanos() - firstTryNanos), () -> run(next));
   }

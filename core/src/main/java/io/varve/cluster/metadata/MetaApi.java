@@ -1,7 +1,7 @@
 package io.varve.cluster.metadata;
 
-import io.varve.base.Since;
 import io.netty.buffer.ByteBuf;
+import io.varve.base.Since;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;

@@ -191,7 +191,8 @@ final class Leadership implements AutoCloseable {
         storage.isCutOff(OVERDUE, comparer),
         cutOff -> {
           if (cutOff && wait.equals(waiting)) {
-            found = "It cannot reach object storage, which other replicas can, so it does not lead.";
+            found =
+                "It cannot reach object storage, which other replicas can, so it does not lead.";
             giveUp(wait.claim(), "this replica alone is cut off from object storage");
           }
           again.run();

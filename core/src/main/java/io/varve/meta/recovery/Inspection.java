@@ -1,7 +1,5 @@
 package io.varve.meta.recovery;
 
-import java.util.Comparator;
-import java.util.Collections;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
@@ -14,6 +12,8 @@ import io.varve.timeline.FileRef;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.NeededFile;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -78,7 +78,11 @@ public record Inspection(
         problems.addAll(own);
       }
     }
-    return new Inspection(Collections.max(known, Comparator.comparingLong(Timeline::commit)), files, backups, problems);
+    return new Inspection(
+        Collections.max(known, Comparator.comparingLong(Timeline::commit)),
+        files,
+        backups,
+        problems);
   }
 
   private static String gapIn(History history) {

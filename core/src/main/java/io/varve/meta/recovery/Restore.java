@@ -1,6 +1,5 @@
 package io.varve.meta.recovery;
 
-import java.util.function.UnaryOperator;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,8 @@ public record Restore(
    *     only they know which numbers have been used.
    * @param settleIn has the last word on the state, once all checks have passed
    */
-  public RestoreReport run(@Nullable Mark still, ToLongFunction<CatalogImage> seen, UnaryOperator<CatalogImage> settleIn)
+  public RestoreReport run(
+      @Nullable Mark still, ToLongFunction<CatalogImage> seen, UnaryOperator<CatalogImage> settleIn)
       throws WouldLose {
     RestorePlan plan = plan();
     try (var _ = new Hold(objects, plan.commit())) {
@@ -106,7 +107,8 @@ public record Restore(
           new Opening(
                   objects,
                   planned,
-                  settleIn.apply(KnownStores.carriedBack(plan.history().latest(), plan.withJobsCancelled())),
+                  settleIn.apply(
+                      KnownStores.carriedBack(plan.history().latest(), plan.withJobsCancelled())),
                   seen.applyAsLong(plan.history().latest()),
                   kept)
               .make(planned, allowed);
@@ -126,7 +128,10 @@ public record Restore(
     try (var _ = new Hold(objects, plan.commit())) {
       RestoreReport report = plan.report(objects, last, plan.faultsIn(objects, true));
       requireAskedFor(plan, report);
-      copy.make(KnownStores.withoutAddresses(plan.withJobsCancelled().ofNoCluster()), last, report.faults());
+      copy.make(
+          KnownStores.withoutAddresses(plan.withJobsCancelled().ofNoCluster()),
+          last,
+          report.faults());
       return report;
     }
   }

@@ -23,7 +23,15 @@ public final class KnownStores {
       copy.lost =
           copy.lost.with(
               new Node(
-                  node.session(), node.name(), node.role(), "", "", node.draining(), node.zone(), node.version(), node.protocol()));
+                  node.session(),
+                  node.name(),
+                  node.role(),
+                  "",
+                  "",
+                  node.draining(),
+                  node.zone(),
+                  node.version(),
+                  node.protocol()));
     }
     return new CatalogImage(copy);
   }

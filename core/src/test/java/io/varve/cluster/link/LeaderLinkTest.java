@@ -62,7 +62,8 @@ final class LeaderLinkTest {
         };
     var loop = new VirtualLoop();
     var replicas =
-        new ReplicaAddresses(Map.of("a", "a", "b", "b", "c", "c"), "here", new MemoryObjectStore(), rpc);
+        new ReplicaAddresses(
+            Map.of("a", "a", "b", "b", "c", "c"), "here", new MemoryObjectStore(), rpc);
     var link = new LeaderLink(replicas, loop);
     CompletableFuture<VarveException> told =
         link.call(MetaApi.LATEST_COMMIT, Empty.INSTANCE)

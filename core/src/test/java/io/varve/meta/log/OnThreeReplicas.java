@@ -48,7 +48,8 @@ abstract class OnThreeReplicas {
   void start(String name) {
     var settings = new LogSettings(name, NAMES, dir.resolve(name), Duration.ofMillis(250), 1 << 20);
     var member =
-        new Member(new ReplicatedLog(settings, new Witness(storageOf(name), Clock.SYSTEM), this::call));
+        new Member(
+            new ReplicatedLog(settings, new Witness(storageOf(name), Clock.SYSTEM), this::call));
     members.put(name, member);
     member.log.start(member, member);
   }

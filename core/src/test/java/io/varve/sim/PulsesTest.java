@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.link.Pulses;
 import io.varve.cluster.metadata.MetaApi;
-import io.varve.meta.Silences;
+import io.varve.meta.PulseWatch;
 import io.varve.timeline.Node;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Real pulses and real counts of silence, on replicas that keep failing. Any replica may lead at
  * any moment, so the verdict of each one counts.
  */
-class SilencesTest {
+class PulsesTest {
   private static final int SEEDS = 200;
   private static final Duration LEASE = Duration.ofSeconds(2);
   private static final Node LIVE = new Node(1, "live", Node.WRITER, "", "", false);
@@ -81,17 +81,17 @@ class SilencesTest {
     void start(String name) {
       Host host = new Host(name, world, network);
       hosts.put(name, host);
-      var silences =
-          new Silences(
+      var watch =
+          new PulseWatch(
               names.stream().filter(other -> !other.equals(name)).toList(),
               host::call,
               () -> List.of(LIVE, HUNG, KILLED),
               _ -> LEASE,
               ended::add,
               host);
-      host.serve(MetaApi.PULSE, session -> completedFuture(silences.heard(session)));
-      host.serve(Silences.SILENT, _ -> completedFuture(silences.silent()));
-      silences.start();
+      host.serve(MetaApi.PULSE, session -> completedFuture(watch.heard(session)));
+      host.serve(PulseWatch.COUNTS, _ -> completedFuture(watch.counts()));
+      watch.start();
     }
 
     void keepCausing(Trouble trouble) {
@@ -177,7 +177,7 @@ class SilencesTest {
     var replicas = new Replicas(1, 3);
     replicas.world.run(1_000);
     Runnable node = replicas.cut(sent -> sent.from().equals(LIVE.name()));
-    Runnable peers = replicas.cut(sent -> sent.method().equals(Silences.SILENT.name()));
+    Runnable peers = replicas.cut(sent -> sent.method().equals(PulseWatch.COUNTS.name()));
     replicas.world.run(60_000);
 
     peers.run();

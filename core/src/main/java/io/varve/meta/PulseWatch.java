@@ -1,19 +1,22 @@
 package io.varve.meta;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.varve.base.Loop;
 import io.varve.base.Since;
 import io.varve.meta.log.Peers;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
-import io.varve.rpc.Wire;
 import io.varve.timeline.Node;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -23,14 +26,14 @@ import java.util.function.Supplier;
  * this outlasts elections. Only time in which the replica runs and hears a majority counts. See
  * journal/session-silence.md.
  */
-public final class Silences {
-  /** The sessions whose silence the replica has counted for a whole lease. */
+public final class PulseWatch {
   @Since(6)
-  public static final Method<Empty, long[]> SILENT =
-      new Method<>(
-          "meta.silent",
-          Empty.CODEC,
-          Codec.of((sessions, out) -> Wire.writeLongs(out, sessions), Wire::readLongs));
+  public static final Method<Empty, Counts> COUNTS =
+      new Method<>("meta.silences", Empty.CODEC, Codec.of(Counts.class));
+
+  /** The nanoseconds that a replica has counted, by session. Zeros are left out. */
+  @Since(6)
+  public record Counts(Map<Long, Long> nanos) {}
 
   private static final Duration CHECK_EVERY = Duration.ofMillis(100);
 
@@ -66,7 +69,7 @@ public final class Silences {
    * @param open the sessions that must send pulses
    * @param gone hears on the loop, again and again, of each that a majority has missed for a lease
    */
-  public Silences(
+  public PulseWatch(
       List<String> others,
       Peers peers,
       Supplier<List<Node>> open,
@@ -97,22 +100,21 @@ public final class Silences {
     return Duration.ofNanos(silence.leaseNanos).toMillis();
   }
 
-  /** Answers {@link #SILENT}. */
-  public synchronized long[] silent() {
-    return silences.values().stream()
-        .filter(silence -> silence.countedNanos > silence.leaseNanos)
-        .mapToLong(silence -> silence.node.session())
-        .toArray();
+  public synchronized Counts counts() {
+    return new Counts(
+        silences.values().stream()
+            .filter(silence -> silence.countedNanos > 0)
+            .collect(toMap(silence -> silence.node.session(), silence -> silence.countedNanos)));
   }
 
   private void check() {
     loop.schedule(CHECK_EVERY, this::check);
     if (follow(open.get())) {
       Round round = new Round();
-      round.add(silent());
+      round.add(counts());
       for (String other : others) {
         loop.await(
-            peers.call(other, SILENT, Empty.INSTANCE, Leases.MAX_CHECK_GAP), round::add, _ -> {});
+            peers.call(other, COUNTS, Empty.INSTANCE, Leases.MAX_CHECK_GAP), round::add, _ -> {});
       }
     }
   }
@@ -141,34 +143,45 @@ public final class Silences {
     }
   }
 
-  /** A pulse of its own outweighs the others' counts, which may be from before it. */
-  private synchronized List<Node> overdueAmong(long[] sessions) {
-    return Arrays.stream(sessions)
-        .mapToObj(silences::get)
-        .filter(silence -> silence != null && silence.overdueNanos(loop.nanos()) > 0)
-        .map(silence -> silence.node)
-        .toList();
+  /**
+   * Takes over a count that a majority has reached, so that it outlasts replicas that restart in
+   * turn. A pulse of our own outweighs it, since the count may be from before that.
+   *
+   * @return the node, if that is a whole lease
+   */
+  private synchronized Optional<Node> agree(long session, long countedNanos) {
+    Silence silence = silences.get(session);
+    if (silence == null || silence.overdueNanos(loop.nanos()) <= 0) {
+      return Optional.empty();
+    }
+    silence.countedNanos = Math.max(silence.countedNanos, countedNanos);
+    return Optional.of(silence.node).filter(_ -> countedNanos > silence.leaseNanos);
   }
 
   /** The replicas' answers to one check, this one's among them. */
   private final class Round {
     private final int majority = (others.size() + 1) / 2 + 1;
     private final long askedNanos = loop.nanos();
-    private final Map<Long, Integer> votes = new HashMap<>();
+    private final Map<Long, List<Long>> bySession = new HashMap<>();
     private int answers;
 
-    void add(long[] silent) {
+    void add(Counts answer) {
       if (loop.nanos() - askedNanos > Leases.MAX_CHECK_GAP.toNanos()) {
         return;
       }
       if (++answers == majority) {
         count();
       }
-      long[] agreed =
-          Arrays.stream(silent)
-              .filter(session -> votes.merge(session, 1, Integer::sum) == majority)
-              .toArray();
-      overdueAmong(agreed).forEach(gone);
+      answer
+          .nanos()
+          .forEach((session, nanos) -> {
+            List<Long> all = bySession.computeIfAbsent(session, _ -> new ArrayList<>());
+            all.add(nanos);
+            if (all.size() >= majority) {
+              all.sort(Comparator.reverseOrder());
+              agree(session, all.get(majority - 1)).ifPresent(gone);
+            }
+          });
     }
   }
 }
