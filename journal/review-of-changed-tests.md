@@ -3,6 +3,13 @@
 A test that is wrong may only be replaced by one as strict. A model that wrote none of these changes compared each test with its older version.
 A verdict is from reading, unless it names a run.
 
+## `LostDiskTest`
+
+| Change | Verdict |
+| --- | --- |
+| Three tries at taking storage from a leader (2fb66797) | **Weaker, and undone.** A leader that gave up without storage in every second run would have passed seven times in eight. [The cause of the lost term](bugs/N1930-lost-disk-test-loses-its-leader.md) is not fixed. |
+| A wait for the cluster's id (72ace99d) | **Weaker, and undone.** It left out a kill in a cluster's first second, after which a replica could refuse its own storage. A new case was run and failed, and [the product is fixed](bugs/N1932-sole-replica-is-killed-before-its-id.md). |
+
 ## Since 2b6947e8
 
 Tests that only gained cases, or followed a changed signature, are not listed.

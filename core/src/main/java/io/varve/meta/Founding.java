@@ -49,6 +49,10 @@ final class Founding {
   private final Ancestry ancestry;
   private final Loop loop;
   private final Path file;
+
+  /** Holds the id of the storage on which the log began. It binds nothing until it is renamed. */
+  private final Path draft;
+
   private volatile @Nullable UUID recorded;
   private volatile @Nullable String problem;
 
@@ -64,6 +68,7 @@ final class Founding {
     this.ancestry = ancestry;
     this.loop = loop;
     this.file = node.config().dataDir().resolve(Identity.FILE);
+    this.draft = file.resolveSibling(Identity.FILE + ".draft");
   }
 
   /**
@@ -111,19 +116,23 @@ final class Founding {
 
   private void join(Runnable joined) {
     try {
-      recorded = readFile();
+      recorded = read(file);
       // Peers come first: by the time that one has an id, the storage has it too.
       UUID expected = recorded == null ? askPeers() : recorded;
       mendId(expected);
-      if (expected == null && log.existsOnDisk()) {
-        ancestry.doubt();
-      }
       String objection = objection(expected);
       if (objection != null) {
         node.identity().refuse(objection);
         return;
       }
-      node.identity().join(adoptStorage(expected));
+      UUID id = adoptStorage(expected);
+      if (recorded == null && !log.existsOnDisk()) {
+        writeDraft(id);
+      } else if (expected == null && !id.equals(read(draft))) {
+        Files.deleteIfExists(draft);
+        ancestry.doubt();
+      }
+      node.identity().join(id);
       problem = null;
     } catch (IOException | VarveException e) {
       String found = "Its disk or object storage is failing: " + VarveException.of(e).getMessage();
@@ -176,7 +185,7 @@ final class Founding {
   }
 
   /** A damaged copy is as good as none, since peers and storage have it too. */
-  private @Nullable UUID readFile() throws IOException {
+  private static @Nullable UUID read(Path file) throws IOException {
     try {
       String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
       UUID id = Identity.parse(text.lines().findFirst().orElse(""), Identity.FILE);
@@ -231,13 +240,20 @@ final class Founding {
         : UpgradeMarks.objectionTo(new UpgradeMarks(node.objects()).latest());
   }
 
+  private void writeDraft(UUID id) throws IOException {
+    if (!id.equals(read(draft))) {
+      Files.writeString(draft, copyOf(id));
+    }
+    Durable.sync(draft);
+    Durable.sync(draft.resolveSibling(""));
+  }
+
   /** Not sooner, so that a first start on the wrong storage does not bind the folder to it. */
   private void recordOnceInQuorum() {
     UUID id = node.identity().cluster();
     if (recorded == null && id != null && log.isInQuorum()) {
       try {
-        Path draft = file.resolveSibling(Identity.FILE + ".draft");
-        Durable.sync(Files.writeString(draft, copyOf(id)));
+        writeDraft(id);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         Durable.sync(file.resolveSibling(""));
         recorded = id;

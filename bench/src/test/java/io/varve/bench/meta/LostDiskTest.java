@@ -2,12 +2,15 @@ package io.varve.bench.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Clock;
 import io.varve.bench.rig.Processes;
-import io.varve.cluster.node.Identity;
+import io.varve.meta.log.Witness;
+import io.varve.timeline.ObjectKeys;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -142,11 +145,12 @@ class LostDiskTest extends OnReplicas {
   void aLeaderThatAppliedWhatWasNeverAcknowledgedStartsOver() throws Exception {
     start(3, Map.of());
     producer.push(10);
+    String a = cluster.awaitLeader();
+    List<String> others = cluster.othersThan(a);
     // With the witness out of reach, entries commit in Raft but nobody hears of them.
     Path objects = cluster.dir().resolve("objects");
-    Path away = cluster.dir().resolve("away");
-    String a = moveAwayUnderALeader(objects, away);
-    List<String> others = cluster.othersThan(a);
+    Path away = Files.move(objects, cluster.dir().resolve("away"));
+    awaitProblem("Object storage is failing");
     List<Path> copies = List.of(copyOf(others.getFirst()), copyOf(others.getLast()));
     assertWritesRefused();
 
@@ -165,28 +169,10 @@ class LostDiskTest extends OnReplicas {
     producer.assertNothingLostOrDoubled();
   }
 
-  /** On a starved machine the leader may lose its term just then, and none can follow it. */
-  private String moveAwayUnderALeader(Path objects, Path away) throws IOException {
-    for (int tries = 0; tries < 3; tries++) {
-      String leader = cluster.awaitLeader();
-      Files.move(objects, away);
-      if (awaitProblem("storage is failing").contains("commits wait")) {
-        return leader;
-      }
-      Files.move(away, objects);
-    }
-    throw new AssertionError("No leader kept its term without object storage");
-  }
-
   @Test
   void aSoleReplicaResumesIntactButNotRolledBack() throws Exception {
     start(1, Map.of());
     String only = cluster.awaitLeader();
-    // Without it, a replica knows its storage only by its files, and these pushes store none.
-    Processes.await(
-        "the cluster's id",
-        MetaCluster.PATIENCE,
-        () -> Files.exists(cluster.diskOf(only).resolve(Identity.FILE)));
     Path earlier = copyOf(only);
     producer.push(10);
     cluster.kill(only);
@@ -203,6 +189,22 @@ class LostDiskTest extends OnReplicas {
     rollBack(only, intact);
     cluster.start(only);
     producer.assertNothingLostOrDoubled();
+  }
+
+  @Test
+  void aReplicaThatIsKilledAsItsFirstTermBeginsKnowsItsStorage() throws Exception {
+    cluster = new MetaCluster(dir, 1, Map.of());
+    String only = cluster.names().getFirst();
+    cluster.start(only);
+    Witness witness = new Witness(cluster.objects(), Clock.SYSTEM);
+    Processes.await("a mark", MetaCluster.PATIENCE, Duration.ofMillis(1), () -> !witness.isBlank());
+    cluster.kill(only);
+    // An upload whose commit never came is in no catalog, like another cluster's files.
+    cluster.objects().put(ObjectKeys.of(1, ObjectKeys.FIRST_NUMBER), new byte[1]);
+
+    cluster.start(only);
+
+    assertThat(cluster.awaitLeader()).isEqualTo(only);
   }
 
   @Test
