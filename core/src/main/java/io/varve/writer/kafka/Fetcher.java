@@ -70,8 +70,11 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
   /** In the order of their turns, since a full reply or chunk leaves the last ones out. */
   private final List<PartitionCursor> cursors = new ArrayList<>();
 
-  Fetcher(KafkaLink link, Map<Integer, LogPosition> from, ReadSpans spans) {
+  private final Lookout lookout;
+
+  Fetcher(KafkaLink link, Lookout lookout, Map<Integer, LogPosition> from, ReadSpans spans) {
     this.link = link;
+    this.lookout = lookout;
     topicId = link.topicId();
     from.forEach((partition, position) ->
         cursors.add(new PartitionCursor(partition, position, link, buffers, this, spans)));
@@ -141,6 +144,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
   /** Asks for what is not asked for yet, and waits at most this long for any broker's answer. */
   void exchange(Pace pace, Duration wait) {
     open.forEach(this::dropIfDeposed);
+    lookout.ask(cursors, open::containsKey);
     boolean allAsked = ask(pace);
     Duration longest = allAsked ? wait : KafkaLink.RETRY;
     for (Request request : open.values()) {
@@ -159,7 +163,11 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
   }
 
   private void hear(Duration wait) {
-    link.poll(wait);
+    // Other questions' polls may have brought answers.
+    boolean heard =
+        lookout.hear() || open.values().stream().anyMatch(request -> request.answer().isDone());
+    link.poll(heard ? Duration.ZERO : wait);
+    lookout.hear();
     for (var each = open.values().iterator(); each.hasNext(); ) {
       Request request = each.next();
       if (request.answer().isDone()) {
@@ -256,6 +264,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
     ConsumerConfig config = link.config();
     FetchTopic topic = new FetchTopic().setTopic(link.topic()).setTopicId(topicId);
     for (PartitionCursor cursor : served) {
+      cursor.countFetch();
       topic
           .partitions()
           .add(
