@@ -31,8 +31,13 @@ final class S3Backoff {
    * @param longest however many others it takes
    */
   record Patience(Duration throttled, Duration unavailable, Duration longest) {
-    static final Patience USUAL =
-        new Patience(Duration.ofMinutes(2), Duration.ofSeconds(4), Duration.ofMinutes(10));
+    /** Pushes wait for it, so it counts as down as soon as a silent server would. */
+    static final Patience OWN_STORAGE =
+        new Patience(Duration.ofSeconds(30), Duration.ofSeconds(4), Duration.ofMinutes(10));
+
+    /** Giving up costs a job all that it has read. */
+    static final Patience LAKE =
+        new Patience(Duration.ofMinutes(2), OWN_STORAGE.unavailable, OWN_STORAGE.longest);
   }
 
   /** A request that the server has turned away for now. The SDK repeats only its own exceptions. */

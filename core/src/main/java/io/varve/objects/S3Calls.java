@@ -100,8 +100,9 @@ final class S3Calls {
   private final S3Deadlines deadlines;
   private final S3Backoff backoff;
 
+  /** For the lake. */
   S3Calls(S3Location location, AwsCredentialsProvider credentials, S3Deadlines deadlines) {
-    this(location, credentials, deadlines, S3Backoff.Patience.USUAL);
+    this(location, credentials, deadlines, S3Backoff.Patience.LAKE);
   }
 
   S3Calls(

@@ -149,7 +149,7 @@ final class S3FailureTest {
           script.addAll(Collections.nCopies(4, error(status, code)));
           script.add(reply);
         };
-    var lake = new S3LakeFolder(callsWith(Patience.USUAL), "", true);
+    var lake = new S3LakeFolder(callsWith(Patience.LAKE), "", true);
 
     atLast.accept(reply(206, "abcd"));
     assertThat(lake.read(new LakeFolder.Version("key", 4, "tag"), 0, 4)).isEqualTo(bytes("abcd"));
@@ -169,7 +169,7 @@ final class S3FailureTest {
     script.addAll(Collections.nCopies(4, error(200, "SlowDown")));
     script.add(reply(200, "<CompleteMultipartUploadResult></CompleteMultipartUploadResult>"));
 
-    new S3LakeFolder(callsWith(Patience.USUAL), "", true)
+    new S3LakeFolder(callsWith(Patience.LAKE), "", true)
         .publish(new LakeFolder.Draft("key", "upload", "tag"));
 
     assertThat(script).isEmpty();
