@@ -10,6 +10,7 @@ import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
@@ -120,6 +121,11 @@ final class MetadataLink implements Metadata {
   @Override
   public CompletableFuture<StreamProgress> progress(String table, String stream) {
     return call(MetaApi.PROGRESS.name(), meta -> meta.read(image -> image.progress(table, stream)));
+  }
+
+  @Override
+  public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
+    return call(MetaApi.TAKEN_FILES.name(), meta -> meta.read(image -> image.takenFiles(search)));
   }
 
   @Override
