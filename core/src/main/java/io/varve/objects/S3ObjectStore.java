@@ -41,7 +41,9 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   S3ObjectStore(S3Location location, AwsCredentialsProvider credentials, S3Deadlines deadlines) {
-    this(new S3Calls(location, credentials, deadlines, S3Backoff.Patience.OWN_STORAGE), location.prefix());
+    this(
+        new S3Calls(location, credentials, deadlines, S3Backoff.Patience.OWN_STORAGE),
+        location.prefix());
   }
 
   S3ObjectStore(S3Calls s3, String prefix) {
