@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,7 +107,7 @@ class ComparisonTest {
     LongSupplier delay = () -> (long) (meanMillis * random.nextExponential());
     int cuts = 0;
     for (int i = 0; i < 1_000; i++) {
-      var verdict = compare(delay, () -> Math.min(delay.getAsLong(), delay.getAsLong()));
+      var verdict = compare(delay, () -> LongStream.generate(delay).limit(2).min().orElseThrow());
       loop.run(100 * meanMillis);
       cuts += verdict.resultNow() ? 1 : 0;
     }
