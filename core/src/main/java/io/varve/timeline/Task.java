@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaveBy 0, or when on the lease clock it is replaced at the latest. Until then its owner
  *     reads no more, and commits what it has shown.
  * @param otherFields digests of the near keys that some record has had beside a column's own
- * @param lagging whether records may have waited for seconds to be read, by it or a predecessor
+ * @param lagging before rules 6, whether records may have waited for seconds to be read
  */
 public record Task(
     long id,

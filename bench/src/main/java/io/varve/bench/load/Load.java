@@ -278,8 +278,8 @@ public final class Load implements AutoCloseable {
   }
 
   private void sample(boolean acknowledgedIsCommitted) {
+    ledger.sampleAcknowledged(clock::now);
     long now = clock.now();
-    ledger.sampleAcknowledged(now);
     if (acknowledgedIsCommitted) {
       ledger.committed().advance(now, ledger.acknowledged().latest());
     }

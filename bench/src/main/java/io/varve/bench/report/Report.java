@@ -133,6 +133,7 @@ public record Report(
       long refused,
       long stale,
       long partial,
+      long lagging,
       long late,
       long eventsPerSecond,
       double visibleP50,

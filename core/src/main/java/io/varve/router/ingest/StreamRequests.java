@@ -9,6 +9,8 @@ import io.varve.timeline.command.Command.ResetStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,7 +40,8 @@ final class StreamRequests {
       @Nullable Integer tasks,
       @Nullable JsonNode startAt,
       @Nullable Long maxRejectedBytes,
-      @Nullable Registry registry) {
+      @Nullable Registry registry,
+      @Nullable String lateAfter) {
     /** The catalog lists a file for every few MiB. */
     private static final long LARGEST_REJECTED_BYTES = 16L << 30;
 
@@ -81,7 +84,23 @@ final class StreamRequests {
           startingEnd(),
           maxRejectedBytes,
           registry == null ? null : registry.toSpec(),
-          startOffsets());
+          startOffsets(),
+          lateAfter == null ? null : lateAfterMillis(lateAfter));
+    }
+
+    /** The default is not stored, so that a stream's status can be put back before finalizing. */
+    private static @Nullable Long lateAfterMillis(String text) {
+      try {
+        Duration length = Duration.parse(text);
+        if (length.compareTo(Duration.ofSeconds(1)) >= 0
+            && length.compareTo(Duration.ofDays(1)) <= 0) {
+          return length.equals(StreamSpec.USUALLY_LATE_AFTER) ? null : length.toMillis();
+        }
+      } catch (DateTimeParseException _) {
+        // Refused below, as one that is out of range is.
+      }
+      throw VarveException.badInput(
+          "'lateAfter' must be a length from PT1S to P1D, such as PT30S, not '" + text + "'");
     }
 
     private StreamSpec.StartAt startingEnd() {

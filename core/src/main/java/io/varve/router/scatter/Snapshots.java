@@ -5,6 +5,7 @@ import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.Timeouts;
 import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.router.freshness.Served;
 import io.varve.router.scatter.Freshness.State;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Timeline;
@@ -68,6 +69,12 @@ final class Snapshots {
 
   @Nullable Snapshot serving() {
     return serving;
+  }
+
+  @Nullable Served served() {
+    long currentAt = freshness.confirmedAtNanos();
+    Snapshot snapshot = serving;
+    return snapshot == null ? null : new Served(snapshot.timeline(), currentAt);
   }
 
   /** Those in which a table has yet to reach the snapshot being served. */

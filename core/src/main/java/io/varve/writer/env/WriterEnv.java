@@ -2,6 +2,7 @@ package io.varve.writer.env;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Suspects;
+import io.varve.base.Version;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.metadata.CommandSink;
@@ -9,6 +10,7 @@ import io.varve.objects.ObjectStore;
 import io.varve.timeline.FileRef;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -23,7 +25,8 @@ public record WriterEnv(
     CommandSink metadata,
     Supplier<String> objectKeys,
     MeterRegistry metrics,
-    Suspects suspects) {
+    Suspects suspects,
+    IntSupplier finalizedProtocol) {
   /** For work that no other node would take over. */
   public WriterEnv(
       Executor background,
@@ -31,7 +34,14 @@ public record WriterEnv(
       CommandSink metadata,
       Supplier<String> objectKeys,
       MeterRegistry metrics) {
-    this(background, objects, metadata, objectKeys, metrics, Suspects.none());
+    this(
+        background,
+        objects,
+        metadata,
+        objectKeys,
+        metrics,
+        Suspects.none(),
+        () -> Version.PROTOCOL);
   }
 
   /** Stores an object under a fresh name, and returns the name. It blocks. */

@@ -66,5 +66,6 @@ export async function query(text, context, signal) {
     stale: response.headers.has("X-Varve-Stale"),
     partial: response.headers.has("X-Varve-Live"),
     lagging: response.headers.has("X-Varve-Lagging"),
+    age: Number(response.headers.get("X-Varve-Age") ?? "unknown"),
   };
 }
