@@ -50,15 +50,11 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
   record Pace(int holdMillis, int bytes) {}
 
   private record Request(
+      Node broker,
       Map<Integer, PartitionCursor> cursors,
       long sentAtNanos,
       Pace pace,
-      CompletableFuture<ClientResponse> answer) {
-    /** How much longer its broker may take before it counts as slow. */
-    Duration patience() {
-      return SLOW_ANSWER.plusMillis(pace.holdMillis()).minusNanos(System.nanoTime() - sentAtNanos);
-    }
-  }
+      CompletableFuture<ClientResponse> answer) {}
 
   private final KafkaLink link;
   private final Uuid topicId;
@@ -150,9 +146,16 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
     for (Request request : open.values()) {
       longest =
           Collections.min(
-              List.of(longest, Collections.max(List.of(request.patience(), KafkaLink.RETRY))));
+              List.of(longest, Collections.max(List.of(patienceWith(request), KafkaLink.RETRY))));
     }
     hear(wait.compareTo(longest) < 0 ? wait : longest);
+  }
+
+  /** How much longer its broker may take before it counts as slow. */
+  private Duration patienceWith(Request request) {
+    return SLOW_ANSWER
+        .plusMillis(request.pace().holdMillis())
+        .minus(link.pauses().waitedFor(request.broker().idString(), request.sentAtNanos()));
   }
 
   /** Waits until then for the brokers that have yet to answer, and asks none again. */
@@ -180,7 +183,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
 
   /** Whether, as of the last exchange, a broker is slow to answer or out of reach. */
   boolean struggles() {
-    return open.values().stream().anyMatch(request -> request.patience().isNegative())
+    return open.values().stream().anyMatch(request -> patienceWith(request).isNegative())
         || cursors.stream().anyMatch(PartitionCursor::lacksBroker);
   }
 
@@ -236,7 +239,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
         check
             ? link.send(broker, checkOf(served), 0)
             : link.send(broker, fetchOf(served, pace), pace.holdMillis());
-    open.put(broker.id(), new Request(asked, now, pace, answer));
+    open.put(broker.id(), new Request(broker, asked, now, pace, answer));
     // Whichever was first in this request is last in the next.
     cursors.remove(served.getFirst());
     cursors.add(served.getFirst());

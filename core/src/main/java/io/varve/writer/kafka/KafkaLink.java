@@ -24,6 +24,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -62,7 +63,9 @@ final class KafkaLink implements AutoCloseable {
   private final NetworkClient client;
 
   private final SecondOpinions opinions;
-  private long doubtedAtNanos = System.nanoTime();
+  private final Pauses pauses = new Pauses();
+  private final Pauses.Chore doubts = pauses.new Chore();
+  private final Pauses.Chore refreshes = pauses.new Chore();
   private boolean refreshing;
 
   /** Time in polls only, since a task that has paused gives the brokers no chance to answer. */
@@ -115,7 +118,9 @@ final class KafkaLink implements AutoCloseable {
         .distinct()
         .filter(leader -> connections.isChannelReady(leader.idString()))
         .filter(leader -> !overdue.contains(leader.idString()))
-        .min(Comparator.comparingInt(leader -> client.inFlightRequestCount(leader.idString())));
+        .min(
+            Comparator.comparing((Node leader) -> pauses.isPaused(leader.idString()))
+                .thenComparingInt(leader -> client.inFlightRequestCount(leader.idString())));
   }
 
   private static ConsumerConfig configOf(StreamSpec spec) {
@@ -192,8 +197,19 @@ final class KafkaLink implements AutoCloseable {
     return metadata.fetch().nodeById(id);
   }
 
-  /** Asks about the topic anew. Polls fail if no broker answers in time. */
+  Pauses pauses() {
+    return pauses;
+  }
+
+  /** As {@link #refreshNow}, unless a quota is better spent on fetches. */
   void refresh() {
+    if (refreshes.claim(Duration.ZERO)) {
+      refreshNow();
+    }
+  }
+
+  /** Asks about the topic anew. Polls fail if no broker answers in time. */
+  void refreshNow() {
     if (!refreshing) {
       refreshing = true;
       metadata.requestUpdate(false);
@@ -212,7 +228,7 @@ final class KafkaLink implements AutoCloseable {
   }
 
   void awaitRefresh() {
-    refresh();
+    refreshNow();
     while (refreshing) {
       poll(RETRY);
     }
@@ -220,8 +236,7 @@ final class KafkaLink implements AutoCloseable {
 
   /** Has the next polls ask some replica for a {@link SecondOpinions second opinion}, if due. */
   void doubtLeaders() {
-    if (System.nanoTime() - doubtedAtNanos >= DOUBT_EVERY.toNanos()) {
-      doubtedAtNanos = System.nanoTime();
+    if (doubts.claim(DOUBT_EVERY)) {
       opinions.askOne();
       opinions.advance();
     }
@@ -233,16 +248,21 @@ final class KafkaLink implements AutoCloseable {
    * @param widely whether to wait also for brokers that could only know of an unclean election
    */
   List<Node> confirmLeaders(boolean widely) {
-    long deadline = System.nanoTime() + WAIT_FOR_REPLICAS.toNanos();
+    long since = System.nanoTime();
     opinions.askAll();
     if (widely) {
       opinions.askOutsiders();
     }
     opinions.advance();
-    while (opinions.arePending() && System.nanoTime() - deadline < 0) {
+    while (opinions.pending().anyMatch(broker -> !isLate(broker, since, WAIT_FOR_REPLICAS))) {
       poll(RETRY);
     }
     return opinions.missing();
+  }
+
+  /** Whether a broker has had that long to answer, since then and since its latest pause. */
+  boolean isLate(Node broker, long sinceNanos, Duration limit) {
+    return pauses.waitedFor(broker.idString(), sinceNanos).compareTo(limit) > 0;
   }
 
   /** The next poll ends the broker's open requests, as if the connection had broken. */
@@ -274,6 +294,7 @@ final class KafkaLink implements AutoCloseable {
       Node broker, AbstractRequest.Builder<?> request, int holdMillis) {
     connections.allowHold(broker.idString(), holdMillis);
     lastHoldMillis = holdMillis;
+    pauses.countFetch();
     return sendAside(broker, request);
   }
 
@@ -296,16 +317,18 @@ final class KafkaLink implements AutoCloseable {
   /** Waits until something arrives, at most this long. */
   void poll(Duration wait) {
     long start = Time.SYSTEM.milliseconds();
-    for (ClientResponse answer : client.poll(wait.toMillis(), start)) {
+    for (ClientResponse answer : client.poll(pauses.shorten(wait).toMillis(), start)) {
       if (answer.versionMismatch() != null) {
         throw answer.versionMismatch();
       }
     }
+    hearPauses();
     limit.check();
     metadata.maybeThrowAnyException();
     opinions.advance();
     long waited = Math.clamp(Time.SYSTEM.milliseconds() - start, 0, wait.toMillis());
-    connections.listen(waited, client::hasInFlightRequests);
+    connections.listen(
+        waited, broker -> client.hasInFlightRequests(broker) && !pauses.isPaused(broker));
     connections
         .silentFor(config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG))
         .forEach(client::disconnect);
@@ -315,13 +338,22 @@ final class KafkaLink implements AutoCloseable {
     // The answer may be queued behind a long one, which is no reason to start that one again.
     boolean queued =
         connections.isReceiving() && connections.silentFor(TIMEOUT.toMillis()).isEmpty();
-    waitedMillis += queued ? 0 : waited;
+    waitedMillis = pauses.anyIsPaused() ? 0 : waitedMillis + (queued ? 0 : waited);
     if (waitedMillis > TIMEOUT.toMillis() + lastHoldMillis) {
       throw new KafkaException(
           "Kafka does not answer at %s, with security.protocol %s."
               .formatted(
                   String.join(",", config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)),
                   NetworkClients.protocolOf(config)));
+    }
+  }
+
+  /** The client sees them in the answers to its own requests too. It knows a broker by its id. */
+  private void hearPauses() {
+    long now = Time.SYSTEM.milliseconds();
+    for (KafkaChannel channel : connections.channels()) {
+      Node broker = new Node(Integer.parseInt(channel.id()), "", 0);
+      pauses.hear(channel.id(), Duration.ofMillis(client.throttleDelayMs(broker, now)));
     }
   }
 

@@ -85,10 +85,23 @@ final class Lookout {
     });
   }
 
-  /** Fetches come first, or a quota on requests could leave room for none. */
+  /**
+   * Fetches come first, or a quota on requests could leave room for none. Under a quota, a partition
+   * is not asked about again until it has been read to its last end.
+   */
   private boolean isDue(PartitionCursor cursor) {
     Asked last = asked.get(cursor.partition());
-    return last == null || (isOld(last.atNanos()) && cursor.fetches() > last.fetches());
+    if (last == null) {
+      return true;
+    }
+    return isOld(last.atNanos())
+        && cursor.fetches() > last.fetches()
+        && !(link.pauses().areRecent() && isBehind(cursor));
+  }
+
+  private boolean isBehind(PartitionCursor cursor) {
+    Seen last = seen.get(cursor.partition());
+    return last != null && cursor.position().offset() < last.end();
   }
 
   private static boolean isOld(long nanos) {

@@ -96,8 +96,8 @@ final class SecondOpinions {
         .anyMatch(node -> node.host().equals(server.host()) && node.port() == server.port());
   }
 
-  boolean arePending() {
-    return !unasked.isEmpty() || !asked.isEmpty();
+  Stream<Node> pending() {
+    return Stream.concat(unasked.stream(), asked.keySet().stream());
   }
 
   /** The followers that have said nothing of this topic since {@link #askAll}. */

@@ -174,9 +174,9 @@ record TopicWatch(KafkaLink link) {
   }
 
   private @Nullable AbstractResponse call(int partition, AbstractRequest.Builder<?> request) {
-    long deadline = System.nanoTime() + KafkaLink.TIMEOUT.toNanos();
+    long since = System.nanoTime();
     CompletableFuture<ClientResponse> answer = null;
-    while (System.nanoTime() - deadline <= 0) {
+    while (!areLate(List.of(partition), since)) {
       Node leader = link.leaderOf(partition).leader.orElse(null);
       if (answer == null && leader != null && link.isReady(leader)) {
         answer = link.send(leader, request, 0);
@@ -195,19 +195,20 @@ record TopicWatch(KafkaLink link) {
 
   private Map<Integer, LogPosition> offsets(
       Collection<Integer> partitions, long which, IsolationLevel level) {
-    long deadline = System.nanoTime() + KafkaLink.TIMEOUT.toNanos();
+    long since = System.nanoTime();
     Map<Integer, LogPosition> found = new TreeMap<>();
     List<Integer> missing = new ArrayList<>(partitions);
     while (!missing.isEmpty()) {
-      boolean late = System.nanoTime() - deadline > 0;
+      boolean late = areLate(missing, since);
       if (!found.isEmpty() && (late || missing.stream().noneMatch(this::hasLeader))) {
         break;
       }
       if (late) {
         throw new KafkaException(link.whyUnserved(missing.getFirst()));
       }
-      for (var answer : ask(missing, which, level)) {
-        while (!answer.isDone() && System.nanoTime() - deadline <= 0) {
+      var answers = ask(missing, which, level);
+      for (var answer : answers) {
+        while (!answer.isDone() && !areLate(missing, since)) {
           link.poll(KafkaLink.RETRY);
         }
         if (answer.isDone() && answer.join().responseBody() instanceof ListOffsetsResponse reply) {
@@ -216,11 +217,21 @@ record TopicWatch(KafkaLink link) {
       }
       missing.removeAll(found.keySet());
       if (!missing.isEmpty()) {
-        link.refresh();
+        if (answers.isEmpty()) {
+          link.refresh();
+        } else {
+          link.refreshNow();
+        }
         link.poll(KafkaLink.RETRY);
       }
     }
     return found;
+  }
+
+  private boolean areLate(List<Integer> partitions, long sinceNanos) {
+    return partitions.stream()
+        .map(partition -> link.leaderOf(partition).leader.orElse(Node.noNode()))
+        .allMatch(leader -> link.isLate(leader, sinceNanos, KafkaLink.TIMEOUT));
   }
 
   private boolean hasLeader(int partition) {

@@ -20,11 +20,12 @@ final class UnknownEnds {
   private final SortedMap<Integer, LogPosition> positions;
   private final long sinceNanos = System.nanoTime();
   private final List<CompletableFuture<Boolean>> answers = new ArrayList<>();
-  private long askedAtNanos = sinceNanos;
+  private final Pauses.Chore asking;
 
   UnknownEnds(KafkaLink link, SortedMap<Integer, LogPosition> positions) {
     this.link = link;
     this.positions = positions;
+    asking = link.pauses().new Chore();
   }
 
   /** Asks if it is time to, and says whether some leader has told. */
@@ -36,8 +37,7 @@ final class UnknownEnds {
     if (answers.stream().anyMatch(CompletableFuture::isDone)) {
       return true;
     }
-    if (System.nanoTime() - askedAtNanos >= ASK_EVERY.toNanos()) {
-      askedAtNanos = System.nanoTime();
+    if (asking.claim(ASK_EVERY)) {
       answers.addAll(new TopicWatch(link).askForEnds(List.copyOf(positions.keySet())));
       link.refresh();
     }

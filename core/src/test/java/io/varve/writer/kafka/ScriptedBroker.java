@@ -69,10 +69,13 @@ final class ScriptedBroker implements AutoCloseable {
   volatile boolean holds;
 
   final AtomicInteger connections = new AtomicInteger();
+  final AtomicInteger pauses = new AtomicInteger();
   final AtomicInteger fetches = new AtomicInteger();
 
   /** Answers a request of this kind with a pause, during which it reads no other, as Kafka does. */
   final Map<ApiKeys, Duration> throttles = new ConcurrentHashMap<>();
+
+  volatile boolean pausesOnce;
 
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final List<Socket> clients = new CopyOnWriteArrayList<>();
@@ -107,6 +110,10 @@ final class ScriptedBroker implements AutoCloseable {
                 .request;
         var header = asked.toResponseHeader();
         Duration pause = throttles.getOrDefault(asked.apiKey(), Duration.ZERO);
+        if (pause.isPositive()) {
+          pauses.incrementAndGet();
+          throttles.keySet().removeIf(_ -> pausesOnce);
+        }
         ApiMessage answer = answer(request.data(), (int) pause.toMillis());
         ByteBuffer reply =
             RequestUtils.serialize(
