@@ -220,8 +220,9 @@ public final class MetaClient implements Metadata, AutoCloseable {
 
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
-    Command known =
-        node.identity().protocols().finalized() >= 5 ? command : command.beforeVersion5();
+    int finalized = node.identity().protocols().finalized();
+    Command known = finalized >= 6 ? command : command.beforeVersion6();
+    known = finalized >= 5 ? known : known.beforeVersion5();
     byte[] bytes = Mappers.BINARY.writerFor(Command.class).writeValueAsBytes(known);
     if (bytes.length > MetaApi.MAX_COMMAND_BYTES) {
       String message =

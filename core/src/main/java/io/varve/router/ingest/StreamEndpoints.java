@@ -145,14 +145,13 @@ final class StreamEndpoints {
   }
 
   CompletableFuture<HttpResponse> reset(HttpRequest request) {
-    Map<Integer, Long> offsets =
-        request.body().length == 0
-            ? Map.of()
-            : request.json(StreamRequests.Reset.class).toOffsets();
+    StreamRequests.Reset given = request.json(StreamRequests.Reset.class);
+    Map<Integer, Long> offsets = given.toOffsets();
+    boolean again = Boolean.TRUE.equals(given.readAgain());
     String table = request.path("table");
     String name = request.path("stream");
     List<Integer> atEnd = atEnd(offsets);
-    return define(table, _ -> new Command.ResetStream(random.nextLong(), table, name, offsets))
+    return define(table, _ -> new Command.ResetStream(random.nextLong(), table, name, offsets, again))
         .thenCompose(_ ->
             atEnd.isEmpty()
                 ? CompletableFuture.completedFuture(null)

@@ -177,11 +177,15 @@ final class StreamRequests {
   }
 
   /** Moves the named partitions, or with none accepts a recreated topic. */
-  record Reset(@Nullable Map<Integer, JsonNode> partitions) {
+  record Reset(@Nullable Map<Integer, JsonNode> partitions, @Nullable Boolean readAgain) {
     Map<Integer, Long> toOffsets() {
       Map<Integer, Long> offsets = new TreeMap<>();
       if (partitions != null) {
         partitions.forEach((partition, to) -> offsets.put(partition, offset(partition, to)));
+      }
+      if (offsets.isEmpty() && Boolean.TRUE.equals(readAgain)) {
+        throw VarveException.badInput(
+            "'readAgain' needs 'partitions', as in {\"0\": \"earliest\"}");
       }
       return offsets;
     }

@@ -87,7 +87,8 @@ record AsideRules(State state, FileRules files) {
 
   /**
    * Takes nothing back. To read those records again would bring back the events that were deleted
-   * from other buckets meanwhile, so a user must ask for that.
+   * from other buckets meanwhile, so a user must ask for that. One who has done so already
+   * need not ask again.
    */
   void noteLoss(String name, Inbox.Append aside, Entry lost) {
     Inbox.Aside mark = aside.mark();
@@ -96,15 +97,26 @@ record AsideRules(State state, FileRules files) {
       List<String> partitions =
           state.table(name).inbox().asides().stream()
               .flatMap(each -> TakeBackRules.rewindOf(each).positions().stream())
+              .filter(each -> !isReadAgain(name, each, lost))
               .map(each -> each.topicId() + "/" + each.partition())
               .distinct()
               .toList();
+      if (partitions.isEmpty() && mark.loss() == null && state.rules.since(Rules.V6)) {
+        giveUp(name, aside, List.of(lost.origin()));
+        return;
+      }
       var loss = new Inbox.Loss(List.copyOf(origins), partitions);
       put(
           name,
           aside.settingAside(
               aside.entries(), mark.with(lost.stored().file().key(), mark.changedIn(), loss)));
     }
+  }
+
+  /** Whether a reset has gone back for all of an entry's rows from one partition. */
+  private boolean isReadAgain(String name, Rewind.Position source, Entry entry) {
+    TableBook.Offset offset = state.book(name).offset(source.topicId(), source.partition());
+    return offset != null && offset.past() != null && offset.past().rewoundIn() > entry.lastCommit();
   }
 
   /**

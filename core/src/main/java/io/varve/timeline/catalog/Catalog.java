@@ -168,8 +168,7 @@ public final class Catalog {
       case Command.PutStream put ->
           tables.define(() -> streams.put(put.table(), put.stream(), put.spec()));
       case Command.DeleteStream delete -> streams.delete(delete.table(), delete.stream());
-      case Command.ResetStream reset ->
-          streams.reset(reset.table(), reset.stream(), reset.offsets());
+      case Command.ResetStream reset -> streams.reset(reset);
       case Command.ScaleStream scale -> streams.scale(scale);
       case Command.RewriteRejects rewrite -> rejects.rewrite(rewrite);
       case Command.DiscardRejects discard -> rejects.discard(discard);

@@ -36,6 +36,7 @@ final class StreamRules {
   private final FileRules files;
   private final RejectRules rejects;
   private final ShownRules shown;
+  private final ResetRules resets;
 
   StreamRules(State state, TaskRules tasks, FileRules files, RejectRules rejects) {
     this.rejects = rejects;
@@ -43,6 +44,7 @@ final class StreamRules {
     this.tasks = tasks;
     this.files = files;
     shown = new ShownRules(state);
+    resets = new ResetRules(state);
   }
 
   StreamView stream(String table, String name) {
@@ -170,7 +172,10 @@ final class StreamRules {
     tasks.balance();
   }
 
-  Outcome reset(String table, String name, Map<Integer, Long> offsets) {
+  Outcome reset(Command.ResetStream command) {
+    String table = command.table();
+    String name = command.stream();
+    Map<Integer, Long> offsets = command.offsets();
     StreamView stream = stream(table, name);
     String topicId = stream.topicId();
     if (stream.error() != null && stream.error().startsWith(BAD_START)) {
@@ -189,6 +194,7 @@ final class StreamRules {
       throw Refusal.conflict(
           "Stream " + name + " is not reading a topic: reset it without naming partitions");
     }
+    resets.requireNoRepeats(command, topicId);
     new TakeBackRules(state, files).noteReset(table, topicId, offsets.keySet());
     new TreeMap<>(offsets)
         .forEach((partition, offset) -> {
@@ -223,7 +229,8 @@ final class StreamRules {
     }
     var key = new TableBook.Partition(topicId, partition);
     TableBook.Shown debt = old == null ? null : old.shown();
-    state.put(book.with(new TableBook.Offset(key, next, reached, null, debt, null)));
+    TableBook.Past past = resets.beforeMove(table, old, next.offset());
+    state.put(book.with(new TableBook.Offset(key, next, reached, null, debt, null, past)));
   }
 
   Outcome stopPartition(Command.StopPartition command) {
@@ -240,7 +247,7 @@ final class StreamRules {
     state.put(
         table.with(
             new TableBook.Offset(
-                old.partition(), old.next(), old.reached(), why, old.shown(), old.span())));
+                old.partition(), old.next(), old.reached(), why, old.shown(), old.span(), resets.afterStop(old, command.lostFrom()))));
     return state.done();
   }
 
@@ -430,12 +437,22 @@ final class StreamRules {
           Objects.requireNonNull(state.book(table).position(command.topicId(), partition));
       Command.OffsetRange range = command.ranges().get(partition);
       if (position.epoch() == LogPosition.NO_EPOCH && range.known()) {
-        position = chosen(position.offset(), range);
+        position = chosen(notBeforeTaken(table, command.topicId(), partition, range), range);
         state.put(state.book(table).withPosition(command.topicId(), partition, position));
       }
       positions.put(partition, position);
     }
     return positions;
+  }
+
+  /** A deposed leader may give an end that the table has passed. */
+  private long notBeforeTaken(
+      String table, String topicId, int partition, Command.OffsetRange range) {
+    TableBook.Offset offset = Objects.requireNonNull(state.book(table).offset(topicId, partition));
+    long wanted = offset.next().offset();
+    return wanted == Command.ResetStream.LATEST && offset.past() != null
+        ? Math.max(range.latest(), offset.taken())
+        : wanted;
   }
 
   /** No record was read to reach it, but the log that holds it is that of the present leader. */
@@ -450,6 +467,9 @@ final class StreamRules {
   void committed(String table, String stream, Command.CommitAppend command) {
     if (command.spans() != null) {
       command.spans().forEach((partition, span) -> keepSpan(table, stream, partition, span));
+    }
+    for (Command.Advance advance : command.advances()) {
+      resets.committed(table, Objects.requireNonNull(stream(table, stream).topicId()), advance);
     }
     boolean keptByAge = state.rules.since(Rules.V2);
     if (command.rejected() + command.filtered() > 0) {

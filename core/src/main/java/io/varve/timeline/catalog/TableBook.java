@@ -46,6 +46,7 @@ record TableBook(
    * @param reached while {@code next} is an end of the log that no writer has found yet, the offset
    *     that was committed before
    * @param stopped why the partition is not read until it is reset
+   * @param past null under the rules before version 6
    */
   record Offset(
       Partition partition,
@@ -53,7 +54,8 @@ record TableBook(
       @Nullable Long reached,
       @Nullable String stopped,
       @Nullable Shown shown,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReadSpan span) {
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReadSpan span,
+@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Past past) {
     boolean owed() {
       return shown != null && next.offset() < shown.offset();
     }
@@ -83,17 +85,42 @@ record TableBook(
     }
 
     Offset with(@Nullable Shown other) {
-      return new Offset(partition, next, reached, stopped, other, span);
+      return new Offset(partition, next, reached, stopped, other, span, past);
     }
 
     Offset withSpan(ReadSpan other) {
-      return new Offset(partition, next, reached, stopped, shown, other);
+      return new Offset(partition, next, reached, stopped, shown, other, past);
+    }
+
+    Offset withPast(@Nullable Past other) {
+      return new Offset(partition, next, reached, stopped, shown, span, other);
+    }
+
+    /** The log has no record from here on that the table has committed. */
+    long taken() {
+      Past known = Objects.requireNonNullElse(past, Past.NONE);
+      return Math.min(
+          Objects.requireNonNullElse(known.taken(), Math.max(0, committed())),
+          Objects.requireNonNullElse(known.lostFrom(), Long.MAX_VALUE));
     }
 
     /** The offset below which rows may have been committed. Negative if it is not known. */
     long committed() {
       return reached == null ? next.offset() : reached;
     }
+  }
+
+  /**
+   * What resets and losses have made of a partition.
+   *
+   * @param taken where its committed records end, or null if that is its position
+   * @param lostFrom while it is stopped, from where on Kafka has lost the records that were read
+   * @param rewoundIn its latest reset, if that went back to all that was not sealed, and the
+   *     partition has not stopped since. Otherwise 0.
+   */
+  @Since(6)
+  record Past(@Nullable Long taken, @Nullable Long lostFrom, long rewoundIn) {
+    static final Past NONE = new Past(null, null, 0);
   }
 
   /**
@@ -258,7 +285,8 @@ record TableBook(
             null,
             old == null ? null : old.stopped(),
             old == null ? null : old.shown(),
-            old == null ? null : old.span()));
+            old == null ? null : old.span(),
+old == null ? null : old.past()));
   }
 
   TableBook with(Offset offset) {

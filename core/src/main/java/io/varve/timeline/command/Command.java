@@ -49,6 +49,11 @@ public sealed interface Command {
     return bare();
   }
 
+  /** The same, for version 6. */
+  default Command beforeVersion6() {
+    return this;
+  }
+
   default Command meantFor(TableView table) {
     return meantFor(List.of(table));
   }
@@ -91,11 +96,22 @@ public sealed interface Command {
   /**
    * Moves the named partitions to other offsets, and fences their tasks. With no partitions, it
    * makes the stream look its topic up afresh, and accept a recreated one. {@link Outcome.Done}.
+   *
+   * @param readAgain whether it may go back to records that the table has committed
    */
-  record ResetStream(long request, String table, String stream, Map<Integer, Long> offsets)
+  record ResetStream(
+      long request,
+      String table,
+      String stream,
+      Map<Integer, Long> offsets,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean readAgain)
       implements Identified {
     public static final long LATEST = -1;
     public static final long EARLIEST = -2;
+
+    public ResetStream(long request, String table, String stream, Map<Integer, Long> offsets) {
+      this(request, table, stream, offsets, false);
+    }
   }
 
   /**
@@ -202,8 +218,20 @@ public sealed interface Command {
   /**
    * Records that a partition's log does not lead on from what was read. No task reads it until it
    * is reset. {@link Outcome.Done}.
+   *
+   * @param lostFrom if it is certain, an offset from which the log has no record that was read
    */
-  record StopPartition(long task, int partition, String why) implements Command {}
+  record StopPartition(
+      long task,
+      int partition,
+      String why,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lostFrom)
+      implements Command {
+    @Override
+    public Command beforeVersion6() {
+      return new StopPartition(task, partition, why, null);
+    }
+  }
 
   /** Says that a task reads by the definition of this commit from now on. {@link Outcome.Done}. */
   record ConfirmDefinition(long task, long commit) implements Command {}

@@ -28,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a task its next records, through whatever happens to the source. It waits out failures, and
@@ -194,12 +195,13 @@ final class PartitionReader {
       case Records records -> onRecords(records, then);
       case OutOfRange lost -> {
         new TreeMap<>(lost.held())
-            .forEach((partition, held) -> setAside(partition, wanted -> whyGone(wanted, held)));
+            .forEach((partition, held) -> setAsideAsGone(partition, held));
         read(then);
       }
       case Diverged cut -> {
         setAside(
             cut.partition(),
+            cut.from(),
             wanted ->
                 "its log was cut back to offset %d%s, after it had been read up to %d"
                     .formatted(cut.from(), cut.exact() ? "" : " or earlier", wanted));
@@ -208,6 +210,7 @@ final class PartitionReader {
       case Disordered damaged -> {
         setAside(
             damaged.partition(),
+            null,
             wanted ->
                 "the batch at offset %d has a damaged first offset, which overlaps earlier ones"
                     .formatted(wanted));
@@ -216,6 +219,7 @@ final class PartitionReader {
       case Stranger stranger -> {
         setAside(
             stranger.partition(),
+            null,
             wanted ->
                 "it had been read up to %d, but offset %d now holds a record that was never read. Its log was cut back to there or earlier, or a batch's first offset is damaged"
                     .formatted(wanted, stranger.offset()));
@@ -261,13 +265,24 @@ final class PartitionReader {
   private void setAsideForShownRows(int partition) {
     setAside(
         partition,
+        null,
         wanted ->
             "Kafka has lost records before offset %d that queries have shown and that are not committed. It is read up to %d"
                 .formatted(shown.offsetOf(partition), wanted));
   }
 
-  /** Metadata hears first, because a successor might not see the loss once the log has regrown. */
-  private void setAside(int partition, LongFunction<String> why) {
+  private void setAsideAsGone(int partition, OffsetRange held) {
+    LogPosition position = next.get(partition);
+    boolean expired = position != null && position.offset() < held.earliest();
+    setAside(partition, expired ? 0 : held.latest(), wanted -> whyGone(wanted, held));
+  }
+
+  /**
+   * Metadata hears first, because a successor might not see the loss once the log has regrown.
+   *
+   * @param lostFrom as in {@link Command.StopPartition}
+   */
+  private void setAside(int partition, @Nullable Long lostFrom, LongFunction<String> why) {
     if (passedOver.contains(partition)) {
       parked.add(partition);
       return;
@@ -280,7 +295,7 @@ final class PartitionReader {
           "Partition %d is stopped: %s. Reset it to go on."
               .formatted(partition, why.apply(wanted.offset()));
       channel.submit(
-          new Command.StopPartition(channel.task(), partition, problem),
+          new Command.StopPartition(channel.task(), partition, problem, lostFrom),
           _ -> {
             stopping.remove(partition);
             channel.report(subject(partition), problem);

@@ -587,7 +587,6 @@ final class InboxRulesTest {
 
   /** A seal reads only the first part, so it reports the next loss only after the reset. */
   @Test
-  @KnownBug(id = "N1882", failsWith = "parts that wait for another reset")
   void oneResetMakesUpForEveryPartThatWasLostBeforeIt() {
     startStream(1);
     for (int part = 0; part < 2; part++) {
@@ -605,6 +604,30 @@ final class InboxRulesTest {
         .filteredOn(part -> part.mark().loss() != null)
         .as("parts that wait for another reset")
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"skips them", "is overtaken", "finds them expired"})
+  void butNotOneThatReadsThemNoMore(String reset) {
+    startStream(1);
+    for (int part = 0; part < 2; part++) {
+      commitRowsAndABadRecord();
+      world.done(sealInto(0));
+    }
+    long second = world.table().inbox().asides().getLast().firstOrigin();
+    resetTo(reset.equals("skips them") ? 1 : 0);
+    if (reset.equals("is overtaken")) {
+      resetTo(Command.ResetStream.LATEST);
+    } else if (reset.equals("finds them expired")) {
+      world.done(new Command.StopPartition(world.taskOf(0).id(), 0, "They have expired.", 0L));
+    }
+    world.done(new Command.DiscardAppend(TABLE, second));
+
+    assertThat(world.table().inbox().asides().getLast().mark().loss()).isNotNull();
+  }
+
+  private void resetTo(long offset) {
+    world.done(new Command.ResetStream(world.request(), TABLE, World.STREAM, Map.of(0, offset)));
   }
 
   @Test

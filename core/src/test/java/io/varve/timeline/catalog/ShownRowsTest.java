@@ -199,7 +199,7 @@ final class ShownRowsTest {
   void aPartitionThatIsStoppedBeforeThemOwesThemUntilItIsReset() {
     world.join("writer", Node.WRITER);
     FakeWriter heir = new FakeWriter(world, 0);
-    world.done(new Command.StopPartition(heir.task.id(), 0, "Its log was cut back."));
+    world.done(new Command.StopPartition(heir.task.id(), 0, "Its log was cut back.", null));
     heir.send(heir.prepare(List.of(), 1));
     long job = assertOwed();
 

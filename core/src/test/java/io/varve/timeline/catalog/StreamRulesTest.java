@@ -207,7 +207,7 @@ class StreamRulesTest extends RaceSetting {
   }
 
   private void reset(Map<Integer, Long> offsets) {
-    world.done(new ResetStream(world.request(), TABLE, STREAM, offsets));
+    world.done(new ResetStream(world.request(), TABLE, STREAM, offsets, !offsets.isEmpty()));
   }
 
   private Outcome lookUp(String stream, String topicId, List<OffsetRange> ranges) {

@@ -102,7 +102,7 @@ final class HeirTest {
     rig.topic.cutBack(0, 2);
     rig.topic.epoch++;
     rig.produce(0, 0, 20);
-    rig.meta.done(new Command.ResetStream(rig.request(), TABLE, STREAM, Map.of(0, 2L)));
+    rig.meta.done(new Command.ResetStream(rig.request(), TABLE, STREAM, Map.of(0, 2L), true));
     rig.loop.run(3_000);
 
     assertWhole(25);
