@@ -8,7 +8,13 @@ the warning came back for the second part. Each reset reads the whole backlog ag
 **Cause.** A seal reads only a bucket's first part (`SealPlan.mended`), so only that part's loss is on record at the reset. `AsideRules.noteReset` gives up only the losses on record.
 The next one is found afterwards, and `noteLoss` asks for every partition again, although the reset has gone back behind that part too.
 
-**Not fixed,** for lack of time, and no fix was tried. A part could remember the partitions that were reset to its first offsets or before. Or the sealer could check every part's files
-before it reports a loss. The test would then have to move to the sealer.
+**Fix.** A partition remembers the commit of its latest reset, if that went back to the sealed offset or before (`Past.rewoundIn`). A later stop, or a reset forwards, clears it.
+A lost entry that is older than that commit needs no further reset of that partition, and is given up at once if it needs none at all.
 
-**Test.** `InboxRulesTest.oneResetMakesUpForEveryPartThatWasLostBeforeIt`, which is expected to fail.
+**Options that were only reasoned about.** The sealer could check every part's files before it reports a loss. But there may be 10,000 parts, damage shows only on reading, and a user could still
+reset between two reports. The entry could also stay until the stream has read past it again. That would keep a chance to put the file back if Kafka has expired those records, but the
+warning would ask for a reset during all that reading, and each reset starts it again.
+
+**What remains.** If those offsets have expired, a second lost file may be given up just before the stream stops and says so. A reset to `"earliest"` does not count, since nothing shows whether it reaches back far enough.
+
+**Tests.** `InboxRulesTest.butNotOneThatReadsThemNoMore`, and `oneResetMakesUpForEveryPartThatWasLostBeforeIt`, which failed before.

@@ -132,7 +132,14 @@ class KafkaStreamTest extends OnStreams {
     assertThat(awaitState("stalled").path("error").asString())
         .contains("Partition 0", "1000 to 1499");
     await("the other partition", status -> status.at("/partitions/1/committed").asLong() == 10);
+    String both = "{\"partitions\": {\"0\": \"earliest\", \"1\": \"earliest\"}}";
+    assertThat(varve.send("POST", stream() + "/reset", both).status()).isEqualTo(409);
     varve.send("POST", stream() + "/reset", "{\"partitions\": {\"0\": \"earliest\"}}").orThrow();
+    awaitExactRows();
+
+    String again = "{\"partitions\": {\"1\": 9}, \"readAgain\": true}";
+    varve.send("POST", stream() + "/reset", again).orThrow();
+    expected.add(expected.getLast());
     awaitExactRows();
   }
 

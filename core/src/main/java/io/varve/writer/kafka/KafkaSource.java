@@ -76,6 +76,7 @@ public final class KafkaSource implements RecordSource {
   private @Nullable UnknownEnds unknown;
   private @Nullable String toldUnserved;
   private volatile @Nullable Sighting sighting;
+  private volatile Duration throttled = Duration.ZERO;
   private volatile boolean struggling;
   private boolean quiet;
   private long readAtNanos = System.nanoTime();
@@ -134,6 +135,11 @@ public final class KafkaSource implements RecordSource {
   @Override
   public Duration receiving() {
     return memory.sinceFirstNeed();
+  }
+
+  @Override
+  public Duration throttled() {
+    return throttled;
   }
 
   @Override
@@ -241,6 +247,7 @@ public final class KafkaSource implements RecordSource {
       fetcher.exchange(
           pace(brokers, fetcher), unknown.patience(Duration.ofNanos(left).plus(KafkaLink.RETRY)));
       gather(fetcher);
+      throttled = throttled.plus(brokers.pauses().takeTotal());
       struggling = fetcher.struggles() || !others.isEmpty();
       ends.hear(fetcher.cursors(), !quiet && others.isEmpty());
     }

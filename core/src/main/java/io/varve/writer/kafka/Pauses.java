@@ -44,13 +44,24 @@ final class Pauses {
   /** When each broker's latest pause ends. */
   private final Map<String, Long> endNanos = new HashMap<>();
 
+  private long untoldNanos;
   private long fetches;
 
   /** Notes that a broker's pause has this much longer to run. */
   void hear(String broker, Duration left) {
-    if (left.isPositive()) {
-      endNanos.put(broker, System.nanoTime() + left.toNanos());
+    long now = System.nanoTime();
+    long more = left.toNanos() - Math.max(0, endNanos.getOrDefault(broker, now) - now);
+    if (more > 0) {
+      endNanos.put(broker, now + left.toNanos());
+      untoldNanos += more;
     }
+  }
+
+  /** The length of the pauses that were asked for since the last call. */
+  Duration takeTotal() {
+    Duration total = Duration.ofNanos(untoldNanos);
+    untoldNanos = 0;
+    return total;
   }
 
   void countFetch() {

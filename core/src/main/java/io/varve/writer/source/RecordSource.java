@@ -180,6 +180,11 @@ public interface RecordSource extends AutoCloseable {
     return Duration.ZERO;
   }
 
+  /** How long it has been told to pause so far, under a quota. Any thread may call it. */
+  default Duration throttled() {
+    return Duration.ZERO;
+  }
+
   /** Takes over what earlier tasks have read, to check the log against it. */
   default void recall(Map<Integer, ReadSpan> earlier) {}
 

@@ -76,6 +76,11 @@ public final class SourceWithSchemas implements RecordSource {
   }
 
   @Override
+  public Duration throttled() {
+    return source.throttled();
+  }
+
+  @Override
   public Map<Integer, Long> heardEnds() {
     return source.heardEnds();
   }

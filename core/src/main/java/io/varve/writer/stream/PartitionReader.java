@@ -141,6 +141,10 @@ final class PartitionReader {
     return source.heardEnds();
   }
 
+  Duration throttled() {
+    return source.throttled();
+  }
+
   boolean isFailing() {
     return channel.hasProblem(SOURCE);
   }

@@ -668,6 +668,7 @@ public final class StreamTask {
   private void account() {
     live.trim(memoryBytes() - uncommittedBytes());
     meters.setUncommittedBytes(uncommittedBytes());
+    meters.setThrottled(reader.throttled());
     meters.setLag(progress().lag());
   }
 

@@ -16,10 +16,12 @@ public final class TaskMeters {
   private final Counter rows;
   private final Counter rejected;
   private final Counter held;
+  private final Counter throttled;
   private final Timer commitTime;
   private final AtomicLong lag = new AtomicLong();
   private final AtomicLong uncommittedBytes = new AtomicLong();
   private final List<Gauge> gauges;
+  private long throttledMillis;
 
   TaskMeters(MeterRegistry registry, String table, Task task) {
     this.registry = registry;
@@ -27,6 +29,7 @@ public final class TaskMeters {
     rows = registry.counter("varve.stream.rows", stream);
     rejected = registry.counter("varve.stream.rejected.rows", stream);
     held = registry.counter("varve.stream.held.seconds", stream);
+    throttled = registry.counter("varve.stream.throttled.seconds", stream);
     commitTime = timer("varve.stream.commit", stream, registry);
     Tags own = stream.and("task", Long.toString(task.id()));
     gauges =
@@ -58,6 +61,11 @@ public final class TaskMeters {
 
   void heldForStores(Duration time) {
     held.increment(time.toMillis() / 1_000.0);
+  }
+
+  void setThrottled(Duration total) {
+    throttled.increment((total.toMillis() - throttledMillis) / 1_000.0);
+    throttledMillis = total.toMillis();
   }
 
   void setLag(long records) {

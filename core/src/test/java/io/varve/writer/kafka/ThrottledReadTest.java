@@ -28,6 +28,7 @@ class ThrottledReadTest {
 
       broker.end = 2;
       reader.readTo(2);
+      assertThat(reader.source.throttled()).isCloseTo(PAST_THE_TIMEOUT, Duration.ofSeconds(1));
       assertThat(broker.connections).hasValue(connections);
     }
   }
