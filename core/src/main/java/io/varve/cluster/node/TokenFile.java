@@ -33,7 +33,9 @@ public record TokenFile(
       String name,
       List<String> tokens,
       @Nullable String access,
-      @Nullable Map<String, String> tables) {
+      @Nullable Map<String, String> tables,
+      @Nullable List<String> exportTo,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refuseMarked) {
     public Named {
       if (name == null || name.isBlank() || tokens == null) {
         throw VarveException.badInput("Each entry of 'named' needs 'name' and 'tokens'");
@@ -41,6 +43,21 @@ public record TokenFile(
     }
 
     private Grant grant() {
+      return Boolean.TRUE.equals(refuseMarked) ? rights().refusingMarked() : rights();
+    }
+
+    private Grant rights() {
+      if (exportTo == null) {
+        return reading();
+      }
+      if (!exportTo.stream().allMatch(uri -> uri != null && uri.matches("(s3://|file:///).*"))) {
+        throw VarveException.badInput(
+            "The 'exportTo' of " + name + " must list URIs that start with s3:// or file:///");
+      }
+      return reading().exportingTo(exportTo);
+    }
+
+    private Grant reading() {
       if (tables == null) {
         return new Grant(name, level(), null);
       }

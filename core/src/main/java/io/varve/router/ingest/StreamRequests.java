@@ -2,15 +2,15 @@ package io.varve.router.ingest;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.input.KafkaSettings;
 import io.varve.timeline.StreamSpec;
-import io.varve.timeline.StreamView;
 import io.varve.timeline.command.Command.ResetStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,7 +40,8 @@ final class StreamRequests {
       @Nullable Integer tasks,
       @Nullable JsonNode startAt,
       @Nullable Long maxRejectedBytes,
-      @Nullable Registry registry) {
+      @Nullable Registry registry,
+      @Nullable String lateAfter) {
     /** The catalog lists a file for every few MiB. */
     private static final long LARGEST_REJECTED_BYTES = 16L << 30;
 
@@ -68,7 +69,11 @@ final class StreamRequests {
       }
       Map<String, String> settings = new TreeMap<>();
       if (consumer != null) {
-        consumer.forEach((key, value) -> settings.put(key, text(key, value)));
+        consumer.forEach((key, value) -> {
+          if (!value.isNull()) {
+            settings.put(key, text(key, value));
+          }
+        });
       }
       KafkaSettings.check(settings);
       return new StreamSpec(
@@ -79,11 +84,23 @@ final class StreamRequests {
           startingEnd(),
           maxRejectedBytes,
           registry == null ? null : registry.toSpec(),
-          startOffsets());
+          startOffsets(),
+          lateAfter == null ? null : lateAfterMillis(lateAfter));
     }
 
-    private boolean statesStart() {
-      return startAt != null && !startAt.isNull();
+    /** The default is not stored, so that a stream's status can be put back before finalizing. */
+    private static @Nullable Long lateAfterMillis(String text) {
+      try {
+        Duration length = Duration.parse(text);
+        if (length.compareTo(Duration.ofSeconds(1)) >= 0
+            && length.compareTo(Duration.ofDays(1)) <= 0) {
+          return length.equals(StreamSpec.USUALLY_LATE_AFTER) ? null : length.toMillis();
+        }
+      } catch (DateTimeParseException _) {
+        // Refused below, as one that is out of range is.
+      }
+      throw VarveException.badInput(
+          "'lateAfter' must be a length from PT1S to P1D, such as PT30S, not '" + text + "'");
     }
 
     private StreamSpec.StartAt startingEnd() {
@@ -114,30 +131,8 @@ final class StreamRequests {
       return offsets;
     }
 
-    /** Refuses to change what a stream stores by leaving a field out. */
-    void requireStated(StreamView current) {
-      StreamSpec spec = current.spec();
-      if (format == null && !spec.format().equals("json")) {
-        throw leftOut("format", spec.format(), "json");
-      }
-      boolean unread = current.topicId() == null || !spec.topic().equals(topic);
-      if (!statesStart() && spec.startAt() == StreamSpec.StartAt.LATEST && unread) {
-        throw leftOut("startAt", "latest", "earliest");
-      }
-      if (!statesStart() && !spec.startOffsets().isEmpty() && unread) {
-        throw leftOut("startAt", "a set of offsets", "earliest");
-      }
-    }
-
-    private static VarveException leftOut(String field, String value, String usual) {
-      return new VarveException(
-          ErrorCode.CONFLICT,
-          "This definition leaves out the stream's '%s', which is %s. Give it again, or give %s to change it"
-              .formatted(field, value, usual));
-    }
-
     private static String text(String key, JsonNode value) {
-      if (value.isContainer() || value.isNull()) {
+      if (value.isContainer()) {
         throw VarveException.badInput(
             "The consumer setting '" + key + "' must be a string or a number");
       }

@@ -16,7 +16,9 @@ import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.relation.TimelineTables;
+import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
+import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.TableScan;
@@ -25,6 +27,7 @@ import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
@@ -185,7 +188,8 @@ final class SqlService {
     if (plan.source() instanceof Source.Table) {
       return new TableQuery(execution.afterWaiting(), plan).run();
     }
-    if (plan.source() instanceof Source.Compound) {
+    // Only a pinned snapshot is waited for until it is young enough.
+    if (plan.source() instanceof Source.Compound || execution.options.maxAge() != null) {
       return runCompound(execution.afterWaiting());
     }
     if (plan.source().equals(RouterTables.COSTS.name())) {
@@ -196,12 +200,16 @@ final class SqlService {
     return CompletableFuture.completedFuture(runLocally(execution, plan, timeline));
   }
 
-  private SqlResult runLocally(Execution execution, PlannedQuery plan, Timeline timeline) {
+  private SqlResult runLocally(Execution execution, PlannedQuery plan, Timeline planned) {
+    boolean past = execution.options.snapshot() != null;
+    Age age = past ? Age.UNKNOWN : runner.age();
+    boolean stale = runner.stale();
+    Timeline timeline = past ? planned : Objects.requireNonNullElse(runner.serving(), planned);
     RowBatch input = systemRows(plan.source(), timeline, execution);
     RouterTables.requireComplete(plan, true, log, execution.options.tenant());
     RowBatch rows = LocalStages.run(plan, 0, input, execution.limits());
     SqlResult result =
-        new SqlResult(plan.columns(), plan.stages(), rows, timeline.commit(), runner.stale());
+        new SqlResult(plan.columns(), plan.stages(), rows, timeline.commit(), stale, age);
     return plan.explain()
         ? Explanation.of(plan, result, List.of(), execution.query, execution.startNanos)
         : result;
@@ -209,23 +217,31 @@ final class SqlService {
 
   private CompletableFuture<SqlResult> runCompound(Execution execution) {
     compounds.acquire(execution.query.tenant());
-    TenantCores.Share share = cores.shareOf(execution.query.tenant());
     return CompletableFuture.completedFuture(execution.options)
         .thenCompose(runner::pin)
-        .thenCompose(snapshot -> {
-          CompoundQuery query =
-              new CompoundQuery(
-                  snapshot,
-                  lookups,
-                  share,
-                  execution.limits(),
-                  table -> systemRows(table, snapshot.timeline(), execution),
-                  part -> reading(part, execution));
-          return CompletableFuture.completedFuture(execution.query)
-              .thenApplyAsync(lexed -> query.answer(planner, lexed, execution.startNanos), share)
-              .whenComplete((_, _) -> snapshot.close());
-        })
+        .thenCompose(snapshot -> runCompound(execution, snapshot))
         .whenComplete((_, _) -> compounds.release(execution.query.tenant()));
+  }
+
+  private CompletableFuture<SqlResult> runCompound(Execution execution, PinnedSnapshot snapshot) {
+    TenantCores.Share share = cores.shareOf(execution.query.tenant());
+    CompoundQuery query =
+        new CompoundQuery(
+            snapshot,
+            lookups,
+            share,
+            execution.limits(),
+            table -> systemRows(table, snapshot.timeline(), execution),
+            part -> reading(part, execution));
+    return CompletableFuture.completedFuture(execution.query)
+        .thenApplyAsync(lexed -> query.answer(planner, lexed, execution.startNanos), share)
+        .whenComplete((_, _) -> snapshot.close())
+        .exceptionallyCompose(failure -> {
+          CompletableFuture<PinnedSnapshot> younger = snapshot.successor();
+          return younger == null
+              ? CompletableFuture.failedFuture(failure)
+              : younger.thenCompose(next -> runCompound(execution, next));
+        });
   }
 
   private RowBatch systemRows(Source table, Timeline timeline, Execution execution) {
@@ -352,7 +368,7 @@ final class SqlService {
               answer.commit(),
               answer.stale(),
               answer.partial(),
-              answer.lagging(),
+              answer.age(),
               SqlResult.rowsRead(answer),
               answer.stats().fetched());
       if (!plan.explain()) {

@@ -10,6 +10,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.PackedCodec;
@@ -129,6 +130,9 @@ final class StateCodec {
     state.receipts = channel.value(state.receipts, Memory.class);
     if (state.rules.since(Rules.V5)) {
       state.firstArrivals = channel.value(state.firstArrivals, Memory.class);
+    }
+    if (state.rules.since(Rules.V6)) {
+      state.takenFiles = channel.index(state.takenFiles, TakenFiles.class);
     }
     return state;
   }

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,7 @@ public final class StreamTask {
   private final Followers followers;
   private final CatchUp catchUp;
   private final Backlog backlog;
+  private final IntSupplier finalizedProtocol;
   private final RetentionClock retentionClock;
   private final OriginPool origins = new OriginPool();
   private final Offsets offsets = new Offsets();
@@ -118,7 +120,6 @@ public final class StreamTask {
   private boolean paused;
   private boolean rejectsFull;
   private volatile boolean stalled;
-  private volatile boolean lagging;
 
   /** The caller closes the source once the task has {@link #ended}. */
   public StreamTask(
@@ -147,6 +148,7 @@ public final class StreamTask {
     followers = new Followers(loop);
     catchUp = new CatchUp(loop);
     backlog = new Backlog(loop, source::receiving, task.lagging());
+    finalizedProtocol = env.finalizedProtocol();
     retentionClock = new RetentionClock(loop);
     caughtUp = !inherits;
     loop.await(channel.ended(), _ -> release(), _ -> release());
@@ -246,11 +248,6 @@ public final class StreamTask {
   /** Whether it has stopped hearing where its partitions end. */
   boolean isStalled() {
     return stalled;
-  }
-
-  /** What it last found, whether or not the catalog keeps that. */
-  public boolean lags() {
-    return lagging;
   }
 
   public void stop() {
@@ -562,9 +559,9 @@ public final class StreamTask {
     channel.schedule(Backlog.CHECK_EVERY, this::watchBacklog);
   }
 
+  /** From protocol 6 on, routers go by sightings. */
   private void reportLag() {
-    lagging = backlog.lags();
-    channel.reportLagging(lagging);
+    channel.reportLagging(finalizedProtocol.getAsInt() < 6 && backlog.lags());
   }
 
   private void checkCaughtUp() {

@@ -9,6 +9,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.router.freshness.Age;
 import io.varve.segment.column.RowBatch;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class QueryLogTest {
   private static final SqlQuery QUERY = new SqlQuery("SELECT 1", List.of(), "UTC", 0);
   private static final SqlResult RESULT =
-      new SqlResult(List.of(), List.of(), RowBatch.of(1, List.of()), 7, false);
+      new SqlResult(List.of(), List.of(), RowBatch.of(1, List.of()), 7, false, Age.UNKNOWN);
 
   private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
   private long nanos;

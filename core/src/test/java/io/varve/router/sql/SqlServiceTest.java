@@ -11,6 +11,7 @@ import io.varve.base.VirtualLoop;
 import io.varve.cluster.link.MemoryMetadata;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.router.scatter.QueryOptions;
@@ -149,6 +150,11 @@ final class SqlServiceTest implements QueryRunner {
   @Override
   public CompletableFuture<Void> observe(long commit) {
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public Age age() {
+    return Age.UNKNOWN;
   }
 
   @Override
