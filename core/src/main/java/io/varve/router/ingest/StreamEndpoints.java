@@ -152,7 +152,8 @@ final class StreamEndpoints {
     String table = request.path("table");
     String name = request.path("stream");
     List<Integer> atEnd = atEnd(offsets);
-    return define(table, _ -> new Command.ResetStream(random.nextLong(), table, name, offsets, again))
+    return define(
+            table, _ -> new Command.ResetStream(random.nextLong(), table, name, offsets, again))
         .thenCompose(_ ->
             atEnd.isEmpty()
                 ? CompletableFuture.completedFuture(null)

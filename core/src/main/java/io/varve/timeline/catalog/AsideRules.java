@@ -87,8 +87,8 @@ record AsideRules(State state, FileRules files) {
 
   /**
    * Takes nothing back. To read those records again would bring back the events that were deleted
-   * from other buckets meanwhile, so a user must ask for that. One who has done so already
-   * need not ask again.
+   * from other buckets meanwhile, so a user must ask for that. One who has done so already need not
+   * ask again.
    */
   void noteLoss(String name, Inbox.Append aside, Entry lost) {
     Inbox.Aside mark = aside.mark();
@@ -116,7 +116,9 @@ record AsideRules(State state, FileRules files) {
   /** Whether a reset has gone back for all of an entry's rows from one partition. */
   private boolean isReadAgain(String name, Rewind.Position source, Entry entry) {
     TableBook.Offset offset = state.book(name).offset(source.topicId(), source.partition());
-    return offset != null && offset.past() != null && offset.past().rewoundIn() > entry.lastCommit();
+    return offset != null
+        && offset.past() != null
+        && offset.past().rewoundIn() > entry.lastCommit();
   }
 
   /**

@@ -247,7 +247,13 @@ final class StreamRules {
     state.put(
         table.with(
             new TableBook.Offset(
-                old.partition(), old.next(), old.reached(), why, old.shown(), old.span(), resets.afterStop(old, command.lostFrom()))));
+                old.partition(),
+                old.next(),
+                old.reached(),
+                why,
+                old.shown(),
+                old.span(),
+                resets.afterStop(old, command.lostFrom()))));
     return state.done();
   }
 

@@ -55,7 +55,7 @@ record TableBook(
       @Nullable String stopped,
       @Nullable Shown shown,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReadSpan span,
-@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Past past) {
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Past past) {
     boolean owed() {
       return shown != null && next.offset() < shown.offset();
     }
@@ -286,7 +286,7 @@ record TableBook(
             old == null ? null : old.stopped(),
             old == null ? null : old.shown(),
             old == null ? null : old.span(),
-old == null ? null : old.past()));
+            old == null ? null : old.past()));
   }
 
   TableBook with(Offset offset) {

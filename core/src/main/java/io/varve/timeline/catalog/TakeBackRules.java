@@ -236,7 +236,8 @@ record TakeBackRules(State state, FileRules files) {
     return now.reached() == null
         ? book.withPosition(start.topicId(), start.partition(), unpack(start))
         : book.with(
-            new TableBook.Offset(now.partition(), now.next(), start.offset(), null, null, null, null));
+            new TableBook.Offset(
+                now.partition(), now.next(), start.offset(), null, null, null, null));
   }
 
   /** The files that users are told of. So no replay takes the others. */

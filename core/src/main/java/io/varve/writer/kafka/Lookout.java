@@ -86,8 +86,8 @@ final class Lookout {
   }
 
   /**
-   * Fetches come first, or a quota on requests could leave room for none. Under a quota, a partition
-   * is not asked about again until it has been read to its last end.
+   * Fetches come first, or a quota on requests could leave room for none. Under a quota, a
+   * partition is not asked about again until it has been read to its last end.
    */
   private boolean isDue(PartitionCursor cursor) {
     Asked last = asked.get(cursor.partition());

@@ -26,9 +26,7 @@ final class Pauses {
      */
     boolean claim(Duration period) {
       boolean due =
-          areRecent()
-              ? hasWaited(RATIONED_PERIOD) && fetches > fetchesBefore
-              : hasWaited(period);
+          areRecent() ? hasWaited(RATIONED_PERIOD) && fetches > fetchesBefore : hasWaited(period);
       if (due) {
         doneAtNanos = System.nanoTime();
         fetchesBefore = fetches;

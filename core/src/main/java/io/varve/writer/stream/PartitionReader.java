@@ -198,8 +198,7 @@ final class PartitionReader {
     switch (fetch) {
       case Records records -> onRecords(records, then);
       case OutOfRange lost -> {
-        new TreeMap<>(lost.held())
-            .forEach((partition, held) -> setAsideAsGone(partition, held));
+        new TreeMap<>(lost.held()).forEach((partition, held) -> setAsideAsGone(partition, held));
         read(then);
       }
       case Diverged cut -> {
