@@ -10,6 +10,8 @@ import io.varve.meta.recovery.RestoreGuard;
 import io.varve.meta.recovery.RestoreReport;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
+import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.KnownStores;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -94,9 +96,22 @@ public final class RestoreCommand implements Callable<Integer> {
         force
             ? null
             : new RestoreGuard(witness, metadata.replicas(), target.emptiedReplicas()).check();
-    print(
-        restoreOf(objects).run(still, state -> metadata.highestSeenBy(state, target.dataDirs())),
-        "Restored. Replicas go on from here by themselves; start any that are down.");
+    boolean onACopy = metadata.isOnACopy();
+    RestoreReport report =
+        restoreOf(objects)
+            .run(
+                still,
+                state -> metadata.highestSeenBy(state, target.dataDirs()),
+                beginning -> onACopy ? leaveOriginal(beginning, metadata) : beginning);
+    if (onACopy) {
+      metadata.takeOverCopy();
+    }
+    print(report, "Restored. Replicas go on from here by themselves; start any that are down.");
+  }
+
+  private static CatalogImage leaveOriginal(CatalogImage beginning, MetaAdmin metadata) {
+    metadata.forgetMoves();
+    return KnownStores.withoutAddresses(beginning);
   }
 
   private static void print(RestoreReport report, String ending) {

@@ -15,18 +15,21 @@ import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A new node that reaches no replica, on storage whose only backup names a store. */
 final class LastKnownTimelineTest implements StoredLog, Rpc {
   private static final String STORE = "store:1";
 
-  private final List<String> called = new ArrayList<>();
+  private final List<String> called = new CopyOnWriteArrayList<>();
+  private final MemoryObjectStore objects = new MemoryObjectStore();
   private final CatalogImage backup;
   private CatalogImage last;
 
@@ -40,10 +43,9 @@ final class LastKnownTimelineTest implements StoredLog, Rpc {
   }
 
   private Timeline find() {
-    var objects = new MemoryObjectStore();
     StoredImages backups = StoredImages.backups(objects);
     backups.write(backup.timeline().commit(), backup, scratch.resolve("backup"));
-    var replicas = new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), objects, this);
+    var replicas = new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), "here", objects, this);
     return new LastKnownTimeline(replicas, this, backups, this).find();
   }
 
@@ -59,6 +61,34 @@ final class LastKnownTimelineTest implements StoredLog, Rpc {
 
     assertThat(find().commit()).isEqualTo(last.timeline().commit());
     assertThat(called).doesNotContain(STORE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"elsewhere, meta-1:1", "here, original:1", "elsewhere, original:1"})
+  void callsNobodyThatAPlainCopyNames(String originalStorage, String originalReplica) {
+    new Home(objects, originalStorage, List.of(originalReplica)).note();
+    ReplicaAddresses.move(objects, "meta-1", "moved:1");
+
+    assertThat(find()).isNull();
+    new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), "here", objects, this).lookForMoves();
+
+    assertThat(called).containsOnly("meta-1:1");
+  }
+
+  @Test
+  void isAtHomeIfOneOfItsReplicasHasServedItsStorage() {
+    new Home(objects, "here", List.of("meta-1:1", "since-moved:1")).note();
+
+    assertThat(find().commit()).isEqualTo(last.timeline().commit());
+    assertThat(called).contains(STORE);
+  }
+
+  @Test
+  void aCopyThatHasBecomeAClusterIsACopyAtItsOriginalsPlace() {
+    new Home(objects, "here", List.of("meta-1:1")).note();
+    new Home(objects, "elsewhere", List.of("standby:1")).takeOver();
+
+    assertThat(find()).isNull();
   }
 
   @Override
