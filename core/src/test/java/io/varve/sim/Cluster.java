@@ -11,6 +11,7 @@ import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,9 @@ final class Cluster {
 
   /** Decides which queries may fail or be marked. A script may do anything. */
   Weather weather = Weather.STORM;
+
+  /** That of the tasks which start from now on. */
+  Duration commitPeriod = Duration.ofSeconds(1);
 
   /** Until then, users send the topic nothing. */
   long quietUntilNanos;

@@ -177,6 +177,23 @@ final class LaggingTest {
   }
 
   @Test
+  void recordsWithoutRowsAreNotLateHoweverSeldomTasksCommit() {
+    script.commitLiveRows();
+    cluster.commitPeriod = Duration.ofMinutes(1);
+    cluster.apply(new Command.DeleteStream(1, Table.NAME, Table.STREAM));
+    cluster.apply(cluster.putStream(1));
+    for (int round = 0; round < 100; round++) {
+      if (round % 30 == 0) {
+        cluster.broker.produce(0, Script.HOUR, 1);
+      } else if (round % 30 == 2) {
+        cluster.broker.leaveGap(0);
+      }
+      world.run(300);
+      assertThat(isMarked(cluster)).isFalse();
+    }
+  }
+
+  @Test
   void aStreamSaysWhenItIsLate() {
     var spec =
         new StreamSpec(

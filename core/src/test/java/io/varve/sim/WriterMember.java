@@ -135,7 +135,7 @@ final class WriterMember extends Member {
             env,
             new TaskLimits(
                 LivePace.USUAL.hold(),
-                Duration.ofSeconds(1),
+                cluster.commitPeriod,
                 Duration.ofMillis(125),
                 () -> memory,
                 1),

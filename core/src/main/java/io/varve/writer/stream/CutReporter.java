@@ -42,6 +42,10 @@ final class CutReporter {
     }
   }
 
+  boolean hasReported(long chunk) {
+    return chunk <= latestChunk;
+  }
+
   void committed(long lastChunk) {
     committedChunk = lastChunk;
     unansweredSinceNanos = null;

@@ -522,6 +522,9 @@ public final class StreamTask {
             .anyMatch(record -> record.lacksSchema() || suspects.blameOf(record) != null)) {
       holdCut(open);
     }
+    if (passed > 0 && !schema.hasIdentity() && reporter.hasReported(live.seq())) {
+      commitUnlessAChunkFollows(open, live.seq());
+    }
     reportCut();
     catchUp.read(passed, offsets.lag(), lagBefore);
     channel.reportOtherFields(decoder.nearKeys().otherFields());
@@ -543,6 +546,18 @@ public final class StreamTask {
           commitDue |= open.equals(generation);
           commitIfDue();
         });
+  }
+
+  /** Records without rows make no chunk, and answers age until a chunk or a commit passes them. */
+  private void commitUnlessAChunkFollows(Generation generation, long chunk) {
+    if (limits.commitPeriod().compareTo(LONGEST_HOLD) > 0) {
+      channel.schedule(
+          LONGEST_HOLD,
+          () -> {
+            commitDue |= open.equals(generation) && live.seq() == chunk;
+            commitIfDue();
+          });
+    }
   }
 
   private void reportCut() {
