@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WriterApi;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
@@ -191,6 +192,28 @@ final class LaggingTest {
       world.run(300);
       assertThat(isMarked(cluster)).isFalse();
     }
+  }
+
+  @Test
+  void aRepeatThatFindsTheStreamStartingAgainWaitsToo() {
+    script.commitLiveRows();
+    world.run(10_000);
+    Network.Gate scans = script.hold(StoreApi.SCAN.name(), _ -> true);
+    CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING);
+    world.run(5);
+    Network.Gate starts = script.hold("StartTask", _ -> true);
+    cluster.apply(new Command.DeleteStream(1, Table.NAME, Table.STREAM));
+    cluster.apply(cluster.putStream(1));
+    long restarted = cluster.meta.timeline().commit();
+    world.run(200);
+    cluster.all(StoreMember.class).forEach(store -> cluster.start(store.host.name));
+    world.run(500);
+    scans.open();
+    world.run(2_000);
+    starts.open();
+
+    assertThat(script.await(answer).commit()).isGreaterThanOrEqualTo(restarted);
+    assertThat(answer.join().lagging()).isFalse();
   }
 
   @Test

@@ -156,15 +156,16 @@ public final class Scatter implements QueryRunner {
           unlessCancelled(ages.await(plan.table(), plan.demand(), Duration.ZERO), options));
     }
     CompletableFuture<Answer> answer = now.apply(plan);
-    // Stores may yet lack live rows, and a repeat may have read a later commit.
-    return options.maxAge() == null
-        ? answer
-        : answer.thenCompose(found ->
-            plan.demand().accepts(found.age())
-                ? answer
-                : later.apply(
-                    unlessCancelled(
-                        ages.await(plan.table(), plan.demand(), Timeouts.PAUSE), options)));
+    // Stores may yet lack live rows, and a repeat may read a commit at which a stream starts again.
+    return answer.thenCompose(found -> {
+      if (!plan.demand().accepts(found.age())) {
+        return later.apply(
+            unlessCancelled(ages.await(plan.table(), plan.demand(), Timeouts.PAUSE), options));
+      }
+      return found.lagging() && !found.partial() && !found.age().known() && plan.age().known()
+          ? later.apply(CompletableFuture.completedFuture(null))
+          : answer;
+    });
   }
 
   /**
