@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -106,7 +107,10 @@ public final class Api {
               .readFrom(
                   new InputField(
                       column.get("path").textOrNull(),
-                      "true".equals(column.get("required").textOrNull()))));
+                      "true".equals(column.get("required").textOrNull()),
+                      column.get("field").textOrNull()))
+              .ofGeneration(
+                  Integer.parseInt(Objects.toString(column.get("generation").textOrNull(), "0"))));
     }
     Json time = shown.get("time");
     Json retention = shown.get("retention");

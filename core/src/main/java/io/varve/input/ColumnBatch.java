@@ -20,12 +20,14 @@ import io.varve.segment.column.Vector;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Rows that a client has already fitted to a table's columns, so that nobody spells or parses them.
@@ -84,12 +86,43 @@ public final class ColumnBatch {
     if (in.isReadable() || rows.width() != names.size() || names.isEmpty()) {
       throw malformed();
     }
-    for (int column = 0; column < names.size(); column++) {
-      requireColumn(schema, column, names.get(column), rows.type(column));
-      requireValues(schema, column, rows.column(column), window);
+    int[] ids = idsOf(names, schema);
+    List<Vector> placed = new ArrayList<>();
+    for (int column = 0; column < ids.length; column++) {
+      int id = ids[column];
+      requireType(schema.columns().get(id), column, names.get(column), rows.type(column));
+      requireValues(schema, id, rows.column(column), window);
+      while (placed.size() < id) {
+        onGrowth.accept((Long.BYTES + 1L) * rows.rows());
+        placed.add(Vector.ofNulls(schema.columns().get(placed.size()).type(), rows.rows()));
+      }
+      placed.add(rows.column(column));
     }
-    requireRequired(schema, rows);
-    return rows;
+    RowBatch byId = RowBatch.of(rows.rows(), placed);
+    requireRequired(schema, byId);
+    return byId;
+  }
+
+  /** A client may have fitted its rows to the table before columns were renamed or dropped. */
+  private static int[] idsOf(List<Heading> names, TableSchema schema) {
+    int[] ids = Arrays.copyOf(schema.liveIds(), names.size());
+    if (IntStream.range(0, ids.length)
+        .allMatch(at ->
+            schema.columns().get(ids[at]).name().equals(names.get(at).name())
+                && (at == 0 || ids[at] > 0))) {
+      return ids;
+    }
+    for (int at = 0, id = 0; at < ids.length; at++, id++) {
+      String name = names.get(at).name();
+      while (schema.isDropped(id) && !schema.columns().get(id).hasHad(name)) {
+        id++;
+      }
+      if (id >= schema.columns().size() || !schema.columns().get(id).hasHad(name)) {
+        throw differs(at, name);
+      }
+      ids[at] = id;
+    }
+    return ids;
   }
 
   /** The rows of a batch that is known to be well formed. */
@@ -143,16 +176,16 @@ public final class ColumnBatch {
             + ", with strings in UTF-8");
   }
 
-  private static void requireColumn(
-      TableSchema schema, int index, Heading heading, ColumnType type) {
-    String name = heading.name();
-    if (schema.indexOf(name) != index
-        || schema.columns().get(index).type() != type
-        || scaleOf(schema.columns().get(index)) != heading.scale()) {
-      throw VarveException.badInput(
-          "Column %d of the batch, %s, differs from the table's in its name or type"
-              .formatted(index, BadValue.quote(name)));
+  private static void requireType(Column column, int index, Heading heading, ColumnType type) {
+    if (column.type() != type || scaleOf(column) != heading.scale()) {
+      throw differs(index, heading.name());
     }
+  }
+
+  private static VarveException differs(int index, String name) {
+    return VarveException.badInput(
+        "Column %d of the batch, %s, differs from the table's in its name or type"
+            .formatted(index, BadValue.quote(name)));
   }
 
   private static void requireValues(

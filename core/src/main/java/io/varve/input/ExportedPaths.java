@@ -55,7 +55,7 @@ public final class ExportedPaths {
     for (Column column : table.columns()) {
       String path = column.input() == null ? null : column.input().path();
       if (path != null) {
-        digest += (int) Digests.of(column.name(), path);
+        digest += (int) Digests.of(column.field(), path);
       }
       endings.add(digest == 0 ? "" : " " + HexFormat.of().toHexDigits(digest));
     }

@@ -167,6 +167,7 @@ public final class FileSurvey {
     List<Findings> full = files.values().stream().filter(file -> !file.filled().isEmpty()).toList();
     Map<Column, String> gaps = new LinkedHashMap<>();
     IntStream.range(1, full.isEmpty() ? 0 : schema.columns().size())
+        .filter(index -> !schema.isDropped(index))
         .forEach(index -> {
           Column column = schema.columns().get(index);
           Optional<Findings> lacking =

@@ -15,7 +15,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ final class HeaderColumns {
     nearNames = new NearNames(layout);
     cells = SourceField.namesOf(fields);
     named = matchNames(column -> layout.holdsStoredRows() || !layout.isDerived(column));
+    matchFields();
     matchTheTimeOfAQuery();
     matchStarts();
     settleRivals();
@@ -80,12 +83,35 @@ final class HeaderColumns {
   }
 
   private int[] matchNames(IntPredicate wanted) {
-    List<Integer> columns =
-        IntStream.range(0, layout.names().size()).filter(wanted).boxed().toList();
-    return IntStream.of(
-            ColumnNames.match(cells, columns.stream().map(layout.names()::get).toList()))
+    return match(wanted, layout.names()::get);
+  }
+
+  private int[] match(IntPredicate wanted, Function<Integer, String> names) {
+    List<Integer> columns = IntStream.of(layout.input().liveIds()).filter(wanted).boxed().toList();
+    return IntStream.of(ColumnNames.match(cells, columns.stream().map(names).toList()))
         .map(match -> match == UNKNOWN ? UNKNOWN : columns.get(match))
         .toArray();
+  }
+
+  /** In events, a renamed column's name counts only if its field is not there. */
+  private void matchFields() {
+    if (layout.holdsStoredRows() || !layout.input().readsOtherFields()) {
+      return;
+    }
+    layout.requireNoRivalAmong(cells);
+    int[] byField =
+        match(
+            column -> !layout.isDerived(column),
+            id -> {
+              Column column = layout.input().columns().get(id);
+              return column.field().equals(column.name()) ? layout.names().get(id) : column.field();
+            });
+    Set<Integer> filled = IntStream.of(byField).boxed().collect(Collectors.toSet());
+    for (int field = 0; field < named.length; field++) {
+      if (byField[field] != UNKNOWN || filled.contains(named[field])) {
+        named[field] = byField[field];
+      }
+    }
   }
 
   /** A query's result has the names of SQL, where the time field's name may be another column's. */
@@ -324,7 +350,7 @@ final class HeaderColumns {
     }
   }
 
-  /** A header names a stored row's columns, whose names never change. */
+  /** A header names a stored row's columns. */
   private void requireHarmless(Miss miss, IntPredicate lacking) {
     for (int column : miss.meant().columns) {
       if (miss.likeness() != Likeness.NO_COLUMN && lacking.test(column)) {

@@ -2,6 +2,7 @@ package io.varve.input;
 
 import io.varve.base.VarveException;
 import io.varve.input.Provenance.Verdict;
+import io.varve.schema.Column;
 import io.varve.schema.FieldPaths;
 import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
@@ -42,7 +43,15 @@ record InputLayout(
     /** {@code firstMark} is the export mark of the first row. */
     InputLayout layOut(@Nullable String firstMark) {
       try {
-        return of(this, provenance.decide(firstMark != null ? firstMark : mark, mayComeBack));
+        String told = firstMark != null ? firstMark : mark;
+        Verdict verdict = provenance.decide(told, mayComeBack);
+        if (verdict == Verdict.STORED
+            && provenance.said() == null
+            && told != null
+            && Provenance.namesATable(told)) {
+          ExportedNames.requireSame(told, table);
+        }
+        return of(this, verdict);
       } catch (BadValue bad) {
         throw VarveException.badInput(bad.getMessage());
       }
@@ -76,6 +85,7 @@ record InputLayout(
   /** For NDJSON whose first row has these keys, and this export mark. */
   InputLayout forNdjson(List<String> keys, @Nullable String mark) {
     if (verdict != Verdict.STORED) {
+      requireNoRivalAmong(keys);
       boolean mayBeQueried =
           verdict == Verdict.UNKNOWN
               && keys.stream()
@@ -90,6 +100,27 @@ record InputLayout(
     }
     return new InputLayout(
         table, input, names, provenance, verdict, fileMark, forKeys(keys).paths, mark == null);
+  }
+
+  /**
+   * Refuses a key that is one column's name and another's field, in rows that may be a query's
+   * result as well as events.
+   */
+  void requireNoRivalAmong(List<String> keys) {
+    boolean mayBeQueried =
+        verdict == Verdict.UNKNOWN
+            || (verdict == Verdict.PRESUMED_EVENTS
+                && keys.contains(Column.TIME.name())
+                && !keys.contains(names.getFirst()));
+    for (Column column : mayBeQueried ? input.columns() : List.<Column>of()) {
+      String field = column.field();
+      if (!field.equals(column.name()) && keys.contains(field) && table.indexOf(field) >= 0) {
+        throw VarveException.badInput(
+            Provenance.askingWhich(
+                "%s is the name of one column and the field of another, %s"
+                    .formatted(BadValue.quote(field), BadValue.quote(column.name()))));
+      }
+    }
   }
 
   /**
@@ -129,8 +160,16 @@ record InputLayout(
             this::isStored,
             column ->
                 FieldPaths.at(column, Transform.DERIVED_KEY, input.columns().get(column).name()));
+    Stream<FieldPaths> onceNamed =
+        places(
+            this::isStored, column -> FieldPaths.at(column, input.columns().get(column).field()));
     return readingFrom(
-        Stream.of(first, second, onceDerived, byPath(column -> !isStored(column)))
+        Stream.of(
+                first,
+                second,
+                onceDerived,
+                input.readsOtherFields() ? onceNamed.skip(1) : Stream.<FieldPaths>empty(),
+                byPath(column -> !isStored(column)))
             .flatMap(places -> places));
   }
 
@@ -147,7 +186,8 @@ record InputLayout(
   }
 
   private Stream<FieldPaths> byPath(IntPredicate wanted) {
-    return places(wanted, column -> FieldPaths.of(input, column));
+    TableSchema read = holdsStoredRows() ? input.withoutFields() : input;
+    return places(wanted, column -> FieldPaths.of(read, column));
   }
 
   private Stream<FieldPaths> byName() {
@@ -155,7 +195,7 @@ record InputLayout(
   }
 
   private Stream<FieldPaths> places(IntPredicate wanted, IntFunction<FieldPaths> place) {
-    return IntStream.range(0, names.size()).filter(wanted).mapToObj(place);
+    return IntStream.of(input.liveIds()).filter(wanted).mapToObj(place);
   }
 
   boolean holdsStoredRows() {
@@ -182,6 +222,7 @@ record InputLayout(
 
   /** Whether a column is null unless the input has a field for it. */
   boolean needsField(int column) {
-    return holdsStoredRows() ? isStored(column) : !isMark(column) && !isDerived(column);
+    return !table.isDropped(column)
+        && (holdsStoredRows() ? isStored(column) : !isMark(column) && !isDerived(column));
   }
 }

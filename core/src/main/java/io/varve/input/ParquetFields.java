@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +73,8 @@ final class ParquetFields {
    * also lack stored columns. Another program's file must have exactly those.
    */
   private boolean hasTheColumnsOf(TableSchema table) {
-    List<String> stored = table.columns().stream().map(Column::name).toList();
-    if (Stream.of(stored, table.fieldNames())
+    List<String> stored = table.liveColumns().stream().map(Column::name).toList();
+    if (Stream.of(stored, IntStream.of(table.liveIds()).mapToObj(table.fieldNames()::get).toList())
         .noneMatch(all -> all.containsAll(names) && (isByVarve() || names.containsAll(all)))) {
       return false;
     }

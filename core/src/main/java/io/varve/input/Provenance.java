@@ -46,7 +46,9 @@ public record Provenance(String table, @Nullable RowKind said, @Nullable Runnabl
 
   /** The mark of a table's exports. */
   public static String markOf(String table, TableSchema schema) {
-    return (schema.transform() == null ? OF_TABLE : OF_TRANSFORMED) + table;
+    return (schema.transform() == null ? OF_TABLE : OF_TRANSFORMED)
+        + table
+        + ExportedNames.endingOf(schema);
   }
 
   /** The mark of a query's export. That of several tables is blank, and says nothing. */
@@ -83,7 +85,7 @@ public record Provenance(String table, @Nullable RowKind said, @Nullable Runnabl
       return false;
     }
     if (namesATable(mark)) {
-      String bare = ExportedPaths.removeFrom(mark);
+      String bare = ExportedNames.removeFrom(ExportedPaths.removeFrom(mark));
       return bare.length() == bare.indexOf(':') + 1 + table.length() && bare.endsWith(table);
     }
     return switch (mark.strip().toLowerCase(Locale.ROOT)) {

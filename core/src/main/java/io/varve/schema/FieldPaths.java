@@ -2,6 +2,7 @@ package io.varve.schema;
 
 import io.varve.base.VarveException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +40,9 @@ public final class FieldPaths {
   /** The record as a whole. Throws {@code BAD_INPUT} for a bad path, or two that clash. */
   public static FieldPaths of(TableSchema schema) {
     FieldPaths root = new FieldPaths("$");
-    for (int column = 0; column < schema.columns().size(); column++) {
+    for (int column : schema.liveIds()) {
       String path = InputField.of(schema, column).path();
-      String name = column == 0 ? schema.time().field() : schema.columns().get(column).name();
+      String name = column == 0 ? schema.time().field() : schema.columns().get(column).field();
       FieldPaths leaf = path == null ? root.addMember(name) : root.add(path);
       if (path != null && leaf.column != NO_COLUMN) {
         throw leaf.clash();
@@ -60,7 +61,7 @@ public final class FieldPaths {
             ? schema.time().path()
             : Objects.requireNonNullElse(own.input(), InputField.PLAIN).path();
     if (path == null) {
-      return at(column, column == 0 ? schema.time().field() : own.name());
+      return at(column, column == 0 ? schema.time().field() : own.field());
     }
     FieldPaths root = new FieldPaths("$");
     root.add(path).column = column;
@@ -104,9 +105,22 @@ public final class FieldPaths {
 
   /** Refuses paths that could not all be written in one record. */
   public static void check(TableSchema schema) {
-    if (IntStream.range(0, schema.columns().size())
-            .anyMatch(column -> InputField.of(schema, column).path() != null)
-        && of(schema).checkedLeaves() != schema.columns().size()) {
+    Map<String, String> readers = new HashMap<>();
+    for (Column column : schema.liveColumns()) {
+      String other = readers.put(column.field(), column.name());
+      if (other != null && !other.equals(column.name())) {
+        throw VarveException.badInput(
+            "Columns %s and %s would both read the field %s: give one of them another 'field'"
+                .formatted(other, column.name(), column.field()));
+      }
+    }
+    if (schema.readsOtherFields()) {
+      check(schema.withoutFields());
+    }
+    if ((schema.readsOtherFields()
+            || IntStream.range(0, schema.columns().size())
+                .anyMatch(column -> InputField.of(schema, column).path() != null))
+        && of(schema).checkedLeaves() != schema.liveIds().length) {
       throw VarveException.badInput("Two columns are read from one place: give each its own path");
     }
   }

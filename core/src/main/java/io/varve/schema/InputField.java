@@ -1,5 +1,7 @@
 package io.varve.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -8,15 +10,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path where the value is in a nested record, as {@link FieldPaths} reads it
  * @param required whether a row without a value is a bad row
+ * @param field what events call the column where they go by names, if that is not its own
  */
-public record InputField(@Nullable String path, boolean required) {
+public record InputField(
+    @Nullable String path,
+    boolean required,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String field) {
   public static final InputField PLAIN = new InputField(null, false);
+
+  public InputField(@Nullable String path, boolean required) {
+    this(path, required, null);
+  }
 
   public static InputField of(TableSchema schema, int column) {
     if (column == 0) {
       return new InputField(schema.time().path(), true);
     }
     InputField given = Objects.requireNonNullElse(schema.columns().get(column).input(), PLAIN);
-    return schema.isInIdentity(column) ? new InputField(given.path(), true) : given;
+    return schema.isInIdentity(column) ? new InputField(given.path(), true, given.field()) : given;
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -86,6 +87,21 @@ public record Projection(
     order.add(0);
     sketches.forEach(each -> order.add(sampleOf(table.indexOf(each))));
     return order.stream().distinct().toList();
+  }
+
+  public boolean reads(String column) {
+    return dimensions.contains(column) || measures.contains(column) || sketches.contains(column);
+  }
+
+  /** The same, with other names for its columns. */
+  public Projection renamed(UnaryOperator<String> names) {
+    UnaryOperator<List<String>> all = list -> list.stream().map(names).toList();
+    return new Projection(
+        granularity,
+        all.apply(dimensions),
+        all.apply(measures),
+        all.apply(clusterBy),
+        all.apply(sketches));
   }
 
   /** Whether it answers every query that another does. */

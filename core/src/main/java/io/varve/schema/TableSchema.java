@@ -6,14 +6,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table's definition.
  *
- * <p>Column 0 is {@link Column#TIME}. Columns are only ever appended, so an index names the same
- * column for the table's whole life, and rows with fewer columns hold null in the rest.
+ * <p>A column's index is its id, by which segments, rollups, plans and caches know it. Column 0 is
+ * {@link Column#TIME}. New columns are appended, and one that is {@link Column#dropped} leaves a
+ * gap, so no id is ever reused. Rows with fewer columns hold null in the rest.
+ *
+ * <p>Only this record names columns. {@link #withColumns} keeps those names in step.
  *
  * @param undoFor how long a replace, a retention step or a drop can be undone
  * @param unique the columns that, with the time and the key, tell one event from another, or none
@@ -105,6 +110,120 @@ public record TableSchema(
         other);
   }
 
+  /** The same with other forms of its columns. What named one now names its other form. */
+  public TableSchema withColumns(List<Column> others) {
+    UnaryOperator<String> names = namesIn(others);
+    return new TableSchema(
+        time,
+        List.copyOf(others),
+        segmentGranularity,
+        clusterBy.stream().map(names).toList(),
+        projections.stream().map(each -> each.renamed(names)).toList(),
+        retention,
+        undoFor,
+        unique.stream().map(names).toList(),
+        transform == null
+            ? null
+            : transform.renamed(
+                names, name -> indexOf(name) >= 0 && others.get(indexOf(name)).dropped()));
+  }
+
+  /** From a column's name here to that of its id among others. */
+  public UnaryOperator<String> namesIn(List<Column> others) {
+    return name -> indexOf(name) < 0 ? name : others.get(indexOf(name)).name();
+  }
+
+  /** The ids of the columns that are not dropped. */
+  public int[] liveIds() {
+    return IntStream.range(0, columns.size()).filter(id -> !columns.get(id).dropped()).toArray();
+  }
+
+  /** The columns that users see. An index among these is no id. */
+  public List<Column> liveColumns() {
+    return Column.withoutGaps(columns);
+  }
+
+  /** An id beyond the columns is that of a later one. */
+  public boolean isDropped(int id) {
+    return id < columns.size() && columns.get(id).dropped();
+  }
+
+  public int[] droppedIds() {
+    return IntStream.range(0, columns.size()).filter(this::isDropped).toArray();
+  }
+
+  /** The generation that a name would have if the column of an id took it now. */
+  public int generationFor(String name, int id) {
+    int generation = 0;
+    for (int holder = 0; holder < columns.size(); holder++) {
+      for (ColumnPast.Name held : columns.get(holder).history().former()) {
+        if (held.text().equals(name)) {
+          generation = Math.max(generation, held.generation() + (holder == id ? 0 : 1));
+        }
+      }
+    }
+    return generation;
+  }
+
+  /**
+   * With the names that its columns had at a commit, for a statement that was written then. One
+   * that has taken another's name since is {@link ColumnPast.Name#numbered}. The SQL of the
+   * transform is not restated.
+   */
+  public TableSchema namedAsAt(long commit) {
+    List<ColumnPast.Name> givenUpSince =
+        columns.stream()
+            .flatMap(column -> column.history().former().stream())
+            .filter(name -> name.until() > commit)
+            .toList();
+    return givenUpSince.isEmpty()
+        ? this
+        : withColumns(columns.stream().map(each -> asAt(commit, each, givenUpSince)).toList());
+  }
+
+  private static Column asAt(long commit, Column column, List<ColumnPast.Name> givenUpSince) {
+    if (column.dropped()) {
+      return column;
+    }
+    List<ColumnPast.Name> all = column.names();
+    List<ColumnPast.Name> former = all.stream().filter(name -> name.until() <= commit).toList();
+    ColumnPast.Name then = all.get(former.size());
+    boolean taken =
+        givenUpSince.stream()
+            .anyMatch(other ->
+                other.text().equals(then.text()) && other.generation() < then.generation());
+    return column.named(
+        taken ? then.numbered() : then.text(),
+        new ColumnPast(former, taken ? 0 : then.generation(), false));
+  }
+
+  /** With each column under a name that it keeps for life, and that no other ever has. */
+  public TableSchema namedForLife() {
+    return columns.stream().allMatch(column -> column.past() == null)
+        ? this
+        : withColumns(
+            columns.stream()
+                .map(each -> each.named(each.names().getFirst().unique(), ColumnPast.NONE))
+                .toList());
+  }
+
+  /** Whether events call some column by another name than its own. */
+  public boolean readsOtherFields() {
+    return columns.stream().anyMatch(column -> !column.field().equals(column.name()));
+  }
+
+  /** For rows that come from the table, and so have its columns' own names. */
+  public TableSchema withoutFields() {
+    return withColumns(
+        columns.stream()
+            .map(column ->
+                column.input() == null
+                    ? column
+                    : column.readFrom(
+                        new InputField(column.input().path(), column.input().required())))
+            .toList());
+  }
+
   public boolean hasFilter() {
     return transform != null && transform.where() != null;
   }
@@ -190,8 +309,12 @@ public record TableSchema(
       InputField now = InputField.of(this, column);
       int index = earlier.indexOf(columns.get(column).name());
       InputField before =
-          index < 0 ? new InputField(now.path(), false) : InputField.of(earlier, index);
-      if (!Objects.equals(before.path(), now.path()) || (now.required() && !before.required())) {
+          index < 0
+              ? new InputField(now.path(), false, now.field())
+              : InputField.of(earlier, index);
+      if (!Objects.equals(before.path(), now.path())
+          || !Objects.equals(before.field(), now.field())
+          || (now.required() && !before.required())) {
         return false;
       }
     }

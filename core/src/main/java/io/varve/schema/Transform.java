@@ -2,6 +2,8 @@ package io.varve.schema;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,7 @@ public record Transform(List<Column> unstored, List<Derived> derived, @Nullable 
 
   /** A plain table with the columns of an export: the stored ones, and then the mark. */
   public static TableSchema asExported(TableSchema table) {
-    return widened(table, false);
+    return widened(table.withoutFields(), false);
   }
 
   /**
@@ -52,6 +54,24 @@ public record Transform(List<Column> unstored, List<Derived> derived, @Nullable 
    */
   public static TableSchema asInput(TableSchema table) {
     return table.transform() == null ? table : widened(table, true);
+  }
+
+  /** For a table whose columns have other names or are dropped. Its SQL stays as it is. */
+  @Nullable Transform renamed(UnaryOperator<String> names, Predicate<String> dropped) {
+    return of(
+        unstored,
+        derived.stream()
+            .filter(each -> !dropped.test(each.column))
+            .map(each -> new Derived(names.apply(each.column), each.sql))
+            .toList(),
+        where);
+  }
+
+  public Transform withSql(UnaryOperator<String> restated) {
+    return new Transform(
+        unstored,
+        derived.stream().map(each -> new Derived(each.column, restated.apply(each.sql))).toList(),
+        where == null ? null : restated.apply(where));
   }
 
   private static String pathOf(Column column) {

@@ -65,8 +65,12 @@ public record SegmentSummary(
     this(rows, minTime, maxTime, keyColumn, slots, layout, ColumnTotals.pack(rows, nonNulls, sums));
   }
 
-  /** A fingerprint of the schema's {@code clusterBy} and projections, the same in every process. */
-  public static int layoutOf(TableSchema schema) {
+  /**
+   * A fingerprint of the schema's {@code clusterBy} and projections, the same in every process and
+   * after a rename.
+   */
+  public static int layoutOf(TableSchema table) {
+    TableSchema schema = table.namedForLife();
     int layout = schema.clusterBy().hashCode();
     for (Projection each : schema.projections()) {
       layout =

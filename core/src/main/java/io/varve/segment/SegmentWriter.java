@@ -138,7 +138,7 @@ public final class SegmentWriter {
     SegmentWriter writer;
     SegmentSummary summary;
     try (HeapBudget sorting = budget.scope()) {
-      SortedRows rows = new SortedRows(schema, blocks, sorting);
+      SortedRows rows = new SortedRows(schema, withoutDroppedValues(schema, blocks), sorting);
       writer = new SegmentWriter(schema, rows.rows(), budget);
       summary = writer.writeRaw(rows);
       rows = null; // The interpreter would hold on to it.
@@ -151,6 +151,14 @@ public final class SegmentWriter {
     int tail = writer.writeRollups(rollups && summary.rows() >= RollupChooser.MIN_ROWS);
     byte[] bytes = writer.finish();
     return new EncodedSegment(bytes, summary.withRanges(summary.cells(), bytes.length - tail));
+  }
+
+  private static List<? extends Block> withoutDroppedValues(
+      TableSchema schema, List<? extends Block> blocks) {
+    int[] dropped = schema.droppedIds();
+    return dropped.length == 0
+        ? blocks
+        : blocks.stream().map(each -> BlockView.of(each, schema.types()).emptied(dropped)).toList();
   }
 
   private SegmentSummary writeRaw(SortedRows rows) {

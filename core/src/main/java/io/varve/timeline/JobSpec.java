@@ -64,6 +64,11 @@ public record JobSpec(
     /** Commits a unique table's replace from outside. */
     COMMIT;
 
+    /** Whether SQL says what it does. */
+    public boolean hasStatement() {
+      return edits() || this == REPLACE || this == EXPORT;
+    }
+
     /** Whether the segments that it does not change stay. */
     public boolean edits() {
       return this == DELETE || this == UPDATE;

@@ -1,6 +1,7 @@
 package io.varve.timeline;
 
 import io.varve.base.Interval;
+import io.varve.schema.Projection;
 import io.varve.segment.rollup.RollupShape;
 import io.varve.timeline.index.PackedCodec;
 import io.varve.timeline.index.PackedList;
@@ -78,6 +79,13 @@ public record StoredRollup(
 
   public long coveredRows() {
     return totals.getFirst();
+  }
+
+  /** Whether its files have something of a column's values. */
+  public boolean reads(int column) {
+    return layers.stream()
+        .flatMap(each -> Stream.concat(each.shape.groupedBy.stream(), each.shape.measures.stream()))
+        .anyMatch(each -> Projection.sourceOf(each) == column);
   }
 
   public Stream<StoredSegment> files() {

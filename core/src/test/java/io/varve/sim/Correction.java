@@ -26,6 +26,11 @@ record Correction(Interval interval, long raise, int every, JobSpec.Kind kind, J
     return new Correction(interval, 0, 0);
   }
 
+  /** It names fewer columns than a REPLACE must. */
+  Correction asUpdate() {
+    return new Correction(interval, raise, Math.max(1, every), JobSpec.Kind.UPDATE, mode);
+  }
+
   long applyTo(int id, long revision) {
     boolean chosen = every > 0 && id % every == 0;
     if (mode == JobSpec.Mode.DRY_RUN) {

@@ -79,7 +79,11 @@ final class LakeUser {
             0,
             true,
             null,
-            new BackfillGuards.Allowed(true, Set.of("k", "tag")),
+            new BackfillGuards.Allowed(
+                true,
+                ColumnUser.isIn(cluster.world)
+                    ? Set.of("k", "tag", "k_", "tag_")
+                    : Set.of("k", "tag")),
             false);
     return spec(
         interval.equals(Interval.NONE) ? JobSpec.Kind.LOAD : JobSpec.Kind.BACKFILL,

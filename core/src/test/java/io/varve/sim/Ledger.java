@@ -65,6 +65,9 @@ final class Ledger {
             time,
             world.between(repeats == null ? Row.NO_KEY : Row.NO_KEY + 1, Table.KEYS),
             world.now());
+    if (ColumnUser.isIn(world)) {
+      row.furtherFields = ColumnUser.fieldsOf(row.id);
+    }
     rows.add(row);
     return row;
   }

@@ -236,8 +236,11 @@ final class LogChecks {
           audit.fail(Promise.NEEDED_FILES_ARE_KEPT, "names the missing " + file.key());
           return;
         }
-        audit.add(
-            contents.computeIfAbsent(file, _ -> read(object, file)), Table.ID, Table.REVISION);
+        RowBatch rows = contents.computeIfAbsent(file, _ -> read(object, file));
+        audit.add(rows, Table.ID, Table.REVISION);
+        if (ColumnUser.isIn(world)) {
+          ColumnUser.check(world, table.schema(), rows, file.key() + " at commit " + commit);
+        }
       }
     }
     audit.requireCommitted(_ -> true, false);

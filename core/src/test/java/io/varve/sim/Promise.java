@@ -42,6 +42,8 @@ enum Promise {
    * The entries through the cut of a rollup or a build hold the rows that they did when it began.
    */
   ROLLUPS_COVER_THE_SAME_ROWS,
+  /** Whatever becomes of names, in files and in answers. A dropped column's reach no other. */
+  A_COLUMN_HAS_ONLY_ITS_OWN_VALUES,
   /** No file is deleted while the timeline, a replace or a recent snapshot names it. */
   NEEDED_FILES_ARE_KEPT,
   /** No task throws, and no error is classed as a bug. */

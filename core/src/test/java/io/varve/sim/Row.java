@@ -37,6 +37,9 @@ final class Row {
   final long producedAt;
   long committedAt = NEVER;
 
+  /** JSON for a {@link ColumnUser}. */
+  String furtherFields = "";
+
   /** The earliest commit at which an answer has had it live. */
   long firstShownAt = NEVER;
 
@@ -109,6 +112,7 @@ final class Row {
         + revision
         + ",\"src\":"
         + source
+        + furtherFields
         + (key == NO_KEY ? "}" : ",\"k\":" + key + ",\"tag\":\"t" + key % 5 + "\"}");
   }
 

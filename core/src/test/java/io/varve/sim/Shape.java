@@ -40,12 +40,18 @@ record Shape(
         world.between(1, 2),
         partitions,
         world.between(1, partitions),
-        Repeats.areIn(world)
-            ? Table.unique(world)
-            : Table.schemaFor(world, world.oneOf(Table.SORT_ORDERS), world.chance(0.5), false),
+        schemaOf(world),
         mayBeCramped && world.chance(0.25),
         world.chance(0.125),
         Math.floorMod(world.seed, 4));
+  }
+
+  private static TableSchema schemaOf(World world) {
+    TableSchema schema =
+        Repeats.areIn(world)
+            ? Table.unique(world)
+            : Table.schemaFor(world, world.oneOf(Table.SORT_ORDERS), world.chance(0.5), false);
+    return ColumnUser.isIn(world) ? ColumnUser.withFirstColumns(schema) : schema;
   }
 
   @Nullable String zoneOf(String node) {

@@ -41,6 +41,9 @@ final class Simulation {
   /** And with this, their arrivals learn where the topic ends. */
   static final long NOTING_ENDS = 1L << 38;
 
+  /** With this added to any seed, columns are renamed, dropped, widened and added. */
+  static final long ALTERING = 1L << 37;
+
   private static final int GRACE_TICKS = 31;
 
   private final World world;

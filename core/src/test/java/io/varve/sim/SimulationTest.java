@@ -141,6 +141,23 @@ final class SimulationTest {
             "resets beside unsealed rows");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, Simulation.FIRST_LAKE_SEED, Simulation.FIRST_UNIQUE_SEED})
+  void everyPromiseHoldsWhileColumnsChange(long kind) {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    Seeds.Report report = Seeds.run(kind + Simulation.ALTERING, 50);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally())
+        .containsKeys(
+            "changes of columns: Rename",
+            "changes of columns: Swap",
+            "changes of columns: Drop",
+            "changes of columns: Widen",
+            "columns added",
+            "answers beside a dropped column");
+  }
+
   @Test
   void everyPromiseHoldsWhileSealsFindFilesMissing() {
     assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");

@@ -39,7 +39,9 @@ final class Users {
     repeat(120, this::query);
     repeat(100, this::queryNewRollups);
     repeat(world.oneOf(List.of(700, 2_000)), this::replace);
-    if (world.chance(0.25)) {
+    if (ColumnUser.isIn(world)) {
+      repeat(300, new ColumnUser(cluster)::act);
+    } else if (world.chance(0.25)) {
       repeat(2_000, this::alterTable);
     }
     if (world.chance(Repeats.areIn(world) ? 0.8 : 0.4)) {
@@ -189,7 +191,7 @@ final class Users {
             interval, 1L << (corrections++ % 40), world.oneOf(List.of(0, 0, 0, 0, 7, 11, 13, 1)));
     switch (world.between(0, 3)) {
       case 0 -> cluster.submitJob(Correction.compaction(interval));
-      case 1 -> cluster.submitJob(correction);
+      case 1 -> cluster.submitJob(ColumnUser.isIn(world) ? correction.asUpdate() : correction);
       default -> {
         backfills.add(new Backfill(cluster, correction, world.between(1, 3)));
         backfills.getLast().start(world.oneOf(List.of(Backfill.Input.values())));

@@ -45,6 +45,9 @@ final class LeftOut {
       if (transform.unstored().contains(known) && !column.has("stored")) {
         lost.add("'stored' of " + name);
       }
+      if (input.field() != null && !column.has("field")) {
+        lost.add("the 'field' %s of %s".formatted(input.field(), name));
+      }
       if (input.path() != null && !column.has("path")) {
         lost.add("the 'path' %s of %s".formatted(input.path(), name));
       }
@@ -53,7 +56,7 @@ final class LeftOut {
       }
     }
     // Keeping rows for longer loses none, so a PUT may be meant for that unless it adds columns.
-    boolean addsColumns = given.columns().size() > current.columns().size();
+    boolean addsColumns = given.columns().size() > current.liveColumns().size();
     TableDefinition shown = TableDefinition.of(current);
     if (shown.retention() != null && !body.has("retention") && addsColumns) {
       lost.add("the 'retention' " + shown.retention());

@@ -43,23 +43,28 @@ public record TableDefinition(
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Time(@Nullable String field, @Nullable String format, @Nullable String path) {}
 
+  /** A {@code generation} is only shown, and ignored in a PUT. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Field(
       @Nullable String name,
       @Nullable String type,
+      @Nullable String field,
       @Nullable String path,
       @Nullable Boolean required,
       @Nullable String expr,
-      @Nullable Boolean stored) {
+      @Nullable Boolean stored,
+      @Nullable Integer generation) {
     static Field of(Column column, Transform transform) {
       InputField input = requireNonNullElse(column.input(), InputField.PLAIN);
       return new Field(
           column.name(),
           column.spelledType(),
+          input.field(),
           input.path(),
           input.required() ? true : null,
           transform.sqlOf(column.name()),
-          transform.unstored().contains(column) ? false : null);
+          transform.unstored().contains(column) ? false : null,
+          column.history().generation() == 0 ? null : column.history().generation());
     }
   }
 
@@ -75,7 +80,7 @@ public record TableDefinition(
     Transform transform = requireNonNullElse(schema.transform(), Transform.NONE);
     return new TableDefinition(
         new Time(schema.time().field(), label(schema.time().format()), schema.time().path()),
-        Stream.concat(schema.columns().stream().skip(1), transform.unstored().stream())
+        Stream.concat(schema.liveColumns().stream().skip(1), transform.unstored().stream())
             .map(column -> Field.of(column, transform))
             .toList(),
         transform.where(),
@@ -160,43 +165,54 @@ public record TableDefinition(
     int index = 0;
     for (Field field : required(columns, "columns")) {
       String where = "columns[" + index++ + "]";
-      String name = name(required(field, where).name(), where + ".name");
-      if (name.equalsIgnoreCase(Column.TIME.name())) {
-        throw badInput("The column __time comes from 'time.field'; leave it out of 'columns'");
+      String name = columnName(required(field, where).name(), where + ".name");
+      Column column = typed(name, field.type(), where + ".type");
+      String key = field.field() == null ? name : columnName(field.field(), where + ".field");
+      if (field.expr() != null && !key.equals(name)) {
+        throw badInput("'" + where + "' can have a 'field' or an 'expr', but not both");
       }
-      String type = requireNonNullElse(field.type(), "");
-      Decimal decimal = Decimal.parse(type);
-      if (decimal == null && type.toLowerCase(Locale.ROOT).startsWith("decimal")) {
-        throw badInput("'" + where + ".type' needs a precision and a scale, as in decimal(18,2)");
-      }
-      Nested nested = Nested.parse(type);
-      Column column =
-          nested != null
-              ? Column.of(name, nested)
-              : decimal != null
-                  ? new Column(name, ColumnType.LONG, decimal)
-                  : new Column(
-                      name,
-                      choice(
-                          ColumnType.values(),
-                          field.type(),
-                          where + ".type",
-                          "decimal(p,s)",
-                          "json",
-                          "string[]",
-                          "long[]"));
       if (field.expr() != null && field.path() != null) {
         throw badInput("'" + where + "' can have a 'path' or an 'expr', but not both");
       }
       if (requireNonNullElse(field.stored(), true) == stored) {
         all.add(
-            column.readFrom(new InputField(field.path(), Objects.equals(field.required(), true))));
+            column.readFrom(
+                new InputField(
+                    field.path(),
+                    Objects.equals(field.required(), true),
+                    key.equals(name) ? null : key)));
       }
     }
     if (!stored && all.size() > MAX_UNSTORED) {
       throw badInput("A table has at most " + MAX_UNSTORED + " columns that are not stored");
     }
     return List.copyOf(all);
+  }
+
+  static String columnName(@Nullable String given, String where) {
+    String name = name(given, where);
+    if (name.equalsIgnoreCase(Column.TIME.name())) {
+      throw badInput("The column __time comes from 'time.field'; leave it out of 'columns'");
+    }
+    return name;
+  }
+
+  static Column typed(String name, @Nullable String given, String where) {
+    String type = requireNonNullElse(given, "");
+    Decimal decimal = Decimal.parse(type);
+    if (decimal != null) {
+      return new Column(name, ColumnType.LONG, decimal);
+    }
+    if (type.toLowerCase(Locale.ROOT).startsWith("decimal")) {
+      throw badInput("'" + where + "' needs a precision and a scale, as in decimal(18,2)");
+    }
+    Nested nested = Nested.parse(type);
+    return nested != null
+        ? Column.of(name, nested)
+        : new Column(
+            name,
+            choice(
+                ColumnType.values(), given, where, "decimal(p,s)", "json", "string[]", "long[]"));
   }
 
   private static Projection projection(@Nullable Rollup given, List<Column> all, String where) {

@@ -2,6 +2,7 @@ package io.varve.router.api;
 
 import io.varve.base.Futures;
 import io.varve.base.Tenant;
+import io.varve.base.VarveException;
 import io.varve.cluster.metadata.DefinitionChange;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
@@ -19,7 +20,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Creates, shows and drops tables. */
+/** Creates, shows, alters and drops tables. */
 record TableRoutes(CatalogLink catalog) {
   private record Changed(String table, long commit) {}
 
@@ -27,6 +28,7 @@ record TableRoutes(CatalogLink catalog) {
     routes.add("GET", "/v1/tables", Access.TENANT, this::list);
     routes.add("GET", "/v1/tables/{table}?snapshot", Access.TENANT, this::get);
     routes.add("PUT", "/v1/tables/{table}", Access.ADMIN, this::put);
+    routes.add("POST", "/v1/tables/{table}/columns", Access.ADMIN, this::alter);
     routes.addWithoutBody(
         "DELETE", "/v1/tables/{table}", Access.ADMIN, request -> drop(request.path("table")));
   }
@@ -77,18 +79,57 @@ record TableRoutes(CatalogLink catalog) {
         .thenCompose(timeline -> {
           var _ = change.apply(timeline); // A request that is refused should pause no stream.
           TableView meant = timeline.table(name);
-          return handOverIfNeeded(meant, schema)
+          return handOverUnless(meant == null || keepsRows(meant.schema(), schema), meant)
               .thenCompose(_ -> catalog.define(name, DefinitionChange.onlyOf(meant, change)));
         })
-        .thenCompose(commit ->
-            catalog
-                .waitWhile(name, commit, TableRoutes::mayReadByOldDefinition)
-                .thenApply(_ -> changed(name, commit)));
+        .thenCompose(commit -> changedForStreams(name, commit));
+  }
+
+  /** A definition from a user has no gaps. */
+  private static boolean keepsRows(TableSchema current, TableSchema given) {
+    return given.columns().size() == current.liveColumns().size() && given.keepsValuesOf(current);
+  }
+
+  private CompletableFuture<HttpResponse> alter(HttpRequest request) {
+    String name = request.path("table");
+    ColumnChanges asked = request.json(ColumnChanges.class);
+    Function<Timeline, Command> change = timeline -> asked.commandFor(timeline.requireTable(name));
+    return catalog
+        .latest()
+        .thenComposeAsync(
+            timeline -> {
+              var _ = change.apply(timeline);
+              TableView meant = timeline.requireTable(name);
+              return handOverUnless(asked.onlyRenames(), meant)
+                  .thenCompose(_ -> catalog.define(name, DefinitionChange.onlyOf(meant, change)));
+            },
+            CatalogLink.SLOW)
+        .exceptionallyCompose(failure -> recall(asked, name, VarveException.of(failure)))
+        .thenCompose(commit -> changedForStreams(name, commit));
+  }
+
+  /** A change seldom fits the table that it has made, so its repeat is refused at first. */
+  private CompletableFuture<Long> recall(ColumnChanges asked, String name, VarveException failure) {
+    if (asked.requestId() == null || failure.code().httpStatus() >= 500) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return catalog
+        .write(new Command.RecallJob(asked.contents(name)))
+        .exceptionally(unknown -> {
+          VarveException why = VarveException.of(unknown);
+          throw why.code().httpStatus() >= 500 ? why : failure;
+        });
+  }
+
+  private CompletableFuture<HttpResponse> changedForStreams(String name, long commit) {
+    return catalog
+        .waitWhile(name, commit, TableRoutes::mayReadByOldDefinition)
+        .thenApply(_ -> changed(name, commit));
   }
 
   /** Has the tasks commit what they have shown, if nobody will read it that way again. */
-  private CompletableFuture<?> handOverIfNeeded(@Nullable TableView table, TableSchema next) {
-    if (table == null || next.keepsRowsOf(table.schema())) {
+  private CompletableFuture<?> handOverUnless(boolean sameRows, @Nullable TableView table) {
+    if (table == null || sameRows) {
       return CompletableFuture.completedFuture(null);
     }
     return Futures.allOf(

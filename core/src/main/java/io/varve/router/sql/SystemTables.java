@@ -80,7 +80,8 @@ final class SystemTables {
   private static Stream<Listed> listed(Timeline timeline) {
     return Stream.concat(
         timeline.tables().stream()
-            .map(table -> new Listed(Source.Table.SCHEMA, table.name(), table.schema().columns())),
+            .map(table ->
+                new Listed(Source.Table.SCHEMA, table.name(), table.schema().liveColumns())),
         TABLES.values().stream()
             .map(table -> new Listed(table.name().schema(), table.name().name(), table.columns())));
   }

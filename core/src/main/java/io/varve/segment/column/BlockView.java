@@ -107,6 +107,16 @@ public final class BlockView implements Block {
     return new BlockView(rows, both);
   }
 
+  /** The same, with only nulls in some columns. */
+  public BlockView emptied(int[] columns) {
+    List<Source> kept = new ArrayList<>(sources);
+    for (int column : columns) {
+      Source old = kept.get(column);
+      kept.set(column, new Source(old.block(), old.block().width(), old.type(), old.pick()));
+    }
+    return new BlockView(rows, kept);
+  }
+
   /** The given columns, in the given order. */
   public BlockView project(int[] columns) {
     return new BlockView(rows, IntStream.of(columns).mapToObj(sources::get).toList());

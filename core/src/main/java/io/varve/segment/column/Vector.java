@@ -47,7 +47,7 @@ public final class Vector {
     return new Vector(type, values, null, Dictionary.EMPTY);
   }
 
-  static Vector ofNulls(ColumnType type, int rows) {
+  public static Vector ofNulls(ColumnType type, int rows) {
     boolean[] nulls = new boolean[rows];
     Arrays.fill(nulls, true);
     return new Vector(type, new long[rows], nulls, Dictionary.EMPTY);

@@ -133,7 +133,8 @@ public final class RollupChooser {
   private List<Integer> implicitMeasures() {
     List<Integer> all =
         numeric(
-            IntStream.range(1, rows.get().width()).filter(column -> column != schema.keyColumn()));
+            IntStream.range(1, rows.get().width())
+                .filter(column -> column != schema.keyColumn() && !schema.isDropped(column)));
     return all.subList(0, Math.min(all.size(), MAX_IMPLICIT_MEASURES));
   }
 

@@ -48,6 +48,10 @@ final class BucketEditor {
     return bucket.start();
   }
 
+  TableSchema schema() {
+    return table.schema();
+  }
+
   private static long requireInRange(long time) {
     if (time < -MAX_TIME || time > MAX_TIME) {
       throw Refusal.invalid("The time " + time + " is out of range");

@@ -164,6 +164,8 @@ public final class Catalog {
           tables.unlessRecreated(meant.ids(), () -> decide(meant.bare()));
       case Command.Define define -> tables.unlessOvertaken(define, () -> decide(define.change()));
       case Command.PutTable put -> tables.define(() -> tables.put(put.table(), put.schema()));
+      case Command.AlterColumns alter ->
+          tables.define(() -> new ColumnRules(state, tables, rollups).alter(alter));
       case Command.DropTable drop -> tables.drop(drop.table());
       case Command.PutStream put ->
           tables.define(() -> streams.put(put.table(), put.stream(), put.spec()));

@@ -6,8 +6,8 @@ import io.varve.schema.InputField;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -113,11 +113,12 @@ final class Definitions {
     int namesake = schema.indexOf(schema.time().field());
     return namesake > 0
         && InputField.of(schema, 0).path() == null
-        && InputField.of(schema, namesake).path() == null;
+        && InputField.of(schema, namesake).path() == null
+        && InputField.of(schema, namesake).field() == null;
   }
 
-  /** The wanted definition, with its new columns after the old ones, which keep their indexes. */
-  static TableSchema alter(TableSchema old, TableSchema wanted) {
+  /** The wanted definition, with its new columns after the old ones, which keep their ids. */
+  static TableSchema alter(TableSchema old, TableSchema wanted, Rules rules) {
     if (!old.time().field().equals(wanted.time().field())
         || old.time().format() != wanted.time().format()) {
       throw Refusal.conflict("A table's time field and format cannot change");
@@ -131,22 +132,19 @@ final class Definitions {
     if (old.hasIdentity() && !old.clusterBy().equals(wanted.clusterBy())) {
       throw Refusal.conflict("A unique table's clusterBy cannot change");
     }
-    Set<Column> columns = new LinkedHashSet<>();
+    List<Column> columns = new ArrayList<>();
     for (Column column : old.columns()) {
-      int index = wanted.indexOf(column.name());
-      // Where a column is read from may change.
-      if (index < 0
-          || !wanted
-              .columns()
-              .get(index)
-              .readFrom(InputField.PLAIN)
-              .equals(column.readFrom(InputField.PLAIN))) {
-        throw Refusal.conflict(
-            "Column " + column.name() + " cannot be removed, or change its type");
-      }
-      columns.add(wanted.columns().get(index));
+      columns.add(column.dropped() ? column : restated(column, wanted, rules));
     }
-    columns.addAll(wanted.columns());
+    for (Column column : wanted.columns()) {
+      if (old.indexOf(column.name()) < 0) {
+        columns.add(column.ofGeneration(old.generationFor(column.name(), columns.size())));
+      }
+    }
+    if (columns.size() > MAX_COLUMNS) {
+      throw Refusal.invalid(
+          "A table has at most " + MAX_COLUMNS + " columns, counting those that were dropped");
+    }
     return new TableSchema(
         wanted.time(),
         List.copyOf(columns),
@@ -157,5 +155,21 @@ final class Definitions {
         wanted.undoFor(),
         old.unique(),
         wanted.transform());
+  }
+
+  /** Only where it is read from may change. */
+  private static Column restated(Column old, TableSchema wanted, Rules rules) {
+    int index = wanted.indexOf(old.name());
+    Column now = index < 0 ? null : wanted.columns().get(index).named(old.name(), old.history());
+    if (now == null || !now.readFrom(InputField.PLAIN).equals(old.readFrom(InputField.PLAIN))) {
+      throw Refusal.conflict(
+          "Column "
+              + old.name()
+              + " cannot be removed, or change its type"
+              + (rules.since(Rules.V6)
+                  ? ", by a PUT. To rename, drop or widen it, POST to the table's /columns"
+                  : ""));
+    }
+    return now;
   }
 }

@@ -266,7 +266,7 @@ record InboxRules(State state, FileRules files) {
     Totals losers = Totals.of(inputs).minus(rows.winners());
     long lost = losers.figures().getFirst();
     if (lost <= 0 || needsSpares || !rows.spares().isEmpty()) {
-      losers.minus(rows.spares()).requireZero(rows.bucket());
+      losers.minus(rows.spares()).requireZero(buckets.schema(), rows.bucket());
     }
     return lost;
   }

@@ -95,7 +95,7 @@ final class MergeRules {
       inputs.add(input);
       bucket = bucket.without(key);
     }
-    Totals.of(inputs).minus(swap.outputs()).requireZero(swap.bucket());
+    Totals.of(inputs).minus(swap.outputs()).requireZero(state.table(table).schema(), swap.bucket());
     long first = inputs.stream().mapToLong(Entry::firstCommit).min().orElse(0);
     long last = inputs.stream().mapToLong(Entry::lastCommit).max().orElse(0);
     if (state.rules.since(Rules.V4)) {

@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
 import io.varve.schema.Projection;
+import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Rollups;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -181,6 +183,30 @@ final class RollupRules {
   void dropAll(String table) {
     Rollups all = state.table(table).rollups();
     Stream.concat(all.built().stream(), all.builds().stream()).forEach(each -> drop(table, each));
+  }
+
+  /** Keeps chosen projections on the same columns, and leaves no dropped value in a rollup. */
+  void columnsChanged(String table, TableSchema old, TableSchema now) {
+    Rollups all = state.table(table).rollups();
+    int[] gone = IntStream.of(now.droppedIds()).filter(id -> !old.isDropped(id)).toArray();
+    for (StoredRollup rollup :
+        Stream.concat(all.built().stream(), all.builds().stream()).toList()) {
+      if (IntStream.of(gone).anyMatch(id -> isBuild(rollup) || rollup.reads(id))) {
+        drop(table, rollup);
+      }
+    }
+    List<Rollups.Chosen> chosen =
+        all.chosen().stream()
+            .filter(each ->
+                IntStream.of(gone)
+                    .noneMatch(id -> each.projection().reads(old.columns().get(id).name())))
+            .map(each ->
+                new Rollups.Chosen(
+                    each.projection().renamed(old.namesIn(now.columns())),
+                    each.from(),
+                    each.askedAt()))
+            .toList();
+    change(table, rollups -> rollups.withChosen(chosen));
   }
 
   void sessionClosed(long session) {

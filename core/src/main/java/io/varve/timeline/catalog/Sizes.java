@@ -65,7 +65,10 @@ final class Sizes {
   }
 
   private static long ofColumns(List<Column> columns) {
-    return columns.stream().mapToLong(column -> of(column.name())).sum();
+    return columns.stream()
+        .flatMap(column -> column.names().stream())
+        .mapToLong(name -> of(name.text()))
+        .sum();
   }
 
   private static long ofTexts(Collection<String> texts) {

@@ -80,7 +80,9 @@ record SpareRules(State state, FileRules files) {
     if (inputs.stream().map(Entry::firstVersion).distinct().count() != 1) {
       throw Refusal.invalid("Spares merge only with those of the same version");
     }
-    Totals.of(inputs).minus(swap.outputs()).requireZero(swap.bucket());
+    Totals.of(inputs)
+        .minus(swap.outputs())
+        .requireZero(state.table(command.table()).schema(), swap.bucket());
     Entry last = Collections.max(inputs, Comparator.comparingLong(Entry::lastCommit));
     for (StoredSegment output : swap.outputs()) {
       files.refer(output.file());

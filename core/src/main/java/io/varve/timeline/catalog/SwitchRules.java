@@ -1,6 +1,7 @@
 package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
+import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Change;
 import io.varve.timeline.Entry;
@@ -236,7 +237,8 @@ final class SwitchRules {
 
   /** A compaction keeps a bucket's totals, on each side of its undo cut. */
   private void requireSameRows(ReplaceLock lock, LockBook book, long start) {
-    replaces.unaccounted(lock, book, start).requireZero(start);
+    TableSchema schema = state.table(lock.table()).schema();
+    replaces.unaccounted(lock, book, start).requireZero(schema, start);
     Bucket bucket = state.table(lock.table()).bucket(start);
     if (bucket != null && bucket.undoCut() != 0) {
       Totals.of(bucket.committedThrough(bucket.undoCut()))
@@ -245,7 +247,7 @@ final class SwitchRules {
                   .filter(entry -> entry.lastCommit() <= bucket.undoCut())
                   .map(Entry::stored)
                   .toList())
-          .requireZero(start);
+          .requireZero(schema, start);
     }
   }
 }

@@ -109,29 +109,38 @@ final class TableRules {
       state.put(new TableView(state.commit, name, wanted, List.of()));
       state.put(TableBook.empty(name));
     } else {
-      TableSchema schema = Definitions.alter(old.schema(), wanted);
+      TableSchema schema = Definitions.alter(old.schema(), wanted, state.rules);
       if (mayChangeShownRows(old.schema(), schema)) {
-        streams.replaceTasks(name);
-        // Rows that a running task can still commit must not become a debt, which marks answers.
-        boolean onlyAdds =
-            state.rules.since(Rules.V5)
-                && schema.keepsValuesOf(old.schema())
-                && old.buckets().stream().allMatch(bucket -> bucket.pending().isEmpty());
-        if (!onlyAdds || !new ShownRules(state).keepColumns(name, old.schema().columns().size())) {
-          requireNothingOwed(state.table(name));
-        }
+        endTasks(old, state.rules.since(Rules.V5) && schema.keepsValuesOf(old.schema()));
       }
-      if (!schema.equals(old.schema())) {
-        state.put(state.table(name).withSchema(schema));
-      }
-      if (schema.keyColumn() != old.schema().keyColumn()) {
-        rollups.dropAll(name);
-      }
-      if (state.rules.since(Rules.V3) && !readAlike(old.schema(), schema)) {
-        streams.readingChanged(name);
-      }
+      redefine(old, schema);
     }
     return state.done();
+  }
+
+  /** For a definition under which a record may give another row. */
+  void endTasks(TableView old, boolean keepsValues) {
+    String name = old.name();
+    streams.replaceTasks(name);
+    // Rows that a running task can still commit must not become a debt, which marks answers.
+    boolean onlyAdds =
+        keepsValues && old.buckets().stream().allMatch(bucket -> bucket.pending().isEmpty());
+    if (!onlyAdds || !new ShownRules(state).keepColumns(name, old.schema().columns().size())) {
+      requireNothingOwed(state.table(name));
+    }
+  }
+
+  void redefine(TableView old, TableSchema schema) {
+    String name = old.name();
+    if (!schema.equals(old.schema())) {
+      state.put(state.table(name).withSchema(schema));
+    }
+    if (schema.keyColumn() != old.schema().keyColumn()) {
+      rollups.dropAll(name);
+    }
+    if (state.rules.since(Rules.V3) && !readAlike(old.schema(), schema)) {
+      streams.readingChanged(name);
+    }
   }
 
   private boolean mayChangeShownRows(TableSchema old, TableSchema schema) {

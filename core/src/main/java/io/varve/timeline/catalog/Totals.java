@@ -108,12 +108,14 @@ record Totals(
   static Job.Figures compare(TableSchema schema, Totals before, Totals after) {
     List<Column> columns = schema.columns();
     List<Integer> summed =
-        IntStream.range(0, columns.size())
+        IntStream.of(schema.liveIds())
             .filter(i -> columns.get(i).type() == ColumnType.LONG)
             .boxed()
             .toList();
     return new Job.Figures(
-        summed.stream().map(columns::get).toList(), before.tally(summed), after.tally(summed));
+        summed.stream().map(id -> columns.get(id).ofGeneration(0)).toList(),
+        before.tally(summed),
+        after.tally(summed));
   }
 
   private Job.Tally tally(List<Integer> columns) {
@@ -132,9 +134,10 @@ record Totals(
     return index < figures.size() ? figures.get(index) : 0;
   }
 
-  void requireZero(long bucket) {
+  /** A rewrite empties the columns that it knows to be dropped. */
+  void requireZero(TableSchema schema, long bucket) {
     for (int i = 0; i < figures.size(); i++) {
-      if (figures.get(i) != 0) {
+      if (figures.get(i) != 0 && (i == 0 || !schema.isDropped((i - 1) / 2))) {
         String figure =
             i == 0 ? "row count" : (i % 2 == 1 ? "count" : "sum") + " of column " + (i - 1) / 2;
         throw new Refusal(

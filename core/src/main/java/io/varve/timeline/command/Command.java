@@ -6,8 +6,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.varve.base.Digests;
 import io.varve.base.Interval;
 import io.varve.base.Since;
+import io.varve.schema.ColumnChange;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Carry;
 import io.varve.timeline.Entry;
@@ -67,8 +69,9 @@ public sealed interface Command {
   // Tables and streams
 
   /**
-   * Makes one of the five changes below, or is {@code FENCED} if another for a table of that name
-   * has come since the commit that the sender had seen. {@link Outcome.Done}.
+   * Makes one of the five changes below or {@link AlterColumns}, or is {@code FENCED} if another
+   * for a table of that name has come since the commit that the sender had seen. {@link
+   * Outcome.Done}.
    */
   record Define(long request, String table, long seen, Command change) implements Identified {}
 
@@ -819,4 +822,21 @@ public sealed interface Command {
   @Since(5)
   record NoteEnds(String table, long arrival, String topicId, Map<Integer, Long> offsets)
       implements Command {}
+
+  /**
+   * Renames, drops and widens columns in turn, or does none of it. Send it in a {@link Define}.
+   * {@link Outcome.Done}.
+   *
+   * @param transform the table's afterwards, which only a router can restate and check
+   * @param contents as in {@link RecallJob}, which gives this command's commit too
+   */
+  @Since(6)
+  record AlterColumns(
+      long request,
+      String table,
+      List<ColumnChange> changes,
+      @Nullable Transform transform,
+      @Nullable String requestId,
+      long contents)
+      implements Identified {}
 }

@@ -96,7 +96,7 @@ public final class EditBinder {
     Expr matches = terms.isEmpty() ? TRUE : Exprs.and(terms);
     Select rewrite =
         update == null
-            ? Stages.project(either(matches, Exprs.FALSE, TRUE), scope.exprs())
+            ? Stages.project(either(matches, Exprs.FALSE, TRUE), unchanged(schema, scope))
             : Stages.project(null, updated(update, matches, scope, schema));
     PlannedQuery counting = counting(rows, matches);
     return new ReplacePlan(
@@ -104,10 +104,19 @@ public final class EditBinder {
         bucketsOf(
             certain.size() == terms.size() ? counting : counting(rows, Exprs.andIfAny(certain)),
             schema),
-        plan(rows.then(List.of(rewrite), scope.names())),
+        plan(rows.then(List.of(rewrite), schema.columns().stream().map(Column::name).toList())),
         new ReplacePlan.Edit(update == null, counting),
         binding.evaluation().used(),
         List.of());
+  }
+
+  /** One for each id, so null for a dropped column. */
+  private static List<Expr> unchanged(TableSchema schema, Scope scope) {
+    List<Expr> all = new ArrayList<>(scope.exprs());
+    for (int id : schema.droppedIds()) {
+      all.add(id, Exprs.nullOf(schema.columns().get(id).type()));
+    }
+    return all;
   }
 
   private static List<SqlNode> termsOf(@Nullable SqlNode where) {
@@ -124,7 +133,7 @@ public final class EditBinder {
   }
 
   private List<Expr> updated(SqlUpdate update, Expr matches, Scope scope, TableSchema schema) {
-    List<Expr> outputs = new ArrayList<>(scope.exprs());
+    List<Expr> outputs = unchanged(schema, scope);
     Set<String> seen = new HashSet<>();
     for (int i = 0; i < update.getTargetColumnList().size(); i++) {
       List<String> parts = ((SqlIdentifier) update.getTargetColumnList().get(i)).names;

@@ -281,7 +281,7 @@ public record QueryBinder(
     if (columns == null) {
       throw SqlErrors.invalid("Table " + source + " not found");
     }
-    Expr filter = binding.rowFilters().of(source, Scope.of(List.of(), columns), binding);
+    Expr filter = binding.rowFilters().of(source, columns, binding);
     return new Relation(source, columns, List.of(), filter, Scope.of(qualifier, columns));
   }
 

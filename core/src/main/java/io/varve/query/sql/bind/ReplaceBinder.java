@@ -58,7 +58,7 @@ public final class ReplaceBinder {
     }
     Template template = binding.template(shapedAs(schema.columns(), query), false);
     List<String> leftOut =
-        schema.columns().stream()
+        schema.liveColumns().stream()
             .map(Column::name)
             .filter(column -> !query.names().contains(column))
             .toList();
@@ -73,7 +73,7 @@ public final class ReplaceBinder {
 
   private BoundQuery shapedAs(List<Column> columns, BoundQuery query) {
     List<String> names = columns.stream().map(Column::name).toList();
-    checkNames(query.names(), names);
+    checkNames(query.names(), Column.withoutGaps(columns).stream().map(Column::name).toList());
     Relation rows = query.asRelation(List.of());
     List<Expr> outputs =
         columns.stream()

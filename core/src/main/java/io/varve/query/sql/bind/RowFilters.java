@@ -18,6 +18,14 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.Evaluation;
 import io.varve.query.sql.relation.Source;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnPast;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -44,13 +52,13 @@ record RowFilters(Lexed lexed) {
   }
 
   /** What a table's rows must meet before anything else reads them, or null for all rows. */
-  @Nullable Expr of(Source source, Scope columns, Binding query) {
+  @Nullable Expr of(Source source, List<Column> columns, Binding query) {
     Lexed filter = source instanceof Source.Table(String name) ? lexed.filters.get(name) : null;
     if (filter == null) {
       return null;
     }
     try {
-      Expr condition = bind(filter, columns, query.literals());
+      Expr condition = bind(filter, scopeOf(columns), query.literals());
       return condition.equals(TRUE) ? null : condition;
     } catch (VarveException misfit) {
       if (misfit.code() == ErrorCode.TIMEOUT || misfit.code() == ErrorCode.CANCELLED) {
@@ -58,6 +66,29 @@ record RowFilters(Lexed lexed) {
       }
       throw SqlErrors.unusableFilter(source.toString(), misfit);
     }
+  }
+
+  /**
+   * Nothing says when a filter was written. So a name means the only column that ever had it, and
+   * one that several have had needs its generation.
+   */
+  private static Scope scopeOf(List<Column> columns) {
+    Iterator<Expr> live = Scope.of(List.of(), columns).exprs().iterator();
+    Map<String, Expr> meanings = new LinkedHashMap<>();
+    Set<String> unusable = new HashSet<>();
+    for (Column column : columns) {
+      Expr reference = column.dropped() ? Exprs.NULL : live.next();
+      for (ColumnPast.Name name : column.names()) {
+        for (String spelling : List.of(name.text(), name.numbered())) {
+          Expr other = meanings.put(spelling, reference);
+          if (column.dropped() || (other != null && !other.equals(reference))) {
+            unusable.add(spelling);
+          }
+        }
+      }
+    }
+    meanings.keySet().removeAll(unusable);
+    return new Scope(List.of(), List.copyOf(meanings.keySet()), List.copyOf(meanings.values()));
   }
 
   /** The caller chooses a query's zone and its current time, so neither may bear on a filter. */

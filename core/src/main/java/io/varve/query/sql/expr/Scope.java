@@ -135,10 +135,17 @@ public record Scope(
         .orElse(-1);
   }
 
+  /** A dropped column is left out, so a place in the scope is no column's id. */
   public static Scope of(List<String> qualifier, List<Column> columns) {
+    List<String> names = new ArrayList<>();
     List<Expr> references = new ArrayList<>();
-    columns.forEach(column -> references.add(Labels.reference(references.size(), column)));
-    return new Scope(qualifier, columns.stream().map(Column::name).toList(), references);
+    for (int id = 0; id < columns.size(); id++) {
+      if (!columns.get(id).dropped()) {
+        names.add(columns.get(id).name());
+        references.add(Labels.reference(id, columns.get(id)));
+      }
+    }
+    return new Scope(qualifier, names, references);
   }
 
   public @Nullable Expr find(String name) {
