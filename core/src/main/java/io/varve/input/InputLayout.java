@@ -107,12 +107,7 @@ record InputLayout(
    * result as well as events.
    */
   void requireNoRivalAmong(List<String> keys) {
-    boolean mayBeQueried =
-        verdict == Verdict.UNKNOWN
-            || (verdict == Verdict.PRESUMED_EVENTS
-                && keys.contains(Column.TIME.name())
-                && !keys.contains(names.getFirst()));
-    for (Column column : mayBeQueried ? input.columns() : List.<Column>of()) {
+    for (Column column : verdict == Verdict.UNKNOWN ? input.columns() : List.<Column>of()) {
       String field = column.field();
       if (!field.equals(column.name()) && keys.contains(field) && table.indexOf(field) >= 0) {
         throw VarveException.badInput(

@@ -107,7 +107,8 @@ public final class FieldPaths {
   public static void check(TableSchema schema) {
     Map<String, String> readers = new HashMap<>();
     for (Column column : schema.liveColumns()) {
-      String other = readers.put(column.field(), column.name());
+      String other =
+          Transform.isSetApart(column) ? null : readers.put(column.field(), column.name());
       if (other != null && !other.equals(column.name())) {
         throw VarveException.badInput(
             "Columns %s and %s would both read the field %s: give one of them another 'field'"

@@ -74,6 +74,11 @@ public record Transform(List<Column> unstored, List<Derived> derived, @Nullable 
         where == null ? null : restated.apply(where));
   }
 
+  /** For a column {@link #asInput}: whether it is derived, and named like another's field. */
+  static boolean isSetApart(Column column) {
+    return column.input() != null && pathOf(column).equals(column.input().path());
+  }
+
   private static String pathOf(Column column) {
     return "$." + DERIVED_KEY + "['" + column.name() + "']";
   }

@@ -83,6 +83,7 @@ class ManualExamplesTest {
         "api",
         "append-and-replace",
         "cli",
+        "columns",
         "events",
         "ingestion",
         "lake",

@@ -70,7 +70,8 @@ final class SqlService {
     QueryLog.Entry entry = log.start(caller, options.tenant(), query);
     QueryMemory account = memory.open();
     return CompletableFuture.completedFuture(options.chargedTo(account))
-        .thenCompose(charged -> execute(entry.shaped(Lexed.of(query, tenant)), charged, entry))
+        .thenCompose(charged ->
+            execute(entry.shaped(Lexed.of(query, checked(tenant, options))), charged, entry))
         .thenCompose(result -> {
           log.answered(entry, query, result);
           return use.apply(result, account);
@@ -81,6 +82,11 @@ final class SqlService {
             log.failed(entry, query, VarveException.of(failure));
           }
         });
+  }
+
+  private @Nullable Tenant checked(@Nullable Tenant tenant, QueryOptions options) {
+    Timeline present = tenant == null || options.snapshot() == null ? null : runner.serving();
+    return tenant == null || present == null ? tenant : SnapshotFilters.checked(tenant, present);
   }
 
   private CompletableFuture<SqlResult> execute(

@@ -238,14 +238,17 @@ public final class CatalogImage {
         lock.firstGrant() == lockId ? List.<TableView>of() : pinned.tables()) {
       read = read.with(erasedSince);
     }
+    List<TableView> tables = read.stream().map(table -> committedPart(table, lock)).toList();
     Job job = state.jobs.find(lock.job());
-    // A statement means the columns that had its names when it was submitted.
-    long written = job != null && job.spec().kind().hasStatement() ? job.id() : lockId;
-    List<TableView> tables =
-        read.stream()
-            .map(table -> committedPart(table.withSchema(table.schema().namedAsAt(written)), lock))
-            .toList();
-    return Timeline.ofTables(lockId, pinned.nextOrigin(), tables);
+    return Timeline.ofTables(
+        lockId,
+        pinned.nextOrigin(),
+        job != null && job.spec().kind().hasStatement() ? namedAsAt(job.id(), tables) : tables);
+  }
+
+  /** A statement means the columns that had its names when it was submitted. */
+  private static List<TableView> namedAsAt(long commit, List<TableView> tables) {
+    return tables.stream().map(each -> each.withSchema(each.schema().namedAsAt(commit))).toList();
   }
 
   private static TableView committedPart(TableView table, @Nullable ReplaceLock lock) {

@@ -47,9 +47,8 @@ final class ColumnChangesTest extends ApiSetting {
     ok(appendPath() + "&rows=stored", "{'ts': 4, 'm': 1, 'n': 2}", NDJSON);
 
     assertThat(rows("SELECT m, n, COUNT(*) FROM ~ GROUP BY 1, 2")).isEqualTo("[[1,2,4]]");
-    assertRefused(400, "field of another", appendPath(), "__time,m,n\n5,1,2\n", CSV);
     assertRefused(
-        400, "field of another", "PUT " + lockFirstHour() + "/parts/0", "ts,m,n\n5,1,2\n", CSV);
+        400, "field of another", "POST " + lockFirstHour() + "/data?part=0", "ts,m,n\n5,1,2\n", CSV);
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
 import io.varve.schema.Column;
+import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
@@ -54,6 +55,30 @@ final class RollupRulesTest {
     assertThat(world.bucket(H).committed()).hasSize(1);
     world.collectAfterGrace();
     assertThat(world.objects).contains(second).doesNotContain(first);
+  }
+
+  @Test
+  void aRenameKeepsRollupsAndADropEndsThoseWithTheColumnsValues() {
+    String file = build(THE_HOUR);
+    String id = world.table().schema().columns().get(1).name();
+    world.done(
+        new Command.ChooseProjection(
+            TABLE, new Projection(Granularity.HOUR, List.of(), List.of(id)), 0));
+
+    alter(new ColumnChange.Rename(id, "other"));
+    world.restart();
+    assertThat(spans()).containsExactly(THE_HOUR);
+    assertThat(world.table().rollups().chosen().getFirst().projection().measures())
+        .containsExactly("other");
+
+    alter(new ColumnChange.Drop("other"));
+    assertThat(world.table().rollups()).isEqualTo(Rollups.NONE);
+    world.collectAfterGrace();
+    assertThat(world.objects).doesNotContain(file);
+  }
+
+  private void alter(ColumnChange change) {
+    world.done(new Command.AlterColumns(world.request(), TABLE, List.of(change), null, null, 0));
   }
 
   @Test
