@@ -84,7 +84,11 @@ final class LakeUser {
                 ColumnUser.isIn(cluster.world)
                     ? Set.of("k", "tag", "k_", "tag_")
                     : Set.of("k", "tag")),
-            false);
+            false,
+            null,
+            interval.equals(Interval.NONE)
+                ? BackfillRequest.Skips.TAKEN
+                : BackfillRequest.Skips.NONE);
     return spec(
         interval.equals(Interval.NONE) ? JobSpec.Kind.LOAD : JobSpec.Kind.BACKFILL,
         request,

@@ -34,6 +34,7 @@ import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
@@ -393,6 +394,11 @@ public final class Rig {
             return outcome;
           },
           loop);
+    }
+
+    @Override
+    public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
+      return metadata.takenFiles(search);
     }
 
     @Override

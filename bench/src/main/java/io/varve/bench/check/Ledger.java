@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -95,10 +96,11 @@ public final class Ledger {
     laneAcknowledged.accumulateAndGet(lane, limit, Math::max);
   }
 
-  /** Moves the acknowledged watermark up to the slowest lane. */
-  public void sampleAcknowledged(long time) {
+  /** Moves the acknowledged watermark up to the slowest lane, as of no earlier than it looked. */
+  public void sampleAcknowledged(LongSupplier clock) {
     IntStream lanes = IntStream.range(0, laneAcknowledged.length());
-    acknowledged.advance(time, lanes.map(laneAcknowledged::get).min().orElseThrow());
+    int slowest = lanes.map(laneAcknowledged::get).min().orElseThrow();
+    acknowledged.advance(clock.getAsLong(), slowest);
   }
 
   public Watermark acknowledged() {

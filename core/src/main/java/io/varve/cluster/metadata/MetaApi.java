@@ -1,6 +1,7 @@
 package io.varve.cluster.metadata;
 
 import io.netty.buffer.ByteBuf;
+import io.varve.base.Since;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
@@ -11,6 +12,7 @@ import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.command.Command.CutReport;
 import io.varve.timeline.command.Outcome;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -92,6 +94,11 @@ public final class MetaApi {
 
   public static final Method<String, Long> RETAINED_FROM =
       Method.of("meta.retainedFrom", String.class, Long.class);
+
+  @Since(6)
+  public static final Method<TakenFiles.Search, TakenFiles.Found> TAKEN_FILES =
+      Method.bulk(
+          "meta.takenFiles", Codec.of(TakenFiles.Search.class), Codec.of(TakenFiles.Found.class));
 
   /** The files that an undo would bring back. */
   public static final Method<TableCommit, Files> UNDO_FILES =

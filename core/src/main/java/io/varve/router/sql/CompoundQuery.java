@@ -9,6 +9,7 @@ import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
+import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.segment.column.RowBatch;
@@ -67,7 +68,7 @@ final class CompoundQuery implements PlanRunner {
             snapshot.timeline().commit(),
             snapshot.stale(),
             partial,
-            parts.stream().anyMatch(part -> part.answer().lagging()),
+            parts.stream().map(part -> part.answer().age()).reduce(snapshot.age(), Age::and),
             parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum(),
             parts.stream().mapToLong(part -> part.answer().stats().fetched()).sum());
     return last.explain() ? Explanation.of(last, result, parts, query, startNanos) : result;

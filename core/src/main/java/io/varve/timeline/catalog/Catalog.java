@@ -109,6 +109,7 @@ public final class Catalog {
   /** Applies one log entry: commands, and the leader's rules and calendar time as it wrote them. */
   public Applied apply(Rules rules, long wallMillis, List<? extends Command> commands) {
     Timeline before = timeline();
+    State earlier = state.copy();
     if (!state.rules.since(Rules.V2) && rules.since(Rules.V2)) {
       records.dropFinishedRequests();
     }
@@ -128,6 +129,7 @@ public final class Catalog {
               ? once(identified.request(), command)
               : attempt(command));
     }
+    new OffsetRules(state, inboxes).publishChangesSince(earlier);
     image = new CatalogImage(state);
     return new Applied(outcomes, Delta.between(before, timeline()), timeline());
   }
@@ -216,8 +218,7 @@ public final class Catalog {
       case Command.StageEdits stage -> replaces.stageEdits(stage);
       case Command.CountRows count -> switches.count(count.lock());
       case Command.CommitReplace commit ->
-          carries.commit(
-              commit, () -> rejects.noting(commit.lock(), () -> switches.commit(commit)));
+          new TakenFileRules(state).commit(commit, locks, () -> commitRows(commit));
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
       case Command.AnnounceBackfill it -> backfills.announce(it, locks);
       case Command.WithdrawBackfill it -> backfills.withdraw(it);
@@ -242,6 +243,11 @@ public final class Catalog {
       case Command.KeepBackup keep -> files.keepBackup(keep.commit(), keep.nextOrigin());
       case Command.DropBackup drop -> files.dropBackup(drop.commit());
     };
+  }
+
+  private Outcome commitRows(Command.CommitReplace commit) {
+    return carries.commit(
+        commit, () -> rejects.noting(commit.lock(), () -> switches.commit(commit)));
   }
 
   private Outcome identify(String cluster) {

@@ -15,11 +15,13 @@ import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
+import io.varve.timeline.TakenFiles;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.lake.FileReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stages the rows of a backfill's or a load's files, and applies the guards. It runs on the loop.
@@ -31,6 +33,7 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
   private final Staging staging;
   private final FileReader files;
   private final FileSurvey survey;
+  private final FileChoice choice;
   private int pieces;
   private int piecesDone;
 
@@ -41,6 +44,11 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
     this.staging = staging;
     this.files = files;
     survey = new FileSurvey(files.schema());
+    choice = new FileChoice(context, job, work, files);
+  }
+
+  TakenFiles.@Nullable Claim claim() {
+    return choice.claim();
   }
 
   CompletableFuture<?> run(JobScheduler.Peers peers, List<Node> helpers) {
@@ -78,8 +86,15 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
   }
 
   private CompletableFuture<?> read(JobScheduler.Peers peers, List<Node> helpers) {
+    return choice
+        .run(peers, helpers)
+        .thenComposeAsync(chosen -> read(chosen, peers, helpers), context.loop());
+  }
+
+  private CompletableFuture<?> read(
+      List<Integer> chosen, JobScheduler.Peers peers, List<Node> helpers) {
     int threads = context.jobs().width();
-    List<List<WorkerApi.FileRange>> all = files.pieces(threads * (helpers.size() + 1));
+    List<List<WorkerApi.FileRange>> all = files.pieces(chosen, threads * (helpers.size() + 1));
     pieces = all.size();
     // One more than the threads, so that none waits for a piece to be staged.
     return new Sharing<>(context.loop(), peers, job.id(), this)

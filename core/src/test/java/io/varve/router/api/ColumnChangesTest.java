@@ -48,7 +48,11 @@ final class ColumnChangesTest extends ApiSetting {
 
     assertThat(rows("SELECT m, n, COUNT(*) FROM ~ GROUP BY 1, 2")).isEqualTo("[[1,2,4]]");
     assertRefused(
-        400, "field of another", "POST " + lockFirstHour() + "/data?part=0", "ts,m,n\n5,1,2\n", CSV);
+        400,
+        "field of another",
+        "POST " + lockFirstHour() + "/data?part=0",
+        "ts,m,n\n5,1,2\n",
+        CSV);
   }
 
   @Test
