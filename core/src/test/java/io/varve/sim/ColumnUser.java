@@ -17,6 +17,7 @@ import io.varve.timeline.command.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -90,7 +91,7 @@ final class ColumnUser {
     List<Column> further = schema.liveColumns().stream().skip(FIRST).toList();
     List<String> free = NAMES.stream().filter(name -> schema.indexOf(name) < 0).toList();
     Column one = world.oneOf(further);
-    String other = world.oneOf(further).name();
+    String other = further.get((further.indexOf(one) + 1) % further.size()).name();
     String spare = world.oneOf(free);
     switch (world.between(0, 5)) {
       case 0 -> alter(new ColumnChange.Rename(one.name(), spare));
@@ -105,17 +106,13 @@ final class ColumnUser {
               new ColumnChange.Rename(one.name(), spare),
               new ColumnChange.Rename(other, one.name()),
               new ColumnChange.Rename(spare, other));
-      case 3 ->
-          handOver(
-              () -> alter(new ColumnChange.Widen(one.name(), new Column("", ColumnType.LONG))));
+      case 3 -> alter(new ColumnChange.Widen(one.name(), new Column("", ColumnType.LONG)));
       default -> {
         if (further.size() > 1 && (free.size() == 1 || world.chance(0.6))) {
-          handOver(() -> alter(new ColumnChange.Drop(one.name())));
+          alter(new ColumnChange.Drop(one.name()));
         } else if (schema.columns().size() < FIRST + FIELDS.size()) {
-          handOver(() ->
-              send(
-                  new Command.PutTable(world.random.nextLong(), Table.NAME, added(schema, spare)),
-                  "columns added"));
+          TableSchema wider = added(schema, spare);
+          send(request -> new Command.PutTable(request, Table.NAME, wider), "columns added", true);
         } else {
           busy = false;
         }
@@ -123,31 +120,54 @@ final class ColumnUser {
     }
   }
 
-  /** A router would wait for it. Here the change may come too early, and is then refused. */
-  private void handOver(Runnable then) {
-    cluster.clientMetadata.settle(
-        new Command.HandOver(world.random.nextLong(), Table.NAME, Table.STREAM),
-        _ -> world.after(world.between(0, 600) * World.MILLI, then));
-  }
-
   private void alter(ColumnChange... changes) {
-    long request = world.random.nextLong();
+    long id = world.random.nextLong();
+    String kind = changes.length > 1 ? "Swap" : changes[0].getClass().getSimpleName();
     send(
-        new Command.AlterColumns(
-            request, Table.NAME, List.of(changes), null, Long.toString(request), request),
-        "changes of columns: "
-            + (changes.length > 1 ? "Swap" : changes[0].getClass().getSimpleName()));
+        request ->
+            new Command.AlterColumns(
+                request, Table.NAME, List.of(changes), null, Long.toString(id), id),
+        "changes of columns: " + kind,
+        true);
   }
 
-  private void send(Command command, String counted) {
+  /** As a router does, it has the stream hand over if the catalog wants that. */
+  private void send(LongFunction<Command> command, String counted, boolean mayHandOver) {
     cluster.clientMetadata.settle(
-        command,
+        command.apply(world.random.nextLong()),
         outcome -> {
+          if (mayHandOver
+              && outcome instanceof Outcome.Refused refused
+              && refused.reason() == Outcome.Reason.NOT_READY) {
+            handOver(() -> send(command, counted, false));
+            return;
+          }
           busy = false;
           if (outcome instanceof Outcome.Done) {
             world.count(counted);
           }
         });
+  }
+
+  /** The stream pauses until the change. Amid faults, that may come too early or late. */
+  private void handOver(Runnable then) {
+    cluster.clientMetadata.settle(
+        new Command.HandOver(world.random.nextLong(), Table.NAME, Table.STREAM),
+        outcome -> {
+          if (cluster.weather == Weather.CALM && outcome instanceof Outcome.Done(long flush)) {
+            afterFlush(flush, then);
+          } else {
+            world.after(world.between(0, 600) * World.MILLI, then);
+          }
+        });
+  }
+
+  private void afterFlush(long flush, Runnable then) {
+    if (cluster.table().flushing(flush)) {
+      world.after(World.MILLI, () -> afterFlush(flush, then));
+    } else {
+      then.run();
+    }
   }
 
   /** Live rows too, by whichever definition the router has. */

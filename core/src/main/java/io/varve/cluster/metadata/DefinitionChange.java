@@ -25,7 +25,12 @@ public record DefinitionChange(Metadata metadata, TimelineFeed feed, String tabl
    * @param change makes the command from the latest timeline, and again if that is overtaken
    */
   public CompletableFuture<Long> submit(Function<Timeline, Command> change) {
-    return submit(change, MAX_ROUNDS).thenApply(done -> done.expect(Outcome.Done.class).commit());
+    return attempt(change).thenApply(done -> done.expect(Outcome.Done.class).commit());
+  }
+
+  /** The same, for a caller that can mend a refusal. */
+  public CompletableFuture<Outcome> attempt(Function<Timeline, Command> change) {
+    return submit(change, MAX_ROUNDS);
   }
 
   /** A change that fails rather than go to a later table of the same name. */

@@ -43,10 +43,6 @@ record ColumnChanges(@Nullable List<@Nullable Step> changes, @Nullable String re
         contents(table.name()));
   }
 
-  boolean onlyRenames() {
-    return steps().stream().allMatch(ColumnChange.Rename.class::isInstance);
-  }
-
   long contents(String table) {
     return Digests.of("columns", table, Mappers.JSON.writeValueAsString(this));
   }

@@ -13,6 +13,7 @@ import io.varve.schema.TableSchema;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -96,16 +97,22 @@ record TableRoutes(CatalogLink catalog) {
     Function<Timeline, Command> change = timeline -> asked.commandFor(timeline.requireTable(name));
     return catalog
         .latest()
-        .thenComposeAsync(
-            timeline -> {
-              var _ = change.apply(timeline);
-              TableView meant = timeline.requireTable(name);
-              return handOverUnless(asked.onlyRenames(), meant)
-                  .thenCompose(_ -> catalog.define(name, DefinitionChange.onlyOf(meant, change)));
-            },
-            CatalogLink.SLOW)
+        .thenCompose(timeline -> defineOrHandOver(timeline.requireTable(name), change))
         .exceptionallyCompose(failure -> recall(asked, name, VarveException.of(failure)))
         .thenCompose(commit -> changedForStreams(name, commit));
+  }
+
+  /** Streams pause only for a change that is waiting for nothing else. */
+  private CompletableFuture<Long> defineOrHandOver(
+      TableView table, Function<Timeline, Command> change) {
+    Function<Timeline, Command> meant = DefinitionChange.onlyOf(table, change);
+    return new DefinitionChange(catalog.metadata(), catalog.feed(), table.name())
+        .attempt(meant)
+        .thenCompose(outcome ->
+            outcome instanceof Outcome.Refused refused
+                    && refused.reason() == Outcome.Reason.NOT_READY
+                ? handOverUnless(false, table).thenCompose(_ -> catalog.define(table.name(), meant))
+                : catalog.observe(outcome.expect(Outcome.Done.class).commit()));
   }
 
   /** A change seldom fits the table that it has made, so its repeat is refused at first. */
