@@ -119,7 +119,7 @@ class CorrectionsTest {
       assertThat(step.path("type").asString()).isEqualTo("retention");
 
       assertThat(undo("retained", step.path("commit").asLong()).body()).contains("retention");
-      clicks.define("");
+      clicks.define(", \"retention\": null");
       varve.append("retained", Clicks.row(old, 5_002, 9));
       clicks.succeed(undo("retained", step.path("commit").asLong()));
       assertThat(clicks.totals()).containsExactly(3_003L, 30_024L);
