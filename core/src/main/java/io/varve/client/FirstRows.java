@@ -6,6 +6,7 @@ import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -78,6 +79,13 @@ record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
 
   private String opening() {
     return "opening " + digests.getFirst();
+  }
+
+  /** Names its first row by the values of all but some columns. */
+  String openingWithout(Set<Integer> columns) {
+    Map<Integer, Object> first = new TreeMap<>(rows.getFirst());
+    first.keySet().removeAll(columns);
+    return of(List.of(first)).opening();
   }
 
   boolean opensAFileOf(Table table) {
