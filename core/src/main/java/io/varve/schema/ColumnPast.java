@@ -17,6 +17,8 @@ public record ColumnPast(List<Name> former, int generation, boolean dropped) {
   public static final ColumnPast NONE = new ColumnPast(List.of(), 0, false);
 
   /**
+   * A name, for as long as one column had it.
+   *
    * @param until the commit that took it away, or {@link #HELD}
    */
   public record Name(String text, int generation, long until) {
