@@ -41,6 +41,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Sightings ask for the log's end, and do not read it off fetches](sightings.md)
 - [Reading under Kafka's quotas](kafka-quotas.md)
 - [A reset knows what the table has](resets.md)
+- [Rejected records wait for a decision](rejects-stay.md)
 - [The cut in the log](cut-in-the-log.md)
 - [What a commit does to its segment](frequent-commits.md)
 - [How often a writer wakes](writer-pacing.md)

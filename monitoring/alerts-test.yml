@@ -12,7 +12,8 @@ tests:
       - {series: 'varve_query_seconds_bucket{le="0.25"}', values: 0+100x20}
       - {series: 'varve_query_seconds_bucket{le="+Inf"}', values: 0+100x20}
       - {series: 'varve_query_failures_total{code="SQL_SYNTAX"}', values: 0+50x20}
-      - {series: varve_stream_rejected_rows_total, values: 7x20}
+      - {series: varve_streams_rejecting, values: 0x20}
+      - {series: varve_streams_rejected_fullness, values: 0x20}
       - {series: varve_retention_clock_gap_seconds, values: 0x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
@@ -32,7 +33,8 @@ tests:
       - {series: 'varve_query_marked_total{mark="partial"}', values: 0+1x20}
       - {series: varve_streams_stuck, values: 1x20}
       - {series: varve_stream_lag_records, values: 200000x20}
-      - {series: varve_stream_rejected_rows_total, values: 0+1x20}
+      - {series: varve_streams_rejecting, values: 1x20}
+      - {series: varve_streams_rejected_fullness, values: 0.6x20}
       - {series: 'varve_stream_commit_seconds_bucket{le="5.0"}', values: 0+60x20}
       - {series: 'varve_stream_commit_seconds_bucket{le="+Inf"}', values: 0+60x20}
       - {series: 'varve_store_handoff_seconds_bucket{le="5.0"}', values: 0+60x20}
@@ -44,4 +46,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 17}]

@@ -86,11 +86,19 @@ groups:
           runbook: docs/runbooks.md#a-stream-lags
 
       - alert: VarveRowsRejected
-        expr: sum by (table, stream) (increase(varve_stream_rejected_rows_total[10m])) > 0
+        expr: sum(varve_streams_rejecting) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.table }}/{{ $labels.stream }} is skipping records."
-          action: The console's Streams page lists them, with the reasons.
+          summary: Tables lack records that their streams have rejected.
+          action: The status names the streams. Replay or discard their records.
+          runbook: docs/runbooks.md#records-are-rejected
+
+      - alert: VarveRejectsFillingUp
+        expr: max(varve_streams_rejected_fullness) > 0.5
+        labels: {severity: page}
+        annotations:
+          summary: A stream has used over half of its room for rejected records, and stalls when that is full.
+          action: Replay or discard them, and fix their cause.
           runbook: docs/runbooks.md#records-are-rejected
 
       - alert: VarveCommitsSlow

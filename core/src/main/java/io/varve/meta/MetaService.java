@@ -12,6 +12,7 @@ import io.varve.cluster.metadata.MetaStatus;
 import io.varve.cluster.metadata.Transfers;
 import io.varve.cluster.metadata.Transfers.Ticket;
 import io.varve.cluster.node.NodeContext;
+import io.varve.cluster.streams.StreamProblems;
 import io.varve.cluster.node.Probes;
 import io.varve.meta.log.Log;
 import io.varve.meta.log.ReplicatedLog;
@@ -279,7 +280,8 @@ final class MetaService {
       return own;
     }
     String calendar = feed.image().calendarProblem();
-    return calendar == null ? reaper.problem() : calendar;
+    String first = calendar == null ? reaper.problem() : calendar;
+    return first == null ? StreamProblems.ofDeleted(feed.image().keptRejects()) : first;
   }
 
   private CompletableFuture<Holding> holding() {

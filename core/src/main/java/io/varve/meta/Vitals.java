@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.meta.log.Log;
 import io.varve.timeline.Job;
+import io.varve.timeline.KeptRejects;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -21,7 +22,13 @@ record Vitals(Log log, Feed feed) {
         .description("Nodes that went without draining, and are not back")
         .register(metrics);
     gauge("varve.streams.stuck", image -> stuckStreams(image.timeline()))
-        .description("Streams that have failed, or have a task that cannot read")
+        .description("Streams that have failed, or cannot read")
+        .register(metrics);
+    gauge("varve.streams.rejecting", image -> image.keptRejects().size())
+        .description("Streams, deleted ones included, whose rejected records are kept")
+        .register(metrics);
+    gauge("varve.streams.rejected.fullness", Vitals::fullestRejects)
+        .description("The largest share that a stream has used of its room for rejected records")
         .register(metrics);
     gauge("varve.segments.pending", image -> (double) image.timeline().pendingSegments())
         .description("Segments that writers are filling")
@@ -68,6 +75,10 @@ record Vitals(Log log, Feed feed) {
         .orElse(0);
   }
 
+  private static double fullestRejects(CatalogImage image) {
+    return image.keptRejects().stream().mapToDouble(KeptRejects::fullness).max().orElse(0);
+  }
+
   private static double stuckStreams(Timeline timeline) {
     return (double)
         timeline.tables().stream()
@@ -77,6 +88,7 @@ record Vitals(Log log, Feed feed) {
 
   private static boolean isStuck(TableView table, StreamView stream) {
     return stream.state() == StreamView.State.FAILED
+        || stream.rejecting() == StreamView.Rejecting.FULL
         || table.tasks().stream()
             .filter(task -> task.stream().equals(stream.name()))
             .anyMatch(task -> task.lacksWriter() || task.error() != null);

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
  * An object that holds records which a stream has rejected.
  *
  * @param commit the commit that rejected the latest of them, which orders a stream's files
- * @param at the lease clock at that commit
+ * @param at the lease clock when one of them was rejected, within an hour of the first
  * @param origin tells which backups name the object, as a segment's does
  * @param records how many it holds, or 0 if that is not known
  * @param discardedThrough any that were rejected up to this commit count as gone, or 0

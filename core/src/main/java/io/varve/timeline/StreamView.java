@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.base.Since;
 import io.varve.timeline.index.Order;
 import org.jspecify.annotations.Nullable;
 
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A stream, and what writers have found out about its topic.
  *
  * @param topicId null until a writer has looked the topic up
- * @param rejecting null while rejected records are no trouble
+ * @param rejecting null while no rejected record is kept. Before version 6, also for a few.
  * @param error set when the state is {@code FAILED}. See also {@link Task#error}.
  * @param scale how many tasks its rate calls for, or 0 until that has been measured
  */
@@ -49,7 +50,10 @@ public record StreamView(
     /** Lately it has rejected more records than it has taken. */
     MOST,
     /** No more can be kept, so its tasks read nothing. */
-    FULL
+    FULL,
+    /** Some are kept, until a user replays or discards them. */
+    @Since(6)
+    SOME
   }
 
   /** Where a stream is in its life. */

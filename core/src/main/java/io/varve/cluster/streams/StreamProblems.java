@@ -1,6 +1,7 @@
 package io.varve.cluster.streams;
 
 import io.varve.timeline.Inbox;
+import io.varve.timeline.KeptRejects;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -16,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class StreamProblems {
   private StreamProblems() {}
 
-  /** A sentence or more for each stream that does not run, or that rejects most of its records. */
+  /** A sentence or more for each stream that does not run, and then for each that has a warning. */
   public static List<String> of(Timeline timeline) {
     List<String> problems = new ArrayList<>();
+    List<String> warnings = new ArrayList<>();
     for (TableView table : timeline.tables()) {
       if (table.inbox().problem() != null && table.streams().isEmpty()) {
         problems.add("Table " + table.name() + " has stalled: " + table.inbox().problem());
@@ -36,11 +38,23 @@ public final class StreamProblems {
                   + (stream.state() == StreamView.State.FAILED ? " has failed: " : " has stalled: ")
                   + obstacle);
         } else if (warning != null) {
-          problems.add(name + ": " + warning);
+          warnings.add(name + ": " + warning);
         }
       }
     }
+    problems.addAll(warnings);
     return problems;
+  }
+
+  /** The timeline does not show deleted streams, whose rejected records are kept all the same. */
+  public static @Nullable String ofDeleted(List<KeptRejects> kept) {
+    List<KeptRejects> left = kept.stream().filter(KeptRejects::deleted).toList();
+    return left.isEmpty()
+        ? null
+        : "A deleted stream has left rejected records at %s%s. Discard them, or create it again and replay them."
+            .formatted(
+                listing(left.getFirst().table(), left.getFirst().stream()),
+                left.size() == 1 ? "" : ", and so have %d more".formatted(left.size() - 1));
   }
 
   /** Why some or all of a stream is not being read. */
@@ -50,7 +64,7 @@ public final class StreamProblems {
     }
     if (stream.rejecting() == StreamView.Rejecting.FULL) {
       return "No more rejected records can be kept, so reading has stopped. Replay or discard those at %s, or raise maxRejectedBytes."
-          .formatted(listing(table, stream));
+          .formatted(listing(table.name(), stream.name()));
     }
     String problems =
         table.tasksOf(stream.name()).stream()
@@ -106,13 +120,20 @@ public final class StreamProblems {
     if (debt != null) {
       return debt;
     }
-    return stream.rejecting() == StreamView.Rejecting.MOST
-        ? "Most of its latest records were rejected. See why at %s, then replay or discard them."
-            .formatted(listing(table, stream))
-        : null;
+    String which =
+        switch (stream.rejecting()) {
+          case MOST -> "Most of its latest records were rejected";
+          case SOME -> "Some of its records were rejected";
+          case FULL -> null;
+          case null -> null;
+        };
+    return which == null
+        ? null
+        : "%s. See why at %s, then replay or discard them."
+            .formatted(which, listing(table.name(), stream.name()));
   }
 
-  private static String listing(TableView table, StreamView stream) {
-    return "/v1/tables/" + table.name() + "/streams/" + stream.name() + "/rejected";
+  private static String listing(String table, String stream) {
+    return "/v1/tables/" + table + "/streams/" + stream + "/rejected";
   }
 }

@@ -118,7 +118,11 @@ public final class Catalog {
     if (!state.rules.since(Rules.V5) && rules.since(Rules.V5)) {
       new FormerSourceRules(state).takeOverFromLeftTopics();
     }
+    boolean reachesV6 = !state.rules.since(Rules.V6) && rules.since(Rules.V6);
     state.rules = rules;
+    if (reachesV6) {
+      rejects.showAllKept();
+    }
     advanceClock(wallMillis);
     List<Outcome> outcomes = new ArrayList<>(commands.size());
     for (Command command : commands) {

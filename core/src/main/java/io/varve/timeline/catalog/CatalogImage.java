@@ -9,6 +9,7 @@ import io.varve.timeline.Condemned;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.NamedSnapshot;
+import io.varve.timeline.KeptRejects;
 import io.varve.timeline.Node;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Positions;
@@ -188,6 +189,20 @@ public final class CatalogImage {
   public @Nullable Positions positionsAt(long lock) {
     LockPositions kept = state.lockPositions.find(lock);
     return kept == null ? null : kept.positions();
+  }
+
+  /** The streams, deleted ones included, whose rejected records are kept. */
+  public List<KeptRejects> keptRejects() {
+    List<KeptRejects> all = new ArrayList<>();
+    for (RejectBook book : state.rejectBooks) {
+      TableView table = timeline.table(book.table());
+      if (table != null && !book.files().isEmpty()) {
+        StreamView stream = table.stream(book.stream());
+        double fullness = stream == null ? 0 : RejectRules.fullness(book, stream.spec());
+        all.add(new KeptRejects(book.table(), book.stream(), stream == null, fullness));
+      }
+    }
+    return all;
   }
 
   /** What a stream has committed, or {@code NOT_FOUND}. A deleted one may have rejected records. */

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 record FormerSourceRules(State state) {
   private static final int MAX_A_STREAM = 100;
 
-  /** Writers merge only the files of one hour, so no record is this much older than its file. */
+  /** No record is this much older than its file's time. */
   private static final long MERGED_MILLIS = Duration.ofHours(1).toMillis();
 
   /** Call it before a stream is stored. Only this can be refused, so a deletion never is. */

@@ -22,12 +22,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A rejected record is kept for seven days, unless it is read in again or discarded first.
+ * A rejected record is kept until it is read in again, discarded or erased, and its stream shows
+ * that meanwhile.
  *
  * <p>Each commit may add a file, and writers merge them, so that the catalog lists few. At a bound
  * nothing is dropped: the stream is marked, and its tasks stop reading.
  */
 final class RejectRules {
+  /** The rules before version 6 drop a record after this long. */
   static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
 
   /** Merged files reach this only past the largest bound in bytes. */
@@ -89,9 +91,12 @@ final class RejectRules {
     }
     RejectFile latest =
         Collections.max(command.inputs(), Comparator.comparingLong(RejectFile::commit));
+    long at =
+        state.rules.since(Rules.V6)
+            ? command.inputs().stream().mapToLong(RejectFile::at).min().orElseThrow()
+            : latest.at();
     FileRef output = command.output();
-    RejectFile rest =
-        output == null ? null : keep(latest.commit(), latest.at(), command.records(), output);
+    RejectFile rest = output == null ? null : keep(latest.commit(), at, command.records(), output);
     var replay = new Inbox.Replay(command.stream(), command.inputs(), rest);
     if (command.segments().isEmpty()) {
       put(swap(name, replay));
@@ -245,13 +250,28 @@ final class RejectRules {
     }
   }
 
-  /** Lets go of some records that are due, and takes over the files that release 0.1.0 listed. */
+  /** Call it as version 6 of the rules begins. */
+  void showAllKept() {
+    for (RejectBook book : state.rejectBooks) {
+      if (state.tables.has(book.table())) {
+        put(book);
+      }
+    }
+  }
+
+  /** Takes over the files that release 0.1.0 listed. */
   void tick(String table) {
     for (TableBook.Rejects old : state.book(table).rejects()) {
       if (!old.files().isEmpty()) {
         adopt(table, old);
       }
     }
+    if (!state.rules.since(Rules.V6)) {
+      expire(table);
+    }
+  }
+
+  private void expire(String table) {
     for (RejectBook book : booksOf(table)) {
       List<RejectFile> due =
           book.files().stream()
@@ -315,12 +335,23 @@ final class RejectRules {
     }
   }
 
-  private static StreamView.@Nullable Rejecting judge(RejectBook book, StreamSpec spec) {
-    if (book.bytes() >= spec.rejectedBytesBound() || book.files().size() >= FILES_THAT_STALL) {
+  /** The share that is used of the nearer of its bounds. */
+  static double fullness(RejectBook book, StreamSpec spec) {
+    return Math.max(
+        (double) book.bytes() / spec.rejectedBytesBound(),
+        (double) book.files().size() / FILES_THAT_STALL);
+  }
+
+  private StreamView.@Nullable Rejecting judge(RejectBook book, StreamSpec spec) {
+    if (fullness(book, spec) >= 1) {
       return StreamView.Rejecting.FULL;
     }
-    return book.recent().rejected() > book.recent().rows() && !book.files().isEmpty()
-        ? StreamView.Rejecting.MOST
-        : null;
+    if (book.files().isEmpty()) {
+      return null;
+    }
+    if (book.recent().rejected() > book.recent().rows()) {
+      return StreamView.Rejecting.MOST;
+    }
+    return state.rules.since(Rules.V6) ? StreamView.Rejecting.SOME : null;
   }
 }

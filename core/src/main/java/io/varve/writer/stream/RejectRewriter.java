@@ -48,8 +48,14 @@ final class RejectRewriter {
   /** What one step reads, unless a single file is larger. */
   private static final long GROUP_BYTES = 8 << 20;
 
-  /** A merged file is kept as long as its latest record, so only those of one hour are merged. */
+  /** Recent files are merged only within an hour, so that damage holds few others up. */
   private static final long GROUP_MILLIS = Duration.ofHours(1).toMillis();
+
+  /**
+   * Files that are this much older than the latest are merged by size alone, or one bad record an
+   * hour would fill the catalog's list. The rules before version 6 keep none that long.
+   */
+  private static final long OLD_MILLIS = Duration.ofDays(8).toMillis();
 
   private static final int MAX_GROUP_FILES = 1_000;
   private static final int MIN_FILES_OF_AN_OPEN_GROUP = 16;
@@ -249,7 +255,8 @@ final class RejectRewriter {
       if (groups.isEmpty()
           || bytes > GROUP_BYTES
           || groups.getLast().size() == MAX_GROUP_FILES
-          || file.at() / GROUP_MILLIS != groups.getLast().getFirst().at() / GROUP_MILLIS) {
+          || (file.at() / GROUP_MILLIS != groups.getLast().getFirst().at() / GROUP_MILLIS
+              && files.getLast().at() - file.at() < OLD_MILLIS)) {
         groups.add(new ArrayList<>());
         bytes = file.file().length();
       }

@@ -12,6 +12,8 @@ import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
+import io.varve.timeline.Task;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
@@ -222,6 +224,24 @@ final class ErasureRulesTest {
     world.submit(new Command.StageEdits(lock, 0, List.of(edit))).expect(Outcome.Staged.class);
     world.commit(lock);
     return world.follower.jobs().getLast();
+  }
+
+  @Test
+  void theRejectedRecordsOfADeletedStreamGoToo() {
+    world.push(H, List.of(ID, 1L));
+    world.join("writer", Node.WRITER);
+    world.startStream(1);
+    Task task = new FakeWriter(world, 0).task;
+    var file = new FileRef(world.newObject(task.session()), 0, 9);
+    world.submit(
+        new Command.CommitAppend(
+            task.id(), 1, List.of(), List.of(), List.of(), 2, file, List.of(), 0, 0, 0));
+    world.done(new Command.DeleteStream(world.request(), TABLE, World.STREAM));
+
+    assertThat(erase().erasure().rejectedRecords()).isEqualTo(2);
+    assertThat(world.catalog.image().keptRejects()).isEmpty();
+    world.collectAfterGrace();
+    assertThat(world.objects).doesNotContain(file.key());
   }
 
   private long lockOther() {

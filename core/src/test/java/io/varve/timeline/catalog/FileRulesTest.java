@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.cluster.streams.StreamProblems;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.RejectFile;
@@ -119,7 +120,7 @@ final class FileRulesTest extends RaceSetting {
   }
 
   @Test
-  void rejectedRecordsAreKeptForSevenDaysThoughTheirStreamIsDeleted() {
+  void rejectedRecordsAreKeptAndReportedUntilTheyAreDiscardedThoughTheirStreamIsDeleted() {
     for (int seq = 1; seq <= 103; seq++) {
       FileRef file = new FileRef(world.newObject(writer.task.session()), 0, 9);
       CommitAppend commit =
@@ -133,15 +134,36 @@ final class FileRulesTest extends RaceSetting {
 
     Catalog catalog = new Catalog(world.catalog.image());
     long wall = 0;
-    for (; wall < RejectRules.KEPT_MILLIS - 10_000; wall += Catalog.MAX_CLOCK_STEP_MILLIS) {
+    for (; wall < RejectRules.KEPT_MILLIS + 100_000; wall += Catalog.MAX_CLOCK_STEP_MILLIS) {
       catalog.apply(wall, List.of(new Command.Tick()));
     }
     assertThat(catalog.image().progress(TABLE, World.STREAM).rejectedFiles()).hasSize(103);
     assertThat(catalog.image().condemned(200)).isEmpty();
-    for (; wall < RejectRules.KEPT_MILLIS + 100_000; wall += Catalog.MAX_CLOCK_STEP_MILLIS) {
+    assertThat(StreamProblems.ofDeleted(catalog.image().keptRejects()))
+        .contains("/v1/tables/clicks/streams/kafka/rejected");
+
+    var discard = new Command.DiscardRejects(world.request(), TABLE, World.STREAM, Long.MAX_VALUE);
+    catalog.apply(wall, List.of(discard));
+    for (long end = wall + 100_000; wall < end; wall += Catalog.MAX_CLOCK_STEP_MILLIS) {
       catalog.apply(wall, List.of(new Command.Tick()));
     }
+    assertThat(catalog.image().keptRejects()).isEmpty();
     assertThat(catalog.image().condemned(200)).hasSize(103);
+  }
+
+  @Test
+  void rejectedRecordsFromBeforeVersion6AreReportedOnceItBegins() {
+    FileRef file = new FileRef(world.newObject(writer.task.session()), 0, 9);
+    CommitAppend rows = writer.prepare();
+    var commit =
+        new CommitAppend(
+            rows.task(), rows.seq(), rows.segments(), rows.unused(), rows.advances(), 1, file, List.of(), 0, rows.lastChunk(), 0);
+    Catalog catalog = new Catalog(world.catalog.image());
+    catalog.apply(Rules.V5, 0, List.of(commit));
+    assertThat(StreamProblems.of(catalog.timeline())).isEmpty();
+
+    catalog.apply(Rules.V6, 0, List.of(new Command.Tick()));
+    assertThat(StreamProblems.of(catalog.timeline())).singleElement().asString().contains("rejected");
   }
 
   @Test

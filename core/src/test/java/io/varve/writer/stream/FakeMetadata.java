@@ -58,6 +58,14 @@ public final class FakeMetadata implements Metadata {
     return outcome;
   }
 
+  /** Moves the catalog's clocks on, in the small steps that it believes. */
+  void skip(Duration time) {
+    for (long left = time.toSeconds(); left > 0; left -= 2) {
+      clockAheadMillis += 2_000;
+      catalog.apply(rules, loop.wallMillis() + clockAheadMillis, List.of(new Command.Tick()));
+    }
+  }
+
   public long done(Command command) {
     return apply(command).expect(Outcome.Done.class).commit();
   }

@@ -10,6 +10,7 @@ import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.cluster.node.StreamKeys;
+import io.varve.cluster.streams.StreamProblems;
 import io.varve.meta.Verify;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -86,7 +87,38 @@ class RejectedRecordsTest {
     assertThat(rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0).rows())
         .isZero();
     rig.assertAllCommittedOnce();
-    assertThat(rejecting()).isNull();
+    assertThat(rejecting()).isEqualTo(StreamView.Rejecting.SOME);
+  }
+
+  @Test
+  void oneAmongManyIsAProblemUntilItIsDiscarded() {
+    rig.produce(0, 0, 1_000);
+    rig.topic.add(0, "never a row");
+    rig.loop.run(2_000);
+    assertThat(StreamProblems.of(rig.meta.timeline()))
+        .singleElement()
+        .asString()
+        .contains("Some of its records were rejected", "/v1/tables/events/streams/log/rejected");
+
+    rig.meta.done(
+        new Command.DiscardRejects(rig.request(), TABLE, STREAM, files().getLast().commit()));
+    assertThat(StreamProblems.of(rig.meta.timeline())).isEmpty();
+  }
+
+  @Test
+  void oldFilesAreMergedAcrossHoursAndKeepTheirEarliestTime() {
+    rejectOneRecordInEachOf(-5);
+    for (Duration gap : List.of(Duration.ofHours(2), Duration.ofDays(9))) {
+      rig.meta.skip(gap);
+      rig.topic.add(0, "never a row");
+      rig.loop.run(2_000);
+    }
+    long first = files().getFirst().at();
+
+    rewriter().merge(TABLE, STREAM, files());
+
+    assertThat(files()).extracting(RejectFile::records).containsExactly(2L, 1L);
+    assertThat(files().getFirst().at()).isEqualTo(first);
   }
 
   @Test
