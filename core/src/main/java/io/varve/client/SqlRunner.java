@@ -52,7 +52,7 @@ public final class SqlRunner {
     }
   }
 
-  /** Whether any answer was stale or partial. */
+  /** Whether any answer came with a warning. */
   public boolean marked() {
     return marked;
   }
@@ -132,7 +132,10 @@ public final class SqlRunner {
     if (reply.lagging()) {
       output.note("LAGGING: a stream is behind, so some of its events may be missing.");
     }
-    marked |= reply.stale() || reply.partial() || reply.lagging();
+    if (reply.rejects()) {
+      output.note("REJECTED: a stream has rejected records, which are missing. See /v1/status.");
+    }
+    marked |= reply.stale() || reply.partial() || reply.lagging() || reply.rejects();
   }
 
   private void runJob(Map<String, ?> request) {

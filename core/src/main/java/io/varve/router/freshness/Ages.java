@@ -48,12 +48,12 @@ public final class Ages {
   public Age of(Served at, @Nullable TableView table, Demand query) {
     return table == null || table.streams().isEmpty()
         ? at.ageAt(query.askedAtNanos())
-        : lookout.of(table).heard.ageOf(at, table, query);
+        : lookout.of(table).heard.ageOf(at, table, query).reading(table);
   }
 
   /** That of an answer which lacks live rows. */
   public static Age ofPartial(TableView table) {
-    return Age.unknown(!table.streams().isEmpty());
+    return Age.unknown(!table.streams().isEmpty()).reading(table);
   }
 
   /** Whether a query should {@link #await} a better answer than one whose age is this. */

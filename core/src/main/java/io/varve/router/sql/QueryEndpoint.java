@@ -141,6 +141,9 @@ final class QueryEndpoint {
     if (result.lagging()) {
       headers.put("X-Varve-Lagging", "true");
     }
+    if (result.age().rejects()) {
+      headers.put("X-Varve-Rejected", "true");
+    }
     // What stores lack depends on other tenants' queries.
     if (result.fetched() > 0 && call.tenant() == null) {
       headers.put("X-Varve-Fetched", Long.toString(result.fetched()));

@@ -66,6 +66,7 @@ export async function query(text, context, signal) {
     stale: response.headers.has("X-Varve-Stale"),
     partial: response.headers.has("X-Varve-Live"),
     lagging: response.headers.has("X-Varve-Lagging"),
+    rejects: response.headers.has("X-Varve-Rejected"),
     age: Number(response.headers.get("X-Varve-Age") ?? "unknown"),
   };
 }

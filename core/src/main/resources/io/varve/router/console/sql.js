@@ -23,6 +23,7 @@ function marks(result, millis) {
     result.stale && pill("stale: the router could not confirm that this commit is the latest", "bad"),
     result.partial && pill("partial: some unacknowledged rows may be missing", "warn"),
     result.lagging && pill(`lagging: ${missing} may be missing`, "warn"),
+    result.rejects && pill("lacks rejected records", "warn"),
     html("span", { class: "dim" }, `${count(result.rows.length, "row")} · ${millis} ms · commit ${result.commit}`),
   ];
 }
