@@ -324,9 +324,13 @@ class KafkaStreamTest extends OnStreams {
     produceOld(10, 1_000);
     awaitError("maxRejectedBytes");
     assertThat(varve.status().path("problem").asString()).contains(name, "stalled");
+    String count = "SELECT COUNT(*) FROM " + name;
+    assertThatThrownBy(() -> cluster.varve("sql", "--strict", count))
+        .hasMessageContaining("REJECTED");
     varve.send("DELETE", stream(), "").orThrow();
     assertThat(varve.get(stream() + "/rejected").at("/records/0/reason").asString())
         .contains("retention");
+    assertThat(varve.status().path("problem").asString()).contains("A deleted stream", name);
 
     varve.putTable(name, table.formatted(", \"retention\": null"));
     startStream();
@@ -337,6 +341,7 @@ class KafkaStreamTest extends OnStreams {
         .isZero();
     awaitExactRows();
     assertThat(varve.status().path("problem").asString("")).doesNotContain(name);
+    assertThat(varve.sql(count, Map.of()).headers().firstValue("X-Varve-Rejected")).isEmpty();
   }
 
   private void produceOld(long fromId, long toId) {
