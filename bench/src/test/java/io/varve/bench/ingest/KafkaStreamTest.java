@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -325,7 +326,11 @@ class KafkaStreamTest extends OnStreams {
     awaitError("maxRejectedBytes");
     assertThat(varve.status().path("problem").asString()).contains(name, "stalled");
     String count = "SELECT COUNT(*) FROM " + name;
-    assertThatThrownBy(() -> cluster.varve("sql", "--strict", count))
+    var strict =
+        new ProcessBuilder(
+            LocalCluster.launcher().toString(), "sql", "--strict", "--url=" + varve.base(), count);
+    strict.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    assertThatThrownBy(() -> Processes.run(strict, dir.resolve("strict.log"), PATIENCE))
         .hasMessageContaining("REJECTED");
     varve.send("DELETE", stream(), "").orThrow();
     assertThat(varve.get(stream() + "/rejected").at("/records/0/reason").asString())

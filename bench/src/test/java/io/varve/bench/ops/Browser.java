@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -64,9 +65,14 @@ final class Browser implements AutoCloseable {
     driver.get(page.toString());
   }
 
+  /** A page may redraw the element between finding it and the click. */
   void click(String selector) {
     await(selector, "");
-    driver.findElement(By.cssSelector(selector)).click();
+    try {
+      driver.findElement(By.cssSelector(selector)).click();
+    } catch (StaleElementReferenceException _) {
+      click(selector);
+    }
   }
 
   void type(String selector, String text) {

@@ -104,7 +104,7 @@ const SUMMARY = [
 
 export function streamsPage() {
   const [all, own] = [html("div", { id: "all-streams" }), html("div")];
-  const troubled = ({ error, warning }) => Number(Boolean(error ?? warning));
+  const troubled = ({ error, warning }) => (error ? 2 : Number(Boolean(warning)));
   let cards = [];
   let streams = null;
   let unsure = false;
