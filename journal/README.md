@@ -55,6 +55,8 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Avro, Protobuf, paths and required columns](stream-formats.md)
 - [Keeping every rejected record](rejected-records.md)
 - [Reading users' files](reading-input.md)
+- [Who decodes Parquet](parquet-reader.md)
+- [What input says about itself](what-input-declares.md)
 - [Loading files fast](loading-files.md)
 - [A JDBC driver of our own](jdbc-driver.md)
 - [Exporting any number of rows exactly](export.md)
@@ -73,6 +75,9 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Keeping damaged bytes out of answers](checked-pages.md)
 - [Object storage: a directory and S3 under one contract](object-storage.md)
 - [Slow storage, and one node without it](storage-trouble.md)
+- [A copy of storage must not call its original](copies-of-storage.md)
+- [Throttled storage](throttled-storage.md)
+- [A session's silence outlasts elections](session-silence.md)
 - [When to merge](merge-policy.md)
 - [Merges under a lock, and at a pace](merge-pace.md)
 - [Rewriting a big hour](big-rewrites.md)
