@@ -53,7 +53,8 @@ public final class Api {
   }
 
   /** A whole answer, with the marks that a query's may bear. */
-  record Reply(byte[] body, long commit, boolean stale, boolean partial, boolean lagging, boolean rejects) {
+  record Reply(
+      byte[] body, long commit, boolean stale, boolean partial, boolean lagging, boolean rejects) {
     Json json() {
       return Json.parse(body);
     }
@@ -254,7 +255,7 @@ public final class Api {
           http.getHeaderField("X-Varve-Stale") != null,
           http.getHeaderField("X-Varve-Live") != null,
           http.getHeaderField("X-Varve-Lagging") != null,
-http.getHeaderField("X-Varve-Rejected") != null);
+          http.getHeaderField("X-Varve-Rejected") != null);
     }
   }
 

@@ -40,7 +40,8 @@ public final class SqlCommand implements Callable<Integer> {
 
   @Option(
       names = "--strict",
-      description = "Exit with 3 if an answer is stale, partial or lagging, or lacks rejected records.")
+      description =
+          "Exit with 3 if an answer is stale, partial or lagging, or lacks rejected records.")
   boolean strict;
 
   @Override

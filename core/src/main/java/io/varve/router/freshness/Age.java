@@ -41,7 +41,8 @@ public record Age(long millis, boolean lagging, boolean rejects) {
 
   /** That of an answer which is made of two. */
   public Age and(Age other) {
-    return new Age(Math.max(millis, other.millis), lagging || other.lagging, rejects || other.rejects);
+    return new Age(
+        Math.max(millis, other.millis), lagging || other.lagging, rejects || other.rejects);
   }
 
   /** As the header {@code X-Varve-Age} has it. */

@@ -157,13 +157,26 @@ final class FileRulesTest extends RaceSetting {
     CommitAppend rows = writer.prepare();
     var commit =
         new CommitAppend(
-            rows.task(), rows.seq(), rows.segments(), rows.unused(), rows.advances(), 1, file, List.of(), 0, rows.lastChunk(), 0);
+            rows.task(),
+            rows.seq(),
+            rows.segments(),
+            rows.unused(),
+            rows.advances(),
+            1,
+            file,
+            List.of(),
+            0,
+            rows.lastChunk(),
+            0);
     Catalog catalog = new Catalog(world.catalog.image());
     catalog.apply(Rules.V5, 0, List.of(commit));
     assertThat(StreamProblems.of(catalog.timeline())).isEmpty();
 
     catalog.apply(Rules.V6, 0, List.of(new Command.Tick()));
-    assertThat(StreamProblems.of(catalog.timeline())).singleElement().asString().contains("rejected");
+    assertThat(StreamProblems.of(catalog.timeline()))
+        .singleElement()
+        .asString()
+        .contains("rejected");
   }
 
   @Test
