@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -53,7 +54,8 @@ public final class Api {
   }
 
   /** A whole answer, with the marks that a query's may bear. */
-  record Reply(byte[] body, long commit, boolean stale, boolean partial, boolean lagging) {
+  record Reply(
+      byte[] body, long commit, boolean stale, boolean partial, boolean lagging, boolean rejects) {
     Json json() {
       return Json.parse(body);
     }
@@ -106,7 +108,10 @@ public final class Api {
               .readFrom(
                   new InputField(
                       column.get("path").textOrNull(),
-                      "true".equals(column.get("required").textOrNull()))));
+                      "true".equals(column.get("required").textOrNull()),
+                      column.get("field").textOrNull()))
+              .ofGeneration(
+                  Integer.parseInt(Objects.toString(column.get("generation").textOrNull(), "0"))));
     }
     Json time = shown.get("time");
     Json retention = shown.get("retention");
@@ -253,7 +258,8 @@ public final class Api {
           http.getHeaderFieldLong("X-Varve-Commit", 0),
           http.getHeaderField("X-Varve-Stale") != null,
           http.getHeaderField("X-Varve-Live") != null,
-          http.getHeaderField("X-Varve-Lagging") != null);
+          http.getHeaderField("X-Varve-Lagging") != null,
+          http.getHeaderField("X-Varve-Rejected") != null);
     }
   }
 

@@ -8,6 +8,7 @@ import io.varve.timeline.Change;
 import io.varve.timeline.Condemned;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
+import io.varve.timeline.KeptRejects;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Node;
 import io.varve.timeline.ObjectKeys;
@@ -191,6 +192,20 @@ public final class CatalogImage {
     return kept == null ? null : kept.positions();
   }
 
+  /** The streams, deleted ones included, whose rejected records are kept. */
+  public List<KeptRejects> keptRejects() {
+    List<KeptRejects> all = new ArrayList<>();
+    for (RejectBook book : state.rejectBooks) {
+      TableView table = timeline.table(book.table());
+      if (table != null && !book.files().isEmpty()) {
+        StreamView stream = table.stream(book.stream());
+        double fullness = stream == null ? 0 : RejectRules.fullness(book, stream.spec());
+        all.add(new KeptRejects(book.table(), book.stream(), stream == null, fullness));
+      }
+    }
+    return all;
+  }
+
   /** What a stream has committed, or {@code NOT_FOUND}. A deleted one may have rejected records. */
   public StreamProgress progress(String table, String name) {
     StreamView stream = timeline.requireTable(table).stream(name);
@@ -240,7 +255,16 @@ public final class CatalogImage {
       read = read.with(erasedSince);
     }
     List<TableView> tables = read.stream().map(table -> committedPart(table, lock)).toList();
-    return Timeline.ofTables(lockId, pinned.nextOrigin(), tables);
+    Job job = state.jobs.find(lock.job());
+    return Timeline.ofTables(
+        lockId,
+        pinned.nextOrigin(),
+        job != null && job.spec().kind().hasStatement() ? namedAsAt(job.id(), tables) : tables);
+  }
+
+  /** A statement means the columns that had its names when it was submitted. */
+  private static List<TableView> namedAsAt(long commit, List<TableView> tables) {
+    return tables.stream().map(each -> each.withSchema(each.schema().namedAsAt(commit))).toList();
   }
 
   private static TableView committedPart(TableView table, @Nullable ReplaceLock lock) {
