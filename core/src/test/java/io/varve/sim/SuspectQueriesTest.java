@@ -64,8 +64,8 @@ final class SuspectQueriesTest {
   }
 
   private long lock() {
-    script.commits.open();
-    var _ = script.stageBackfill();
+    script.commitLiveRows();
+ var _ = script.stageBackfill();
     stores().forEach(store -> store.host.queuedMillis = 20);
     return script.cluster.meta.timeline().locks().getFirst().id();
   }

@@ -70,8 +70,11 @@ final class PushThrottle {
   private long askedAtNanos;
   private boolean lagging;
 
-  /** How long the latest batch took to show. After a long time, the next one goes alone. */
+  /** How long the latest batches took to show. After a long time, the next one goes alone. */
   private long lastLagNanos;
+
+  /** For how long the oldest batch was known not to show, at the last round. */
+  private long waitedNanos;
 
   private long usedAtNanos;
   private boolean watching;
@@ -155,10 +158,11 @@ final class PushThrottle {
       Acknowledged shown = unshown.removeFirst();
       unshownBytes -= shown.bytes;
       shownLately += (double) shown.bytes;
-      lastLagNanos = askedAtNanos - shown.atNanos;
+      // The last batch before a stall ended has not waited for all of that stall.
+ lastLagNanos = Math.max(waitedNanos, askedAtNanos - shown.atNanos);
     }
-    long waited = unshown.isEmpty() ? 0 : askedAtNanos - unshown.getFirst().atNanos;
-    lagging = Math.max(lastLagNanos, waited) > SOME_LAG.toNanos();
+    waitedNanos = unshown.isEmpty() ? 0 : askedAtNanos - unshown.getFirst().atNanos;
+    lagging = Math.max(lastLagNanos, waitedNanos) > SOME_LAG.toNanos();
     boolean wantsNews = !unshown.isEmpty() || usedAtNanos - askedAtNanos >= 0;
     askedAtNanos = now;
     watching = !unshown.isEmpty() || now - usedAtNanos < MAX_LAG.toNanos();
