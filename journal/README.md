@@ -162,6 +162,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Assumptions about Kafka, Ratis and S3](assumptions.md)
 - [Following the manual as a new user](first-use.md)
 - [A table remembers its files](taken-files.md)
+- [An erasure that lasts](tombstones.md)
 
 ## Past figures
 

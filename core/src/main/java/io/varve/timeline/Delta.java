@@ -83,7 +83,7 @@ public record Delta(
         placement.applyTo(base.placementIndex()));
   }
 
-  /** The schema, the width, the rollups, the inbox and the arrivals are null if unchanged. */
+  /** The schema, the width, the rollups, the inbox, the arrivals and the tombstones are null if unchanged. */
   record TablePatch(
       long id,
       String name,
@@ -96,7 +96,8 @@ public record Delta(
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Width width,
       @JsonInclude(JsonInclude.Include.NON_NULL) Rollups.@Nullable Changes rollups,
       @JsonInclude(JsonInclude.Include.NON_NULL) Inbox.@Nullable Changes inbox,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> arrivals) {
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> arrivals,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tombstones> tombstones) {
     /** Snapshots before format 4 hold deltas without cuts. */
     TablePatch {
       cuts = Objects.requireNonNullElseGet(cuts, () -> new Patch<>(List.of(), List.of()));
@@ -118,7 +119,8 @@ public record Delta(
               from.width().equals(newer.width()) ? null : newer.width(),
               Rollups.Changes.between(from.rollups(), newer.rollups()),
               Inbox.Changes.between(from.inbox(), newer.inbox()),
-              from.arrivals().equals(newer.arrivals()) ? null : newer.arrivals());
+              from.arrivals().equals(newer.arrivals()) ? null : newer.arrivals(),
+ from.tombstones().equals(newer.tombstones()) ? null : newer.tombstones());
       return patch.changesNothing() ? null : patch;
     }
 
@@ -126,7 +128,7 @@ public record Delta(
       return schema == null
           && rollups == null
           && inbox == null
-          && arrivals == null
+          && arrivals == null && tombstones == null
           && buckets.changesNothing()
           && streams.changesNothing()
           && tasks.changesNothing()
@@ -150,7 +152,8 @@ public record Delta(
           Objects.requireNonNullElse(width, from.width()),
           rollups == null ? from.rollups() : rollups.applyTo(from.rollups()),
           inbox == null ? from.inbox() : inbox.applyTo(from.inbox()),
-          Objects.requireNonNullElse(arrivals, from.arrivals()));
+          Objects.requireNonNullElse(arrivals, from.arrivals()),
+ Objects.requireNonNullElse(tombstones, from.tombstones()));
     }
 
     private static TableView startingPoint(

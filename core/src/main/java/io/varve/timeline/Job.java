@@ -90,8 +90,18 @@ public record Job(
    * @param complete whether the files that held its input are deleted
    * @param snapshots the named snapshots that may hold those rows all the same
    * @param rejectedRecords how many it discarded
+   * @param withoutTombstone how many of the rows it could not know again
    */
-  public record Erasure(boolean complete, List<String> snapshots, long rejectedRecords) {}
+  public record Erasure(boolean complete, List<String> snapshots, long rejectedRecords,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long withoutTombstone) {
+    public Erasure with(boolean done, List<String> holding) {
+      return new Erasure(done, holding, rejectedRecords, withoutTombstone);
+    }
+
+    public Erasure lacking(long tombstones) {
+      return new Erasure(complete, snapshots, rejectedRecords, tombstones);
+    }
+  }
 
   public static Job queued(long id, JobSpec spec, long millis) {
     return new Job(

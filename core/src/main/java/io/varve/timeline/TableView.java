@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param buckets those that hold an entry, sorted by start
  * @param cuts one for each task, unless that was created under rules before version 4
  * @param announced its {@link #arrivals}, or null if it has none
+ * @param erased its {@link #tombstones}, likewise
  */
 public record TableView(
     long id,
@@ -30,7 +31,8 @@ public record TableView(
     Width width,
     Rollups rollups,
     Inbox inbox,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> announced) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> announced,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tombstones> erased) {
   public static final Order<String, TableView> ORDER = Order.by(TableView::name);
 
   public TableView {
@@ -43,6 +45,7 @@ public record TableView(
     cuts = Index.of(TaskCut.ORDER, Objects.requireNonNullElse(cuts, List.of()));
     width = Objects.requireNonNullElse(width, Width.FULL);
     announced = announced == null || announced.isEmpty() ? null : List.copyOf(announced);
+    erased = erased == null || erased.isEmpty() ? null : List.copyOf(erased);
   }
 
   /** A table of full width, without rollups. */
@@ -67,6 +70,7 @@ public record TableView(
         Width.FULL,
         Rollups.NONE,
         Inbox.NONE,
+        List.of(),
         List.of());
   }
 
@@ -139,17 +143,17 @@ public record TableView(
 
   public TableView withSchema(TableSchema other) {
     return new TableView(
-        id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced);
+        id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced, erased);
   }
 
   public TableView with(Inbox other) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other, announced);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other, announced, erased);
   }
 
   public TableView withRollups(Rollups others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox, announced);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox, announced, erased);
   }
 
   /** Rollups stand for the rows of its own buckets, so it has none. */
@@ -166,7 +170,7 @@ public record TableView(
         width,
         Rollups.NONE,
         inbox,
-        announced);
+        announced, erased);
   }
 
   /** Visits the buckets that differ from an earlier view's, in time proportional to them. */
@@ -181,34 +185,44 @@ public record TableView(
 
   public TableView withStreams(List<StreamView> others) {
     return new TableView(
-        id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox, announced);
+        id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox, announced, erased);
   }
 
   public TableView withTasks(List<Task> others) {
     return new TableView(
         id, name, schema, buckets, streams, others, flushes, cuts, width, rollups, inbox,
-        announced);
+        announced, erased);
   }
 
   public TableView withFlushes(List<Flush> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox, announced);
+        id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox, announced, erased);
   }
 
   public TableView withWidth(Width other) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox, announced);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox, announced, erased);
   }
 
   public TableView withCuts(List<TaskCut> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, others, width, rollups, inbox,
-        announced);
+        announced, erased);
   }
 
   public TableView withArrivals(List<Arrival> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, others);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, others, erased);
+  }
+
+  public TableView withTombstones(List<Tombstones> others) {
+    return new TableView(
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced, others);
+  }
+
+  /** Those that an erasure has added to least lately come first. */
+  public List<Tombstones> tombstones() {
+    return Objects.requireNonNullElse(erased, List.of());
   }
 
   public List<Arrival> arrivals() {

@@ -175,7 +175,7 @@ final class Cluster {
 
   void submitJob(Correction correction) {
     clientMetadata.settle(
-        new Command.SubmitJob(ledger.intend(correction), correction.job()),
+        new Command.SubmitJob(ledger.intend(correction), correction.job(Repeats.areIn(world))),
         outcome -> outcome.expect(Outcome.Done.class));
   }
 }

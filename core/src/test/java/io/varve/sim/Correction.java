@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import io.varve.cluster.api.JobRequest;
 import io.varve.base.Interval;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.timeline.JobSpec;
@@ -38,11 +39,12 @@ record Correction(Interval interval, long raise, int every, JobSpec.Kind kind, J
     };
   }
 
-  JobSpec job() {
+  /** The ledger does not know which of a unique table's repeats a tombstone would drop. */
+  JobSpec job(boolean unique) {
     String request =
         kind == JobSpec.Kind.COMPACT
             ? null
-            : new SqlQuery(sql(), List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson();
+            : new JobRequest(new SqlQuery(sql(), List.of(), SqlQuery.DEFAULT_ZONE, 0), false, mode == JobSpec.Mode.FINAL && !unique).toJson();
     Interval locked = mode == JobSpec.Mode.FINAL ? Interval.ALL : interval;
     return new JobSpec(Table.NAME, locked, request, null, kind, mode, null, null, null, List.of());
   }

@@ -1,27 +1,47 @@
 package io.varve.cluster.api;
 
 import io.varve.base.Mappers;
+import io.varve.base.Since;
 import io.varve.query.sql.parse.SqlQuery;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * What a router stores for a job's worker: the query's JSON, with one more field if it is set.
+ * What a router stores for a job's worker: the query's JSON, with one more field for each flag that
+ * is set.
  *
  * @param acceptsLoss whether it may read where retention has dropped rows
+ * @param leavesTombstones true of a final erasure from version 6 on
  */
-public record JobRequest(SqlQuery query, boolean acceptsLoss) {
+public record JobRequest(SqlQuery query, boolean acceptsLoss, @Since(6) boolean leavesTombstones) {
   private static final String ACCEPTS_LOSS = "acceptsLoss";
+  private static final String LEAVES_TOMBSTONES = "leavesTombstones";
+
+  public JobRequest(SqlQuery query, boolean acceptsLoss) {
+    this(query, acceptsLoss, false);
+  }
 
   public static JobRequest fromJson(String json) {
     ObjectNode fields = Mappers.JSON.readValue(json, ObjectNode.class);
-    return fields.remove(ACCEPTS_LOSS) == null
-        ? new JobRequest(SqlQuery.fromJson(json), false)
-        : new JobRequest(Mappers.JSON.treeToValue(fields, SqlQuery.class), true);
+    boolean loss = fields.remove(ACCEPTS_LOSS) != null;
+    boolean tombstones = fields.remove(LEAVES_TOMBSTONES) != null;
+    SqlQuery query =
+        loss || tombstones
+            ? Mappers.JSON.treeToValue(fields, SqlQuery.class)
+            : SqlQuery.fromJson(json);
+    return new JobRequest(query, loss, tombstones);
   }
 
   public String toJson() {
-    return acceptsLoss
-        ? Mappers.JSON.<ObjectNode>valueToTree(query).put(ACCEPTS_LOSS, true).toString()
-        : query.toJson();
+    if (!acceptsLoss && !leavesTombstones) {
+      return query.toJson();
+    }
+    ObjectNode fields = Mappers.JSON.valueToTree(query);
+    if (acceptsLoss) {
+      fields.put(ACCEPTS_LOSS, true);
+    }
+    if (leavesTombstones) {
+      fields.put(LEAVES_TOMBSTONES, true);
+    }
+    return fields.toString();
   }
 }

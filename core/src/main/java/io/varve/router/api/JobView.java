@@ -1,5 +1,6 @@
 package io.varve.router.api;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.schema.Column;
@@ -111,6 +112,11 @@ record JobView(
 
   private static @Nullable String waitingFor(Job job, Timeline timeline) {
     if (job.purging()) {
+      List<String> snapshots = Objects.requireNonNull(job.erasure()).snapshots();
+      if (!snapshots.isEmpty()) {
+        return "These named snapshots may still give the rows, and are yet to be deleted: %s."
+            .formatted(String.join(", ", snapshots));
+      }
       Job awaited = job.awaitedIn(timeline.jobs());
       return awaited == null
           ? "The files and metadata backups that hold the rows are yet to be deleted. /v1/status names any node that holds that up."

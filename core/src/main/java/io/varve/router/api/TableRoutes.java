@@ -29,6 +29,8 @@ record TableRoutes(CatalogLink catalog) {
     routes.add("PUT", "/v1/tables/{table}", Access.ADMIN, this::put);
     routes.addWithoutBody(
         "DELETE", "/v1/tables/{table}", Access.ADMIN, request -> drop(request.path("table")));
+    routes.addWithoutBody(
+        "DELETE", "/v1/tables/{table}/tombstones", Access.ADMIN, request -> dropTombstones(request.path("table")));
   }
 
   private CompletableFuture<HttpResponse> list(HttpRequest request) {
@@ -80,10 +82,19 @@ record TableRoutes(CatalogLink catalog) {
           return handOverIfNeeded(meant, schema)
               .thenCompose(_ -> catalog.define(name, DefinitionChange.onlyOf(meant, change)));
         })
-        .thenCompose(commit ->
-            catalog
-                .waitWhile(name, commit, TableRoutes::mayReadByOldDefinition)
-                .thenApply(_ -> changed(name, commit)));
+        .thenCompose(commit -> onceHeeded(name, commit));
+  }
+
+  private CompletableFuture<HttpResponse> dropTombstones(String name) {
+    return catalog
+        .write(new Command.DropTombstones(CatalogLink.newRequest(), name))
+        .thenCompose(commit -> onceHeeded(name, commit));
+  }
+
+  private CompletableFuture<HttpResponse> onceHeeded(String name, long commit) {
+    return catalog
+        .waitWhile(name, commit, TableRoutes::mayReadByOldDefinition)
+        .thenApply(_ -> changed(name, commit));
   }
 
   /** Has the tasks commit what they have shown, if nobody will read it that way again. */

@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.transport.Protocols;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.Digests;
@@ -50,7 +51,8 @@ record TaskEndpoint(
     ObjectStore objects,
     Executor pool,
     MemoryPool memory,
-    UnreadRecords unread) {
+    UnreadRecords unread,
+    Protocols protocols) {
 
   /** Druid's clients read {@code taskId}. */
   private record Submitted(long job, String taskId) {}
@@ -209,7 +211,7 @@ record TaskEndpoint(
                 ? JobSpec.Kind.REPLACE
                 : edit.deletes() ? JobSpec.Kind.DELETE : JobSpec.Kind.UPDATE,
             mode,
-            upload(new JobRequest(query, context.isOn("acceptLoss"))),
+            upload(new JobRequest(query, context.isOn("acceptLoss"), mode == JobSpec.Mode.FINAL && protocols.finalized() >= 6)),
             Texts.abbreviate(
                 erases ? Lexed.withoutValues(query) : query.sql(), JobSpec.MAX_STATEMENT_CHARS),
             askedBy,

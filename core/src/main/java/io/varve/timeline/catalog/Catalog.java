@@ -214,7 +214,7 @@ public final class Catalog {
       case Command.StageEdits stage -> replaces.stageEdits(stage);
       case Command.CountRows count -> switches.count(count.lock());
       case Command.CommitReplace commit ->
-          new TakenFileRules(state).commit(commit, locks, () -> commitRows(commit));
+          new TakenFileRules(state).commit(commit, locks, () -> new TombstoneRules(state, tasks).commit(commit, () -> commitRows(commit)));
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
       case Command.AnnounceBackfill it -> backfills.announce(it, locks);
       case Command.WithdrawBackfill it -> backfills.withdraw(it);
@@ -226,6 +226,7 @@ public final class Catalog {
       case Command.CancelJob cancel -> jobs.cancel(cancel.job());
       case Command.RefuseJob refuse -> jobs.refuse(refuse.job(), refuse.why());
       case Command.Undo undo -> undos.undo(undo);
+      case Command.DropTombstones drop -> new TombstoneRules(state, tasks).drop(drop.table());
       case Command.PutSnapshot put -> snapshots.put(put.name(), put.tables());
       case Command.DropSnapshot drop -> snapshots.drop(drop.name());
       case Command.ConfirmErased erased -> erasures.confirm(erased.job());

@@ -257,7 +257,8 @@ public final class CatalogImage {
       }
     }
     return new TableView(table.id(), table.name(), table.schema(), buckets)
-        .withWidth(table.width());
+        .withWidth(table.width())
+        .withTombstones(lock != null && table.name().equals(lock.table()) ? table.tombstones() : List.of());
   }
 
   public Receipt receipt(Receipt.Request request) {
@@ -300,11 +301,12 @@ public final class CatalogImage {
         obstacles);
   }
 
-  /** The final jobs whose hidden files have all been condemned, but for named snapshots'. */
+  /** The final jobs whose hidden files have all been condemned. Rules before version 6 except named snapshots'. */
   public List<Job> erasuresDue() {
     FileRules files = new FileRules(state);
     return state.jobs.stream()
         .filter(job -> job.purging() && files.hasLetGoThrough(job.spec().table(), job.commit()))
+        .filter(job -> !ErasureRules.awaitsSnapshots(state, job))
         .filter(job -> job.awaitedIn(state.jobs) == null && !files.keepsRequestFrom(job.commit()))
         .toList();
   }

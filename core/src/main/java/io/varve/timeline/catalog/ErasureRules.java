@@ -74,7 +74,7 @@ final class ErasureRules {
   }
 
   private Job purging(Job job, long discarded) {
-    return job.with(new Job.Erasure(false, snapshots(job), discarded));
+    return job.with(new Job.Erasure(false, snapshots(state, job), discarded, 0));
   }
 
   /** A statement or an error may quote the values. */
@@ -122,16 +122,31 @@ final class ErasureRules {
   Outcome confirm(long id) {
     Job job = state.jobs.find(id);
     Job.Erasure begun = job == null ? null : job.erasure();
-    if (job != null && begun != null && !begun.complete()) {
+    if (job != null && begun != null && !begun.complete() && !awaitsSnapshots(state, job)) {
       state.jobs =
           state.jobs.with(
-              job.with(new Job.Erasure(true, snapshots(job), begun.rejectedRecords()))
+              job.with(begun.with(true, snapshots(state, job)))
                   .recorded(job.spec().statement(), null, state.wallMillis));
     }
     return state.done();
   }
 
-  private List<String> snapshots(Job job) {
+  /** While a snapshot may give the rows, they are not erased. */
+  static boolean awaitsSnapshots(State state, Job job) {
+    return state.rules.since(Rules.V6) && !snapshots(state, job).isEmpty();
+  }
+
+  /** Has each unfinished erasure name only the snapshots that are left. */
+  static void snapshotDropped(State state) {
+    for (Job job : state.jobs) {
+      Job.Erasure begun = job.erasure();
+      if (begun != null && !begun.complete() && state.rules.since(Rules.V6)) {
+        state.jobs = state.jobs.with(job.with(begun.with(false, snapshots(state, job))));
+      }
+    }
+  }
+
+  private static List<String> snapshots(State state, Job job) {
     return SnapshotRules.holding(state, job.spec().table(), job.commit());
   }
 }

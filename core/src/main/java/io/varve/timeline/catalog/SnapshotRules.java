@@ -35,7 +35,9 @@ final class SnapshotRules {
     }
     Refusal.limit(state.snapshots.size() + 1, MAX_SNAPSHOTS, "named snapshots");
     List<TableView> kept =
-        tables == null ? state.tables : tables.stream().map(state::table).toList();
+        (tables == null ? state.tables.stream() : tables.stream().map(state::table))
+            .map(table -> table.erased() == null ? table : table.withTombstones(List.of()))
+            .toList();
     state.snapshots =
         state.snapshots.with(new NamedSnapshot(name, state.commit, state.wallMillis, tables));
     state.named = state.named.with(Timeline.ofTables(state.commit, state.nextId, kept));
@@ -51,6 +53,7 @@ final class SnapshotRules {
     state.snapshots = state.snapshots.without(name);
     state.named = state.named.without(known.commit());
     files.unpin(known.commit());
+    ErasureRules.snapshotDropped(state);
     return state.done();
   }
 

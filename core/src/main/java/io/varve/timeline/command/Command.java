@@ -1,5 +1,6 @@
 package io.varve.timeline.command;
 
+import io.varve.timeline.Tombstones;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -614,17 +615,19 @@ public sealed interface Command {
    *     greater than their summaries say, or null if none is
    * @param round the last that its carry has finished, so that a late copy cannot end the next
    * @param files those that the job has read, if the table is to remember them
+   * @param erased the tombstones of a final job
    */
   record CommitReplace(
       long lock,
       @Nullable Integer parts,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> oldCarries,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int round,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) TakenFiles.@Nullable Claim files)
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) TakenFiles.@Nullable Claim files,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) Tombstones.@Nullable Left erased)
       implements Command {
     public CommitReplace(
         long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries, int round) {
-      this(lock, parts, oldCarries, round, null);
+      this(lock, parts, oldCarries, round, null, null);
     }
 
     public CommitReplace(long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries) {
@@ -731,6 +734,10 @@ public sealed interface Command {
       this(request, table, commit, askedBy, mayCreateTable, false);
     }
   }
+
+  /** Lets a table take the rows again that were erased from it. {@link Outcome.Done}. */
+  @Since(6)
+  record DropTombstones(long request, String table) implements Identified {}
 
   /** Names the committed rows. {@link Outcome.Done}, with the commit that the name stands for. */
   record PutSnapshot(long request, String name, @Nullable List<String> tables)

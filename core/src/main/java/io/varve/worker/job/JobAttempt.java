@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.timeline.Tombstones;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -65,6 +66,7 @@ final class JobAttempt {
 
   private @Nullable ExportFolder exportFolder;
   private TakenFiles.@Nullable Claim takenFiles;
+  private Tombstones.@Nullable Left tombstones;
 
   JobAttempt(
       WorkerContext context,
@@ -121,7 +123,7 @@ final class JobAttempt {
         .thenCompose(_ ->
             context.settle(
                 new Command.CommitReplace(
-                    lock, staging.parts(), carries.found(), round, takenFiles)));
+                    lock, staging.parts(), carries.found(), round, takenFiles, tombstones)));
   }
 
   private CompletableFuture<?> produce(List<Node> helpers) {
@@ -231,7 +233,8 @@ final class JobAttempt {
                   edit ->
                       staging.stage(
                           edit.outputs(),
-                          part -> new Command.StageEdits(lock, part, List.of(edit))));
+                          part -> new Command.StageEdits(lock, part, List.of(edit))))
+.thenRun(() -> tombstones = editor.tombstones());
             },
             context.loop());
   }

@@ -71,6 +71,7 @@ final class JobWork {
   private final RetentionGuard retention = new RetentionGuard();
   private volatile boolean cancelled;
   private volatile boolean ranParts;
+  private volatile boolean leavesTombstones;
 
   /** {@code watched} counts what the context's threads for jobs allocate. */
   JobWork(
@@ -125,12 +126,13 @@ final class JobWork {
 
   private FileReader fileReader(Timeline tables) {
     BackfillRequest request = Mappers.JSON.readValue(requestText(), BackfillRequest.class);
-    TableSchema schema = tables.requireTable(spec.table()).schema();
+    TableView table = tables.requireTable(spec.table());
+    TableSchema schema = table.schema();
     TimeWindow window =
         spec.kind() == JobSpec.Kind.LOAD
             ? TimeWindow.retained(schema, request.millis())
             : TimeWindow.replacing(spec.interval());
-    return new FileReader(context, lake, request, spec.table(), schema, window, this::checkLock);
+    return new FileReader(context, lake, request, table, window, this::checkLock);
   }
 
   /** For an export. Call it on the loop. */
@@ -223,7 +225,7 @@ final class JobWork {
         (_, _) -> null,
         (tables, plan) ->
             new SegmentEditor(
-                context, tables.requireTable(spec.table()), plan, carries, () -> cancelled));
+                context, tables.requireTable(spec.table()), plan, carries, leavesTombstones, () -> cancelled));
   }
 
   /** Stops the work soon. It is for a lock that has ended, so nothing could be committed anyway. */
@@ -342,6 +344,7 @@ final class JobWork {
             tables -> {
               JobRequest stored = JobRequest.fromJson(requestText());
               SqlQuery request = stored.query();
+              leavesTombstones = stored.leavesTombstones();
               if (stored.acceptsLoss()) {
                 retention.waive();
               }

@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.cluster.ErasedRows;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.SuspectBody;
@@ -67,10 +68,10 @@ public final class PartStager {
 
   private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock, TableView table) {
     return new SuspectBody("part", table.id(), Long.toString(part.part()), part.body())
-        .read(context.suspects(), () -> upload(part, lock, table.schema()));
+        .read(context.suspects(), () -> upload(part, lock, table.schema(), ErasedRows.of(table)));
   }
 
-  private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock, TableSchema schema) {
+  private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock, TableSchema schema, ErasedRows erased) {
     Packer packer = new Packer(context);
     ReplaceWriter result =
         new ReplaceWriter(schema, lock.interval(), context.capacity().heldBytes(), packer);
@@ -88,7 +89,7 @@ public final class PartStager {
                         ErrorCode.TOO_LARGE,
                         "The part has too many rows for their width: split it");
                   }
-                  result.add(rows);
+                  result.add(erased.dropFromReplace(rows));
                 })
             .digest();
     result.flush();

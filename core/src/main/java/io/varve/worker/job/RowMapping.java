@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import org.jspecify.annotations.Nullable;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.exec.CompiledSelect;
@@ -59,17 +60,20 @@ final class RowMapping {
     numbered.add(ColumnType.LONG);
     changes =
         CompiledSelect.compile(
-            new Select(
-                select.filter(),
-                List.of(),
-                List.of(),
-                null,
-                outputs,
-                List.of(),
-                0,
-                Select.NO_LIMIT),
+            selecting(select.filter(), outputs),
             numbered,
             Functions.LIBRARY);
+  }
+
+  /** Gives the rows that pass a filter, as they are. */
+  static RowMapping filtering(@Nullable Expr filter, List<ColumnType> input, Params params) {
+    List<Expr> all =
+        IntStream.range(0, input.size()).<Expr>mapToObj(i -> new Expr.ColumnRef(i, input.get(i))).toList();
+    return new RowMapping(selecting(filter, all), input, params);
+  }
+
+  private static Select selecting(@Nullable Expr filter, List<Expr> outputs) {
+    return new Select(filter, List.of(), List.of(), null, outputs, List.of(), 0, Select.NO_LIMIT);
   }
 
   /** About what a row of the result takes on the heap, apart from its strings. */

@@ -1,5 +1,7 @@
 package io.varve.worker.job;
 
+import io.varve.timeline.Tombstones;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.base.Futures;
@@ -59,6 +61,8 @@ final class SegmentEditor {
   private final CompiledSelect matches;
   private final Params params;
   private final RowMapping mapping;
+  private final RowMapping matching;
+  private final @Nullable TombstoneCollector tombstones;
   private final Limits limits;
   private final OldCarries carries;
   private final Set<Long> rewritten = ConcurrentHashMap.newKeySet();
@@ -68,6 +72,7 @@ final class SegmentEditor {
       TableView table,
       ReplacePlan plan,
       OldCarries carries,
+      boolean leavesTombstones,
       BooleanSupplier cancelled) {
     this.carries = carries;
     this.context = context;
@@ -79,7 +84,15 @@ final class SegmentEditor {
     params = counting.params();
     mapping =
         new RowMapping(plan.query().stages().getFirst(), schema.types(), plan.query().params());
+    matching = RowMapping.filtering(counting.stages().getFirst().filter(), schema.types(), params);
+    tombstones =
+        leavesTombstones ? new TombstoneCollector(schema, !requireNonNull(plan.edit()).deletes()) : null;
     limits = context.capacity().threadLimits(cancelled);
+  }
+
+  /** For the commit, once it has run. */
+  Tombstones.@Nullable Left tombstones() {
+    return tombstones == null ? null : tombstones.finish();
   }
 
   long rowsToSearch() {
@@ -174,6 +187,20 @@ final class SegmentEditor {
     return scan.finish().get(0, 0) > 0;
   }
 
+  private void noteErased(Interval bucket, Segment segment) {
+    TombstoneCollector collector = tombstones;
+    if (collector != null) {
+      matching.run(
+          List.of(BlockView.of(segment.raw(), schema.types())),
+          limits,
+          (matched, _) ->
+              mapping.run(
+                  List.of(collector.addMatched(bucket, matched)),
+                  limits,
+                  (left, _) -> collector.addResult(left)));
+    }
+  }
+
   private List<Command.Edit> rewrite(
       List<Entry> group, Inputs fetched, Predicate<Segment> changes) {
     record Outputs(long bucket, Entry input, int from, int to) {}
@@ -188,6 +215,7 @@ final class SegmentEditor {
             new ReplaceWriter(schema, bucket, context.capacity().heldBytes(), packer);
         mapping.run(List.of(BlockView.of(segment.raw(), schema.types())), limits, result::add);
         result.flush();
+        noteErased(bucket, segment);
         carries.add(entry, segment.raw());
         rewritten.add(entry.origin());
         all.add(new Outputs(bucket.start(), entry, from, packer.segments()));

@@ -1,5 +1,7 @@
 package io.varve.worker.lake;
 
+import io.varve.timeline.TableView;
+import io.varve.cluster.ErasedRows;
 import io.varve.base.ErrorCode;
 import io.varve.base.Futures;
 import io.varve.base.VarveException;
@@ -55,6 +57,7 @@ public final class FileReader {
   private final BackfillRequest request;
   private final LakeFolder folder;
   private final TableSchema schema;
+  private final ErasedRows erased;
   private final Provenance provenance;
   private final TimeWindow window;
   private final Runnable checkLock;
@@ -64,15 +67,15 @@ public final class FileReader {
       WorkerContext context,
       Lake lake,
       BackfillRequest request,
-      String table,
-      TableSchema schema,
+      TableView table,
       TimeWindow window,
       Runnable checkLock) {
     this.context = context;
     this.request = request;
     folder = lake.open(request.uri());
-    this.schema = schema;
-    provenance = new Provenance(table, request.rows());
+    schema = table.schema();
+    erased = ErasedRows.of(table);
+    provenance = new Provenance(table.name(), request.rows());
     this.window = window;
     this.checkLock = checkLock;
   }
@@ -189,7 +192,7 @@ public final class FileReader {
     private void add(String file, RowFile.Rows rows) {
       checkLock.run();
       survey.add(FileSurvey.Findings.of(file, rows));
-      RowBatch batch = rows.batch();
+      RowBatch batch = window.replaces() ? erased.dropFromReplace(rows.batch()) : erased.dropFrom(rows.batch());
       // Packing shrinks numbers. Distinct strings would take as much room, and be sorted twice.
       if (batch.heapBytes() > 2 * Vector.mostHeapBytes(batch.rows(), batch.width(), 0)) {
         writer.add(batch);

@@ -223,7 +223,7 @@ public final class Appender {
     TableView table = timeline.requireTable(append.table());
     int groups = table.schema().hasIdentity() ? 1 : table.width().stored();
     ParsedBatch batch =
-        new BatchIntake(table.schema(), groups, share, memory.capacity())
+        new BatchIntake(table, groups, share, memory.capacity())
             .read(append, timeline.commit(), window);
     if (!batch.scattered(scatteredBuckets) || table.schema().hasIdentity()) {
       return commitAlone(batch, table, share);
@@ -291,7 +291,7 @@ public final class Appender {
         pushed.rows(),
         pushed.commit(),
         pushed.duplicate(),
-        batch.schema().hasFilter() ? batch.filtered() : null);
+        batch.schema().hasFilter() || batch.filtered() > 0 ? batch.filtered() : null);
   }
 
   /** A store's share of a pack that was committed a moment ago. For any thread. */

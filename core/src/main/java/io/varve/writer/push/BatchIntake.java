@@ -1,5 +1,7 @@
 package io.varve.writer.push;
 
+import io.varve.timeline.TableView;
+import io.varve.cluster.ErasedRows;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi.Append;
@@ -31,6 +33,7 @@ final class BatchIntake {
   private static final int COPIES_OF_ROWS = 2;
 
   private final TableSchema schema;
+  private final ErasedRows erased;
   private final MemoryBudget.Share share;
   private final int groups;
   private final long capacity;
@@ -38,10 +41,12 @@ final class BatchIntake {
   private final List<EncodedSegment> encoded = new ArrayList<>();
   private final LongSet buckets = new LongOpenHashSet();
   private long chargedForPieces;
+  private long dropped;
 
   /** A bucket with many rows is divided between up to so many {@code groups} of slots. */
-  BatchIntake(TableSchema schema, int groups, MemoryBudget.Share share, long capacity) {
-    this.schema = schema;
+  BatchIntake(TableView table, int groups, MemoryBudget.Share share, long capacity) {
+    schema = table.schema();
+    erased = ErasedRows.of(table);
     this.groups = groups;
     this.share = share;
     this.capacity = capacity;
@@ -52,7 +57,7 @@ final class BatchIntake {
     if (append.format() == InputFormat.COLUMNS) {
       // These come in one piece, whose size is known before it is made.
       batch = BatchReader.read(append.body(), append.format(), schema, window, this::charge);
-      pieces.add(batch.rows());
+      keep(batch.rows());
     } else {
       batch =
           BatchReader.stream(
@@ -68,7 +73,7 @@ final class BatchIntake {
         append.seq(),
         append.sending(),
         batch.digest(),
-        batch.filtered(),
+        batch.filtered() + dropped,
         commit,
         schema,
         groups,
@@ -94,7 +99,12 @@ final class BatchIntake {
       chargedForPieces = 0;
     }
     charge(piece.heapBytes());
-    pieces.add(piece);
+    keep(piece);
+  }
+
+  private void keep(RowBatch piece) {
+    pieces.add(erased.dropFrom(piece));
+    dropped += piece.rows() - pieces.getLast().rows();
   }
 
   private void charge(long bytes) {

@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import io.varve.cluster.ErasedRows;
 import io.varve.base.Suspects;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
@@ -41,12 +42,18 @@ final class ChunkDecoder {
   private final SuspectRecords suspects;
   private final List<RecordReader> readers = new ArrayList<>();
   private final NearKeyTally nearKeys = new NearKeyTally();
+  private ErasedRows erased = ErasedRows.NONE;
 
   ChunkDecoder(TableSchema schema, Executor helpers, int threads, SuspectRecords suspects) {
     this.suspects = suspects;
     this.schema = schema;
     this.helpers = helpers;
     this.threads = threads;
+  }
+
+  /** From now on, these count as filtered. */
+  void leaveOut(ErasedRows rows) {
+    erased = rows;
   }
 
   /**
@@ -79,8 +86,8 @@ final class ChunkDecoder {
         count == 1
             ? slices.getFirst().rows()
             : RowBatch.concat(slices.stream().map(Slice::rows).toList());
-    return new DecodedRecords(
-        BucketedRows.of(rows, schema.segmentGranularity()),
+    return withoutErased(
+        rows,
         slices.stream().flatMap(slice -> slice.rejects().stream()).toList(),
         slices.stream().mapToLong(Slice::filtered).sum());
   }
@@ -105,8 +112,15 @@ final class ChunkDecoder {
       return null;
     }
     RowBatch rows = RowBatch.concat(List.of(RowBatch.empty(schema.types()), narrow.rows().rows()));
+    return withoutErased(rows, narrow.rejects(), narrow.filtered());
+  }
+
+  private DecodedRecords withoutErased(RowBatch rows, List<RejectedRecord> rejects, long filtered) {
+    RowBatch kept = erased.dropFrom(rows);
     return new DecodedRecords(
-        BucketedRows.of(rows, schema.segmentGranularity()), narrow.rejects(), narrow.filtered());
+        BucketedRows.of(kept, schema.segmentGranularity()),
+        rejects,
+        filtered + rows.rows() - kept.rows());
   }
 
   NearKeyTally nearKeys() {

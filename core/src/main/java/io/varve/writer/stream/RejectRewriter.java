@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import io.varve.cluster.ErasedRows;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -147,6 +148,7 @@ final class RejectRewriter {
     ChunkDecoder decoder =
         new ChunkDecoder(
             schema, Runnable::run, 1, new SuspectRecords(env.suspects(), table.id(), stream));
+    decoder.leaveOut(ErasedRows.of(table));
     decoder.nearKeys().recall(Task.otherFieldsOf(table.tasksOf(stream)));
     var schemas =
         new ReplaySchemas(

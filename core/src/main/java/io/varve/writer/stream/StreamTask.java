@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import io.varve.cluster.ErasedRows;
 import io.varve.base.Loop;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LiveApi.LivePoll;
@@ -137,6 +138,7 @@ public final class StreamTask {
     helpers = env.background();
     suspects = new SuspectRecords(env.suspects(), table.id(), stream);
     decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects);
+    decoder.leaveOut(ErasedRows.of(table));
     recallOtherFields(table);
     channel = new TaskChannel(task, loop, env.metadata());
     reader = new PartitionReader(channel, source, suspects, this::takePositions);
@@ -194,6 +196,7 @@ public final class StreamTask {
         decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects);
         decoder.nearKeys().recall(known);
       }
+      decoder.leaveOut(ErasedRows.of(table));
       if (lookingAhead) {
         recallOtherFields(table);
       }

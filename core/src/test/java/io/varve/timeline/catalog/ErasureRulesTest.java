@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import java.util.stream.LongStream;
+import io.varve.timeline.Tombstones;
 import static io.varve.timeline.catalog.World.H;
 import static io.varve.timeline.catalog.World.HOUR;
 import static io.varve.timeline.catalog.World.TABLE;
@@ -52,6 +54,29 @@ final class ErasureRulesTest {
     world.done(new Command.PutSnapshot(world.request(), "nightly"));
     world.commit(lock);
     assertThat(erase().erasure().snapshots()).containsExactly("nightly");
+  }
+
+  @Test
+  void theOldestTombstonesGiveWayAndTheRestOutliveADrop() {
+    world.done(
+        new Command.PutTable(world.request(), TABLE, World.SCHEMA.undoableFor(Duration.ofDays(1))));
+    int most = Tombstones.MAX_OF_AN_ERASURE;
+    for (long[] range : new long[][] {{0, most}, {most, 2L * most}, {-3, 0}}) {
+      var some =
+          new Tombstones(List.of(0), false, THE_HOUR, LongStream.range(range[0], range[1]).toArray());
+      long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
+      world.done(new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(some, 9)));
+    }
+    assertThat(world.follower.jobs().getLast().erasure().withoutTombstone()).isEqualTo(9);
+    long drop = world.done(new Command.DropTable(world.request(), TABLE));
+    world.restart();
+    world.done(new Command.Undo(world.request(), TABLE, drop, "test", true));
+
+    long[] kept = world.follower.requireTable(TABLE).tombstones().getFirst().digests();
+    assertThat(kept.length).isEqualTo(TombstoneRules.MAX_TOMBSTONES);
+    assertThat(List.of(kept[0], kept[kept.length - 1])).containsExactly(3L, -1L);
+    world.done(new Command.DropTombstones(world.request(), TABLE));
+    assertThat(world.follower.requireTable(TABLE).tombstones()).isEmpty();
   }
 
   @Test

@@ -190,7 +190,7 @@ final class HistoryTest {
   }
 
   @Test
-  void anErasureIsDueOnceOnlySnapshotsHoldItsRows() {
+  void anErasureIsDueOnceNoBackupAndNoSnapshotHoldsItsRows() {
     long replace = replaceWith(10L, 11L);
     world.done(new PutSnapshot(world.request(), "march"));
     long backup = world.follower.commit();
@@ -219,9 +219,20 @@ final class HistoryTest {
     assertThat(world.catalog.image().erasuresDue()).isEmpty();
     world.done(new DropBackup(backup));
     world.collectAfterGrace();
-    Job job = world.catalog.image().erasuresDue().getFirst();
-    assertThat(job.erasure().snapshots()).containsExactly("march");
+    long job = world.follower.jobs().getLast().id();
+    assertThat(world.catalog.image().erasuresDue()).isEmpty();
+    world.done(new Command.ConfirmErased(job));
+    assertThat(world.follower.job(job).shownState()).isEqualTo(Job.State.RUNNING);
+    assertThat(world.follower.job(job).erasure().snapshots()).containsExactly("march");
     assertThat(world.objects).as("the snapshot's, and the output").hasSize(2);
+
+    world.done(new PutSnapshot(world.request(), "april"));
+    world.done(new Command.DropSnapshot(world.request(), "march"));
+    assertThat(world.follower.job(job).erasure().snapshots()).isEmpty();
+    assertThat(world.catalog.image().erasuresDue()).as("while its files stay").isEmpty();
+    world.collectAfterGrace();
+    assertThat(world.catalog.image().erasuresDue()).hasSize(1);
+    assertThat(world.objects).hasSize(1);
     assertThat(world.rows()).containsExactly(11L);
   }
 

@@ -1,0 +1,111 @@
+package io.varve.worker.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.Interval;
+import io.varve.base.Mappers;
+import io.varve.cluster.ErasedRows;
+import io.varve.cluster.api.BackfillRequest;
+import io.varve.cluster.api.JobRequest;
+import io.varve.input.BackfillGuards;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.segment.SampleRows;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.JobSpec.Kind;
+import io.varve.timeline.JobSpec.Mode;
+import io.varve.timeline.command.Command;
+import io.varve.worker.Rig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What comes back of rows that are sent again after a final erasure. */
+final class TombstonesTest {
+  private static final String PEOPLE = "ts,key,text\n1,7,ann\n1,7,\n1,8,bob\n";
+
+  private Rig rig;
+  private long requests;
+
+  @BeforeEach
+  void startAWorker(@TempDir Path scratch) {
+    rig = new Rig(scratch);
+    rig.startWorker();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flag", "text IS NULL", "MOD(key, 3) = 0 OR \"real\" > 0", "TRUE", "FALSE"})
+  void exactlyTheErasedRowsAreKnownAgain(String condition) {
+    Random random = new Random(condition.hashCode());
+    List<RowBatch> hours =
+        List.of(SampleRows.random(random, 3_000, 0), SampleRows.random(random, 3_000, SampleRows.HOUR));
+    rig.append(hours);
+
+    erase(Kind.DELETE, "DELETE FROM t WHERE " + condition);
+
+    var erased = ErasedRows.of(rig.timeline().requireTable(Rig.TABLE));
+    RowBatch resent = erased.dropFrom(RowBatch.concat(hours));
+    assertThat(resent.rows()).isEqualTo(rig.entries().isEmpty() ? 0 : rig.visible().rows());
+    if (resent.rows() > 0) {
+      assertThat(SampleRows.bag(resent)).isEqualTo(SampleRows.bag(rig.visible()));
+    }
+    assertThat(erased.dropFrom(SampleRows.random(random, 3_000, 0)).rows()).isEqualTo(3_000);
+  }
+
+  @Test
+  void neitherALoadNorABackfillBringsADeletedRowBack() {
+    read(Kind.LOAD, PEOPLE);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.BACKFILL, PEOPLE);
+    read(Kind.LOAD, "ts,key,text\n1,7,ann\n2,7,ann\n");
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "2 7 ann");
+  }
+
+  @Test
+  void aBackfillFailsOnOldValuesAndTakesTheRowsThatAnUpdateLeft() {
+    read(Kind.LOAD, PEOPLE);
+    erase(Kind.UPDATE, "UPDATE t SET text = NULL WHERE key = 7");
+
+    assertThat(read(Kind.BACKFILL, PEOPLE).error()).contains("final UPDATE").doesNotContain("ann");
+    read(Kind.LOAD, "ts,key,text\n1,7,ann\n");
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 7 null", "1 8 bob");
+    assertThat(read(Kind.BACKFILL, "ts,key,text\n1,7,\n").error()).isNull();
+    assertThat(people()).containsExactly("1 7 null");
+  }
+
+  private List<String> people() {
+    return SampleRows.cells(rig.visible()).stream()
+        .map(row -> row.get(0) + " " + row.get(1) + " " + row.get(2))
+        .toList();
+  }
+
+  private void erase(Kind kind, String sql) {
+    var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
+    Job job = run(kind, Mode.FINAL, Interval.ALL, new JobRequest(query, false, true).toJson());
+    assertThat(job.error()).isNull();
+  }
+
+  private Job read(Kind kind, String csv) {
+    rig.lake.open("lake").put("a.csv", csv.getBytes(UTF_8));
+    var allowed = new BackfillGuards.Allowed(false, Set.of("text"));
+    var request =
+        new BackfillRequest("lake", rig.lake.open("lake").list(1), 0, true, null, allowed, false);
+    Interval hours = kind == Kind.LOAD ? Interval.NONE : Rig.hours(0, 1);
+    return run(kind, Mode.COMMIT, hours, Mappers.JSON.writeValueAsString(request));
+  }
+
+  private Job run(Kind kind, Mode mode, Interval hours, String request) {
+    var spec = new JobSpec(Rig.TABLE, hours, request, null, kind, mode, null, null, null, List.of());
+    return rig.await(rig.done(new Command.SubmitJob(++requests, spec)));
+  }
+}
