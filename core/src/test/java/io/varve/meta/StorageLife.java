@@ -235,7 +235,7 @@ final class StorageLife {
     note("snapshot");
   }
 
-  /** Afterwards, no catalog in storage tells of the erased segment, unless a snapshot has it. */
+  /** Afterwards, no catalog in storage tells of the erased segment. A snapshot holds that up. */
   private void erase() {
     push();
     Entry erased = lastEntry();
@@ -263,6 +263,13 @@ final class StorageLife {
     String key = erased.stored().file().key();
     record(new Contents(swapped(key, List.of(rest.file().key())), Map.of(), now().snapshots()));
 
+    if (!now().snapshots().isEmpty()) {
+      pass(20 * 60_000);
+      assertThat(requireNonNull(leader.image().timeline().job(job)).purging()).isTrue();
+      check();
+      done(new Command.DropSnapshot(job, "s"));
+      record(new Contents(now().table(), now().history(), Map.of()));
+    }
     for (int minutes = 0; requireNonNull(leader.image().timeline().job(job)).purging(); minutes++) {
       assertThat(minutes).as("minutes until the erasure is complete").isLessThan(20);
       pass(60_000);

@@ -253,6 +253,26 @@ class UniqueTablesTest {
   }
 
   @Test
+  void anErasedEventStaysOutWhateverItsCopySaysUntilTheTombstonesAreDropped() throws IOException {
+    push(0, rows(0, 10, 1)).orThrow();
+    String erasure = "'query': 'DELETE FROM " + name + " WHERE key = 0', 'context': {'final': true}";
+    String job = post("/v1/sql/task", erasure).orThrow().json().path("job").asString();
+    Processes.await("the erasure's commit", PATIENCE, () -> varve.job(job).has("erasure"));
+
+    assertThat(push(1, rows(0, 11, 5)).orThrow().json().path("filtered").asInt()).isEqualTo(3);
+    assertThat(totals()).containsExactly(8L, 12L);
+    String lock = lock("");
+    part(lock, 0, rows(0, 10, 2));
+    post(lock + "/commit", "").orThrow();
+    succeed(post(table + "/backfills", file(rows(0, 10, 3))));
+    assertThat(totals()).containsExactly(7L, 14L);
+
+    varve.send("DELETE", table + "/tombstones", "").orThrow();
+    push(2, rows(0, 10, 2)).orThrow();
+    assertThat(totals()).containsExactly(10L, 20L);
+  }
+
+  @Test
   void aQueryMustGiveEachIdentityOnce() {
     push(0, rows(0, 30, 1)).orThrow();
     String sql =

@@ -64,7 +64,7 @@ public final class VerifyCommand implements Callable<Integer> {
         visible.size(),
         visible.stream().mapToLong(each -> each.file().length()).sum());
     System.out.printf(
-        "Hidden or not yet committed, and not checked: %d objects, %d bytes%n",
+        "Needed by nothing, and so not checked: %d objects, %d bytes%n",
         report.otherObjects(), report.otherBytes());
     if (found.backups().isEmpty()) {
       System.out.println("There is no backup yet");

@@ -1,5 +1,7 @@
 package io.varve.meta.recovery;
 
+import java.util.Comparator;
+import java.util.Collections;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
@@ -22,6 +24,7 @@ import java.util.function.Consumer;
 /**
  * Everything that a query, an undo, a snapshot, a replay or a restore may read.
  *
+ * @param timeline the newer of the one that was given and the one that the stored log leads to
  * @param problems what is wrong with the objects of metadata itself
  */
 public record Inspection(
@@ -40,6 +43,7 @@ public record Inspection(
     NeededFile.in(timeline).forEach(add);
     List<Stored> backups = new ArrayList<>();
     Set<String> problems = new LinkedHashSet<>();
+    List<Timeline> known = new ArrayList<>(List.of(timeline));
     note(
         problems,
         () -> {
@@ -54,6 +58,7 @@ public record Inspection(
           }
           NeededFile.in(history.latest()).forEach(add);
           NeededFile.byLocksIn(history.latest()).forEach(add);
+          known.add(history.latest().timeline());
           backups.addAll(history.backups());
           UUID cluster = history.latest().cluster();
           if (cluster != null && !cluster.equals(Identity.readableIn(objects))) {
@@ -73,7 +78,7 @@ public record Inspection(
         problems.addAll(own);
       }
     }
-    return new Inspection(timeline, files, backups, problems);
+    return new Inspection(Collections.max(known, Comparator.comparingLong(Timeline::commit)), files, backups, problems);
   }
 
   private static String gapIn(History history) {

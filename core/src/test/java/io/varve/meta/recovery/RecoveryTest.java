@@ -361,6 +361,15 @@ class RecoveryTest {
   }
 
   @Test
+  void verifyDescribesWhatStorageHoldsIfNoNodeHasAnythingAsNew(@TempDir Path dir) {
+    Timeline old = catalog.timeline();
+    push();
+    long stored = backUp(dir);
+
+    assertThat(Inspection.of(objects, old).timeline().commit()).isEqualTo(stored);
+  }
+
+  @Test
   void aPreviewOrAMissingBackupChangesNothing(@TempDir Path dir) throws WouldLose {
     Mark before = witness.read();
     assertThatThrownBy(() -> new Restore(objects, null, true, false).run(null))

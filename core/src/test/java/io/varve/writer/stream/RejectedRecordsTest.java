@@ -1,5 +1,10 @@
 package io.varve.writer.stream;
 
+import java.nio.charset.StandardCharsets;
+import io.varve.timeline.Tombstones;
+import io.varve.timeline.Node;
+import io.varve.input.RecordReader;
+import io.varve.cluster.ErasedRows;
 import static io.varve.writer.stream.WriterRig.STREAM;
 import static io.varve.writer.stream.WriterRig.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +92,54 @@ class RejectedRecordsTest {
         .isZero();
     rig.assertAllCommittedOnce();
     assertThat(rejecting()).isNull();
+  }
+
+  @Test
+  void neitherTheStreamNorItsSuccessorNorAReplayStoresAnErasedRow() {
+    rig.loop.run(2_000);
+    erase(-5, 7);
+    rig.loop.run(500);
+    for (long id : List.of(7L, 8L)) {
+      rig.topic.add(0, WriterRig.row(-5, id));
+    }
+    rig.loop.run(2_000);
+    rig.restartWriter();
+    rig.topic.add(0, WriterRig.row(-5, 7));
+    rig.loop.run(3_000);
+    assertThat(rig.committed()).containsExactly(8L);
+
+    rig.retention = Duration.ofHours(1);
+    rig.putTable();
+    rig.loop.run(2_000);
+    rig.topic.add(0, WriterRig.row(-5, 7));
+    rig.loop.run(2_000);
+    rig.retention = null;
+    rig.putTable();
+    assertThat(rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0).rows())
+        .isZero();
+    assertThat(rig.progress().filtered()).isEqualTo(3);
+  }
+
+  /** Leaves a row's tombstone, as a worker would. */
+  private void erase(long hour, long id) {
+    var reader = new RecordReader(rig.table().schema());
+    assertThat(reader.add(WriterRig.row(hour, id).getBytes(StandardCharsets.UTF_8), null)).isNull();
+    List<Integer> columns = List.of(0, WriterRig.ID);
+    var tombstones =
+        new Tombstones(columns, false, Interval.ALL, ErasedRows.digests(reader.finish(), columns));
+    var spec =
+        new JobSpec(
+            TABLE, Interval.ALL, "", null, JobSpec.Kind.DELETE, JobSpec.Mode.FINAL, null, null, null, List.of());
+    long worker = done(new Command.OpenSession(rig.request(), "worker", Node.WORKER, "h:1", "h:2"));
+    long job = done(new Command.SubmitJob(rig.request(), spec));
+    long lock = done(new Command.ClaimJob(rig.request(), job, worker));
+    done(new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(tombstones, 0)));
+  }
+
+  private long done(Command command) {
+    CompletableFuture<Outcome.Done> outcome = rig.meta.submit(command, Outcome.Done.class);
+    rig.loop.run(500);
+    return outcome.resultNow().commit();
   }
 
   @Test
