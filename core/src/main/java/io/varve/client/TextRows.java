@@ -12,6 +12,7 @@ import io.varve.schema.FieldPaths;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.column.RowBatch;
+import io.varve.values.CsvText;
 import io.varve.values.NestedText;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -162,13 +163,9 @@ final class TextRows {
     return spelled[code];
   }
 
-  /** The empty string is quoted, since an empty cell is null. */
-  static String csvCell(String text) {
-    boolean plain = !text.isEmpty();
-    for (int i = 0; plain && i < text.length(); i++) {
-      plain = text.charAt(i) >= ' ' && text.charAt(i) != '"' && text.charAt(i) != ',';
-    }
-    return plain ? text : '"' + text.replace("\"", "\"\"") + '"';
+  /** A tab could pass for the separator, so a file also quotes control characters. */
+  private static String csvCell(String text) {
+    return text.chars().anyMatch(c -> c < ' ') ? CsvText.quoted(text) : CsvText.cell(text);
   }
 
   private static byte[] bytes(String text) {

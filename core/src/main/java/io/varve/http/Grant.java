@@ -11,24 +11,30 @@ import org.jspecify.annotations.Nullable;
  * @param tenant is there exactly if the access is {@link Access#TENANT}
  * @param digest tells apart the tokens of one name
  * @param exportTo the lake's directories under which it may export, or null for all
+ * @param refusesMarked whether its queries fail rather than get a marked answer
  */
 public record Grant(
     String name,
     Access access,
     @Nullable Tenant tenant,
     String digest,
-    @Nullable List<String> exportTo) {
+    @Nullable List<String> exportTo,
+    boolean refusesMarked) {
   /** For no token in particular. */
   public Grant(String name, Access access, @Nullable Tenant tenant) {
-    this(name, access, tenant, "", tenant == null ? null : List.of());
+    this(name, access, tenant, "", tenant == null ? null : List.of(), false);
   }
 
   public Grant exportingTo(List<String> directories) {
-    return new Grant(name, access, tenant, digest, List.copyOf(directories));
+    return new Grant(name, access, tenant, digest, List.copyOf(directories), refusesMarked);
+  }
+
+  public Grant refusingMarked() {
+    return new Grant(name, access, tenant, digest, exportTo, true);
   }
 
   Grant ofToken(String tokenDigest) {
-    return new Grant(name, access, tenant, tokenDigest, exportTo);
+    return new Grant(name, access, tenant, tokenDigest, exportTo, refusesMarked);
   }
 
   public Grant {

@@ -2,6 +2,7 @@ package io.varve.input;
 
 import io.varve.base.Texts;
 import io.varve.base.VarveException;
+import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.values.BadValue;
 import java.util.HexFormat;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -41,6 +43,14 @@ public record Partitions(Map<String, String> values) {
       }
     }
     return new Partitions(values);
+  }
+
+  /** The same for files of one partition wherever it lies, and empty for a file in none. */
+  public String key() {
+    return new TreeMap<>(values)
+        .entrySet().stream()
+            .map(each -> "/" + each.getKey() + "=" + each.getValue())
+            .collect(Collectors.joining());
   }
 
   /** The export mark that the folders give. */
@@ -87,6 +97,11 @@ public record Partitions(Map<String, String> values) {
                         BadValue.quote(written), BadValue.quote(layout.names().get(column))));
           }
         });
+  }
+
+  /** The columns of a table that the folders name. */
+  public Set<Integer> columnsOf(TableSchema table) {
+    return columnsOf(InputLayout.ofEvents(table));
   }
 
   Set<Integer> columnsOf(InputLayout layout) {

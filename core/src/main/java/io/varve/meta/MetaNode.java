@@ -18,11 +18,14 @@ import io.varve.meta.log.LogSettings;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.meta.log.Witness;
 import io.varve.meta.placement.Balancer;
+import io.varve.rpc.RpcServer;
 import io.varve.timeline.Assignment;
+import io.varve.timeline.Node;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** One metadata replica, put together. */
 public final class MetaNode implements RoleNode {
@@ -62,9 +65,7 @@ public final class MetaNode implements RoleNode {
       throw VarveException.badInput(
           config.name() + " is not one of the metadata replicas " + config.meta().keySet());
     }
-    MetaNode meta =
-        new MetaNode(
-            node, new ReplicaAddresses(config.metaRpcAddresses(), node.objects(), node.rpc()));
+    MetaNode meta = new MetaNode(node, new ReplicaAddresses(config, node.objects(), node.rpc()));
     meta.run(node);
     return meta;
   }
@@ -118,7 +119,9 @@ public final class MetaNode implements RoleNode {
                     () -> upgrades.finalizeAt(protocol), Thread::startVirtualThread));
     var storageClock = new StorageClock(node.objects(), timing);
     storageClock.start(leader);
-    new Timekeeper(log, feed, proposer, leases, cuts, storageClock::millis, commands).start();
+    var time = new Timekeeper(log, feed, proposer, leases, cuts, storageClock::millis, commands);
+    time.start();
+    listenForPulses(node, feed, leases, time);
     int copies = Math.toIntExact(positive(config, "meta.shardCopies", Assignment.COPIES));
     new Balancer(
             placing,
@@ -135,11 +138,30 @@ public final class MetaNode implements RoleNode {
     reaper.start();
   }
 
+  private void listenForPulses(NodeContext node, Feed feed, Leases leases, Timekeeper time) {
+    // Nodes of 0.5.0 send none, and may run until the upgrade is finalized.
+    Supplier<List<Node>> open =
+        () ->
+            feed.commit() >= 0 && feed.imageOfLeader().protocol() >= 6
+                ? feed.imageOfLeader().timeline().nodes()
+                : List.of();
+    var watch =
+        new PulseWatch(others(node), replicas::call, open, leases::leaseOf, time::close, commands);
+    RpcServer server = node.rpcServer();
+    server.serve(MetaApi.PULSE, id -> CompletableFuture.completedFuture(watch.heard(id)));
+    server.serve(PulseWatch.COUNTS, _ -> CompletableFuture.completedFuture(watch.counts()));
+    watch.start();
+  }
+
+  private List<String> others(NodeContext node) {
+    return replicas.names().stream().filter(name -> !name.equals(node.config().name())).toList();
+  }
+
   private Agreement agree(NodeContext node, Feed feed) {
     NodeConfig config = node.config();
     Agreement agreement =
         new Agreement(
-            replicas.names().stream().filter(name -> !name.equals(config.name())).toList(),
+            others(node),
             replicas::call,
             Duration.ofSeconds(positive(config, "meta.digestSeconds", 30)),
             digesting,

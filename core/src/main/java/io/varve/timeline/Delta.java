@@ -83,7 +83,10 @@ public record Delta(
         placement.applyTo(base.placementIndex()));
   }
 
-  /** The schema, the width, the rollups, the inbox, the arrivals and the tombstones are null if unchanged. */
+  /**
+   * The schema, the width, the rollups, the inbox, the arrivals, the offsets and the tombstones are null if
+   * unchanged.
+   */
   record TablePatch(
       long id,
       String name,
@@ -97,6 +100,8 @@ public record Delta(
       @JsonInclude(JsonInclude.Include.NON_NULL) Rollups.@Nullable Changes rollups,
       @JsonInclude(JsonInclude.Include.NON_NULL) Inbox.@Nullable Changes inbox,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> arrivals,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable Patch<Long, TaskOffsets> committed,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tombstones> tombstones) {
     /** Snapshots before format 4 hold deltas without cuts. */
     TablePatch {
@@ -106,6 +111,8 @@ public record Delta(
     static @Nullable TablePatch between(@Nullable TableView older, TableView newer, Timeline base) {
       boolean known = older != null && older.id() == newer.id();
       TableView from = startingPoint(older, newer.id(), newer.name(), newer.schema());
+      Patch<Long, TaskOffsets> committed =
+          Patch.between(from.committedIndex(), newer.committedIndex());
       TablePatch patch =
           new TablePatch(
               newer.id(),
@@ -120,6 +127,7 @@ public record Delta(
               Rollups.Changes.between(from.rollups(), newer.rollups()),
               Inbox.Changes.between(from.inbox(), newer.inbox()),
               from.arrivals().equals(newer.arrivals()) ? null : newer.arrivals(),
+              committed.changesNothing() ? null : committed,
  from.tombstones().equals(newer.tombstones()) ? null : newer.tombstones());
       return patch.changesNothing() ? null : patch;
     }
@@ -128,7 +136,8 @@ public record Delta(
       return schema == null
           && rollups == null
           && inbox == null
-          && arrivals == null && tombstones == null
+          && arrivals == null
+          && committed == null && tombstones == null
           && buckets.changesNothing()
           && streams.changesNothing()
           && tasks.changesNothing()
@@ -153,6 +162,7 @@ public record Delta(
           rollups == null ? from.rollups() : rollups.applyTo(from.rollups()),
           inbox == null ? from.inbox() : inbox.applyTo(from.inbox()),
           Objects.requireNonNullElse(arrivals, from.arrivals()),
+          committed == null ? from.committed() : committed.applyTo(from.committedIndex()),
  Objects.requireNonNullElse(tombstones, from.tombstones()));
     }
 

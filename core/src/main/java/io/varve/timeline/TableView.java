@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param buckets those that hold an entry, sorted by start
  * @param cuts one for each task, unless that was created under rules before version 4
  * @param announced its {@link #arrivals}, or null if it has none
- * @param erased its {@link #tombstones}, likewise
+ * @param committed one for each task, or null if it has none, as under rules before version 6
+ * @param erased its {@link #tombstones}, or null if it has none
  */
 public record TableView(
     long id,
@@ -32,6 +33,7 @@ public record TableView(
     Rollups rollups,
     Inbox inbox,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> announced,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<TaskOffsets> committed,
     @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tombstones> erased) {
   public static final Order<String, TableView> ORDER = Order.by(TableView::name);
 
@@ -46,6 +48,8 @@ public record TableView(
     width = Objects.requireNonNullElse(width, Width.FULL);
     announced = announced == null || announced.isEmpty() ? null : List.copyOf(announced);
     erased = erased == null || erased.isEmpty() ? null : List.copyOf(erased);
+    committed =
+        committed == null || committed.isEmpty() ? null : Index.of(TaskOffsets.ORDER, committed);
   }
 
   /** A table of full width, without rollups. */
@@ -71,7 +75,8 @@ public record TableView(
         Rollups.NONE,
         Inbox.NONE,
         List.of(),
-        List.of());
+        null,
+ null);
   }
 
   /** A table without streams. */
@@ -135,25 +140,22 @@ public record TableView(
         || (cuts.size() < tasks.size() && mayHaveLiveRows());
   }
 
-  /** Whether records that reached one of its streams' topics 5 s ago may not be rows yet. */
-  public boolean lags() {
-    return !tasks.stream().allMatch(Task::keepsUp)
-        || streams.stream().anyMatch(stream -> stream.state() == StreamView.State.FAILED);
-  }
-
   public TableView withSchema(TableSchema other) {
     return new TableView(
-        id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced, erased);
+        id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
+        committed, erased);
   }
 
   public TableView with(Inbox other) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other, announced, erased);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other, announced,
+        committed, erased);
   }
 
   public TableView withRollups(Rollups others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox, announced, erased);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox, announced,
+        committed, erased);
   }
 
   /** Rollups stand for the rows of its own buckets, so it has none. */
@@ -170,7 +172,8 @@ public record TableView(
         width,
         Rollups.NONE,
         inbox,
-        announced, erased);
+        announced,
+        committed, erased);
   }
 
   /** Visits the buckets that differ from an earlier view's, in time proportional to them. */
@@ -185,39 +188,55 @@ public record TableView(
 
   public TableView withStreams(List<StreamView> others) {
     return new TableView(
-        id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox, announced, erased);
+        id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox, announced,
+        committed, erased);
   }
 
   public TableView withTasks(List<Task> others) {
     return new TableView(
-        id, name, schema, buckets, streams, others, flushes, cuts, width, rollups, inbox,
-        announced, erased);
+        id, name, schema, buckets, streams, others, flushes, cuts, width, rollups, inbox, announced,
+        committed, erased);
   }
 
   public TableView withFlushes(List<Flush> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox, announced, erased);
+        id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox, announced,
+        committed, erased);
   }
 
   public TableView withWidth(Width other) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox, announced, erased);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox, announced,
+        committed, erased);
   }
 
   public TableView withCuts(List<TaskCut> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, others, width, rollups, inbox,
-        announced, erased);
+        announced, committed, erased);
   }
 
   public TableView withArrivals(List<Arrival> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, others, erased);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, others,
+        committed, erased);
+  }
+
+  public TableView withCommitted(List<TaskOffsets> others) {
+    return new TableView(
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
+        others, erased);
+  }
+
+  public Index<Long, TaskOffsets> committedIndex() {
+    return committed == null
+        ? Index.empty(TaskOffsets.ORDER)
+        : Index.of(TaskOffsets.ORDER, committed);
   }
 
   public TableView withTombstones(List<Tombstones> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced, others);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced, committed, others);
   }
 
   /** Those that an erasure has added to least lately come first. */

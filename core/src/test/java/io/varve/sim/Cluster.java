@@ -42,6 +42,9 @@ final class Cluster {
   /** Decides which queries may fail or be marked. A script may do anything. */
   Weather weather = Weather.STORM;
 
+  /** Until then, users send the topic nothing. */
+  long quietUntilNanos;
+
   /** A crash or a pause of a store. It may not have ended yet. */
   record Outage(long fromNanos, long toNanos) {}
 
@@ -106,7 +109,7 @@ final class Cluster {
         new MetadataService(
             new Host(MetadataService.NAME, world, network), objects, log, shape.serializes());
     clientMetadata = new MetadataLink(client, network, meta);
-    broker = new Broker(ledger, network, shape.partitions());
+    broker = new Broker(world, ledger, network, shape.partitions());
     network.attach(new Host(Broker.NAME, world, network));
     outputCells = world.oneOf(outputSizes);
     apply(new Command.PutTable(world.random.nextLong(), Table.NAME, shape.schema()));

@@ -1,7 +1,5 @@
 package io.varve.meta.recovery;
 
-import java.util.Comparator;
-import java.util.Collections;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
@@ -14,6 +12,8 @@ import io.varve.timeline.FileRef;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.NeededFile;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 /**
  * Everything that a query, an undo, a snapshot, a replay or a restore may read.
  *
- * @param timeline the newer of the one that was given and the one that the stored log leads to
+ * @param timeline the newest that was checked
  * @param problems what is wrong with the objects of metadata itself
  */
 public record Inspection(
@@ -56,9 +56,9 @@ public record Inspection(
                 "meta/witness/ ends at commit %d, but the cluster has acknowledged %d"
                     .formatted(history.last().commit(), timeline.commit()));
           }
+          known.add(history.latest().timeline());
           NeededFile.in(history.latest()).forEach(add);
           NeededFile.byLocksIn(history.latest()).forEach(add);
-          known.add(history.latest().timeline());
           backups.addAll(history.backups());
           UUID cluster = history.latest().cluster();
           if (cluster != null && !cluster.equals(Identity.readableIn(objects))) {
@@ -78,7 +78,11 @@ public record Inspection(
         problems.addAll(own);
       }
     }
-    return new Inspection(Collections.max(known, Comparator.comparingLong(Timeline::commit)), files, backups, problems);
+    return new Inspection(
+        Collections.max(known, Comparator.comparingLong(Timeline::commit)),
+        files,
+        backups,
+        problems);
   }
 
   private static String gapIn(History history) {

@@ -109,6 +109,7 @@ public final class Catalog {
   /** Applies one log entry: commands, and the leader's rules and calendar time as it wrote them. */
   public Applied apply(Rules rules, long wallMillis, List<? extends Command> commands) {
     Timeline before = timeline();
+    State earlier = state.copy();
     if (!state.rules.since(Rules.V2) && rules.since(Rules.V2)) {
       records.dropFinishedRequests();
     }
@@ -128,6 +129,7 @@ public final class Catalog {
               ? once(identified.request(), command)
               : attempt(command));
     }
+    new OffsetRules(state, inboxes).publishChangesSince(earlier);
     image = new CatalogImage(state);
     return new Applied(outcomes, Delta.between(before, timeline()), timeline());
   }
@@ -168,8 +170,7 @@ public final class Catalog {
       case Command.PutStream put ->
           tables.define(() -> streams.put(put.table(), put.stream(), put.spec()));
       case Command.DeleteStream delete -> streams.delete(delete.table(), delete.stream());
-      case Command.ResetStream reset ->
-          streams.reset(reset.table(), reset.stream(), reset.offsets());
+      case Command.ResetStream reset -> streams.reset(reset);
       case Command.ScaleStream scale -> streams.scale(scale);
       case Command.RewriteRejects rewrite -> rejects.rewrite(rewrite);
       case Command.DiscardRejects discard -> rejects.discard(discard);

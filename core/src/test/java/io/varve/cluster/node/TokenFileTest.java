@@ -1,11 +1,14 @@
 package io.varve.cluster.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.http.Grant;
 import io.varve.http.JsonBody;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class TokenFileTest {
   private static final String TOKEN = "a-token-of-some-length";
@@ -31,5 +34,17 @@ final class TokenFileTest {
     assertThatThrownBy(() -> JsonBody.parse(file, TokenFile.class).toTokens())
         .hasMessageContaining(reason)
         .hasMessageNotContaining(TOKEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'access': 'read'", "'tables': {}"})
+  void anEntryMayRefuseMarkedAnswers(String rights) {
+    String json =
+        "{'named': [{'name': 'a', 'tokens': ['%s'], %s, 'refuseMarked': true}]}"
+            .formatted(TOKEN, rights);
+    byte[] file = json.replace('\'', '"').getBytes(UTF_8);
+
+    assertThat(JsonBody.parse(file, TokenFile.class).toTokens().anyGrant("a", Grant::refusesMarked))
+        .isTrue();
   }
 }
