@@ -84,8 +84,8 @@ public record Delta(
   }
 
   /**
-   * The schema, the width, the rollups, the inbox, the arrivals, the offsets and the tombstones are null if
-   * unchanged.
+   * The schema, the width, the rollups, the inbox, the arrivals, the offsets and the tombstones are
+   * null if unchanged.
    */
   record TablePatch(
       long id,
@@ -128,7 +128,7 @@ public record Delta(
               Inbox.Changes.between(from.inbox(), newer.inbox()),
               from.arrivals().equals(newer.arrivals()) ? null : newer.arrivals(),
               committed.changesNothing() ? null : committed,
- from.tombstones().equals(newer.tombstones()) ? null : newer.tombstones());
+              from.tombstones().equals(newer.tombstones()) ? null : newer.tombstones());
       return patch.changesNothing() ? null : patch;
     }
 
@@ -137,7 +137,8 @@ public record Delta(
           && rollups == null
           && inbox == null
           && arrivals == null
-          && committed == null && tombstones == null
+          && committed == null
+          && tombstones == null
           && buckets.changesNothing()
           && streams.changesNothing()
           && tasks.changesNothing()
@@ -163,7 +164,7 @@ public record Delta(
           inbox == null ? from.inbox() : inbox.applyTo(from.inbox()),
           Objects.requireNonNullElse(arrivals, from.arrivals()),
           committed == null ? from.committed() : committed.applyTo(from.committedIndex()),
- Objects.requireNonNullElse(tombstones, from.tombstones()));
+          Objects.requireNonNullElse(tombstones, from.tombstones()));
     }
 
     private static TableView startingPoint(

@@ -92,7 +92,10 @@ public record Job(
    * @param rejectedRecords how many it discarded
    * @param withoutTombstone how many of the rows it could not know again
    */
-  public record Erasure(boolean complete, List<String> snapshots, long rejectedRecords,
+  public record Erasure(
+      boolean complete,
+      List<String> snapshots,
+      long rejectedRecords,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long withoutTombstone) {
     public Erasure with(boolean done, List<String> holding) {
       return new Erasure(done, holding, rejectedRecords, withoutTombstone);

@@ -76,7 +76,7 @@ public record TableView(
         Inbox.NONE,
         List.of(),
         null,
- null);
+        null);
   }
 
   /** A table without streams. */
@@ -173,7 +173,8 @@ public record TableView(
         Rollups.NONE,
         inbox,
         announced,
-        committed, erased);
+        committed,
+        erased);
   }
 
   /** Visits the buckets that differ from an earlier view's, in time proportional to them. */
@@ -236,7 +237,8 @@ public record TableView(
 
   public TableView withTombstones(List<Tombstones> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced, committed, others);
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
+        committed, others);
   }
 
   /** Those that an erasure has added to least lately come first. */

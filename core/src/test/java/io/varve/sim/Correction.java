@@ -1,7 +1,7 @@
 package io.varve.sim;
 
-import io.varve.cluster.api.JobRequest;
 import io.varve.base.Interval;
+import io.varve.cluster.api.JobRequest;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.timeline.JobSpec;
 import java.util.List;
@@ -44,7 +44,11 @@ record Correction(Interval interval, long raise, int every, JobSpec.Kind kind, J
     String request =
         kind == JobSpec.Kind.COMPACT
             ? null
-            : new JobRequest(new SqlQuery(sql(), List.of(), SqlQuery.DEFAULT_ZONE, 0), false, mode == JobSpec.Mode.FINAL && !unique).toJson();
+            : new JobRequest(
+                    new SqlQuery(sql(), List.of(), SqlQuery.DEFAULT_ZONE, 0),
+                    false,
+                    mode == JobSpec.Mode.FINAL && !unique)
+                .toJson();
     Interval locked = mode == JobSpec.Mode.FINAL ? Interval.ALL : interval;
     return new JobSpec(Table.NAME, locked, request, null, kind, mode, null, null, null, List.of());
   }

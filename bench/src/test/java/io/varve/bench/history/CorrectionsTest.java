@@ -204,7 +204,10 @@ class CorrectionsTest {
       assertThat(job.at("/erasure/complete").asBoolean()).isTrue();
       assertThat(job.at("/erasure/snapshots")).isEmpty();
       String resent = Clicks.row(1, 5_000, 2).replace("person-5000", secret);
-      assertThat(varve.append("erased", "again", 0, VarveClient.NDJSON, resent.getBytes(ISO_8859_1)).body())
+      assertThat(
+              varve
+                  .append("erased", "again", 0, VarveClient.NDJSON, resent.getBytes(ISO_8859_1))
+                  .body())
           .contains("\"filtered\":1");
       assertThat(filesHolding(secret)).isEmpty();
       assertThat(varve.get("/v1/jobs").toString()).doesNotContain(secret);

@@ -255,7 +255,8 @@ class UniqueTablesTest {
   @Test
   void anErasedEventStaysOutWhateverItsCopySaysUntilTheTombstonesAreDropped() throws IOException {
     push(0, rows(0, 10, 1)).orThrow();
-    String erasure = "'query': 'DELETE FROM " + name + " WHERE key = 0', 'context': {'final': true}";
+    String erasure =
+        "'query': 'DELETE FROM " + name + " WHERE key = 0', 'context': {'final': true}";
     String job = post("/v1/sql/task", erasure).orThrow().json().path("job").asString();
     Processes.await("the erasure's commit", PATIENCE, () -> varve.job(job).has("erasure"));
 

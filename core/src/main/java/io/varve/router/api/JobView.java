@@ -1,6 +1,5 @@
 package io.varve.router.api;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.schema.Column;
@@ -19,6 +18,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

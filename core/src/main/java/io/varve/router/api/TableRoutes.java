@@ -30,7 +30,10 @@ record TableRoutes(CatalogLink catalog) {
     routes.addWithoutBody(
         "DELETE", "/v1/tables/{table}", Access.ADMIN, request -> drop(request.path("table")));
     routes.addWithoutBody(
-        "DELETE", "/v1/tables/{table}/tombstones", Access.ADMIN, request -> dropTombstones(request.path("table")));
+        "DELETE",
+        "/v1/tables/{table}/tombstones",
+        Access.ADMIN,
+        request -> dropTombstones(request.path("table")));
   }
 
   private CompletableFuture<HttpResponse> list(HttpRequest request) {

@@ -61,7 +61,15 @@ public final class SqlRoutes {
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
     QueryEndpoint queries = new QueryEndpoint(service, metrics, cores, node.routes());
     TaskEndpoint tasks =
-        new TaskEndpoint(metadata, feed, session, node.objects(), pool, memory, unread, node.identity().protocols());
+        new TaskEndpoint(
+            metadata,
+            feed,
+            session,
+            node.objects(),
+            pool,
+            memory,
+            unread,
+            node.identity().protocols());
     HttpRoutes routes = node.routes();
     routes.add("POST", "/v1/sql", Access.TENANT, http -> queries.query(http, ErrorStyle.VARVE));
     // Druid's console marks its first query so, and expects nothing of the mark.

@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.transport.Protocols;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.Digests;
@@ -32,6 +31,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.transport.Protocols;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -211,7 +211,11 @@ record TaskEndpoint(
                 ? JobSpec.Kind.REPLACE
                 : edit.deletes() ? JobSpec.Kind.DELETE : JobSpec.Kind.UPDATE,
             mode,
-            upload(new JobRequest(query, context.isOn("acceptLoss"), mode == JobSpec.Mode.FINAL && protocols.finalized() >= 6)),
+            upload(
+                new JobRequest(
+                    query,
+                    context.isOn("acceptLoss"),
+                    mode == JobSpec.Mode.FINAL && protocols.finalized() >= 6)),
             Texts.abbreviate(
                 erases ? Lexed.withoutValues(query) : query.sql(), JobSpec.MAX_STATEMENT_CHARS),
             askedBy,

@@ -215,7 +215,11 @@ public final class Catalog {
       case Command.StageEdits stage -> replaces.stageEdits(stage);
       case Command.CountRows count -> switches.count(count.lock());
       case Command.CommitReplace commit ->
-          new TakenFileRules(state).commit(commit, locks, () -> new TombstoneRules(state, tasks).commit(commit, () -> commitRows(commit)));
+          new TakenFileRules(state)
+              .commit(
+                  commit,
+                  locks,
+                  () -> new TombstoneRules(state, tasks).commit(commit, () -> commitRows(commit)));
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
       case Command.AnnounceBackfill it -> backfills.announce(it, locks);
       case Command.WithdrawBackfill it -> backfills.withdraw(it);

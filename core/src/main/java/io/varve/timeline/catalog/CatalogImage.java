@@ -258,7 +258,8 @@ public final class CatalogImage {
     }
     return new TableView(table.id(), table.name(), table.schema(), buckets)
         .withWidth(table.width())
-        .withTombstones(lock != null && table.name().equals(lock.table()) ? table.tombstones() : List.of());
+        .withTombstones(
+            lock != null && table.name().equals(lock.table()) ? table.tombstones() : List.of());
   }
 
   public Receipt receipt(Receipt.Request request) {
@@ -301,7 +302,10 @@ public final class CatalogImage {
         obstacles);
   }
 
-  /** The final jobs whose hidden files have all been condemned. Rules before version 6 except named snapshots'. */
+  /**
+   * The final jobs whose hidden files have all been condemned. Rules before version 6 except named
+   * snapshots'.
+   */
   public List<Job> erasuresDue() {
     FileRules files = new FileRules(state);
     return state.jobs.stream()

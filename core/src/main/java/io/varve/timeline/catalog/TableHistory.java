@@ -62,7 +62,12 @@ record TableHistory(
   /** A table without its buckets and tasks, and its positions. */
   record Dropped(TableView table, TableBook book) {
     long size() {
-      return Sizes.of(table) / SEGMENT_BYTES + 4L * book.producers().size() + book.offsets().size() + table.tombstones().stream().mapToLong(each -> each.digests().length).sum() * Long.BYTES / SEGMENT_BYTES;
+      return Sizes.of(table) / SEGMENT_BYTES
+          + 4L * book.producers().size()
+          + book.offsets().size()
+          + table.tombstones().stream().mapToLong(each -> each.digests().length).sum()
+              * Long.BYTES
+              / SEGMENT_BYTES;
     }
   }
 

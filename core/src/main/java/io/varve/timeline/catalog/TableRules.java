@@ -180,7 +180,11 @@ final class TableRules {
   void revive(TableHistory.Dropped dropped) {
     String name = dropped.table().name();
     store(name, dropped.table().schema());
-    state.put(state.table(name).with(dropped.table().inbox()).withTombstones(dropped.table().tombstones()));
+    state.put(
+        state
+            .table(name)
+            .with(dropped.table().inbox())
+            .withTombstones(dropped.table().tombstones()));
     state.put(dropped.book());
     dropped.table().streams().forEach(stream -> streams.revive(name, stream));
   }

@@ -47,7 +47,8 @@ record TombstoneRules(State state, TaskRules tasks) {
   private void makeRoom() {
     long excess = state.tables.stream().mapToLong(TombstoneRules::count).sum() - MAX_TOMBSTONES;
     while (excess > 0) {
-      TableView most = Collections.max(state.tables, Comparator.comparingLong(TombstoneRules::count));
+      TableView most =
+          Collections.max(state.tables, Comparator.comparingLong(TombstoneRules::count));
       List<Tombstones> all = new ArrayList<>(most.tombstones());
       int gone = (int) Math.min(excess, all.getFirst().digests().length);
       all.set(0, all.getFirst().withoutOldest(gone));
@@ -67,6 +68,7 @@ record TombstoneRules(State state, TaskRules tasks) {
   }
 
   private void put(TableView table, List<Tombstones> all) {
-    state.put(table.withTombstones(all.stream().filter(each -> each.digests().length > 0).toList()));
+    state.put(
+        table.withTombstones(all.stream().filter(each -> each.digests().length > 0).toList()));
   }
 }

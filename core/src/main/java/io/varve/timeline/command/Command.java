@@ -1,6 +1,5 @@
 package io.varve.timeline.command;
 
-import io.varve.timeline.Tombstones;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -21,6 +20,7 @@ import io.varve.timeline.StoredSegment;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
 import io.varve.timeline.TakenFiles;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.Width;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.timeline.Tombstones;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -13,6 +12,7 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Run;
@@ -228,13 +228,14 @@ final class JobAttempt {
         .thenComposeAsync(
             editor -> {
               staging.expectRows(editor.rowsToSearch());
-              return editor.run(
-                  job.spec().mode() == JobSpec.Mode.FINAL,
-                  edit ->
-                      staging.stage(
-                          edit.outputs(),
-                          part -> new Command.StageEdits(lock, part, List.of(edit))))
-.thenRun(() -> tombstones = editor.tombstones());
+              return editor
+                  .run(
+                      job.spec().mode() == JobSpec.Mode.FINAL,
+                      edit ->
+                          staging.stage(
+                              edit.outputs(),
+                              part -> new Command.StageEdits(lock, part, List.of(edit))))
+                  .thenRun(() -> tombstones = editor.tombstones());
             },
             context.loop());
   }

@@ -225,7 +225,12 @@ final class JobWork {
         (_, _) -> null,
         (tables, plan) ->
             new SegmentEditor(
-                context, tables.requireTable(spec.table()), plan, carries, leavesTombstones, () -> cancelled));
+                context,
+                tables.requireTable(spec.table()),
+                plan,
+                carries,
+                leavesTombstones,
+                () -> cancelled));
   }
 
   /** Stops the work soon. It is for a lock that has ended, so nothing could be committed anyway. */

@@ -1,10 +1,10 @@
 package io.varve.worker.job;
 
-import io.varve.cluster.ErasedRows;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.SuspectBody;
 import io.varve.base.VarveException;
+import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.cluster.metadata.MetaApi;
@@ -71,7 +71,8 @@ public final class PartStager {
         .read(context.suspects(), () -> upload(part, lock, table.schema(), ErasedRows.of(table)));
   }
 
-  private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock, TableSchema schema, ErasedRows erased) {
+  private Command.StagePart upload(
+      WorkerApi.Part part, ReplaceLock lock, TableSchema schema, ErasedRows erased) {
     Packer packer = new Packer(context);
     ReplaceWriter result =
         new ReplaceWriter(schema, lock.interval(), context.capacity().heldBytes(), packer);

@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import org.jspecify.annotations.Nullable;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.exec.CompiledSelect;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query that filters and maps rows, without copying the columns that it leaves as they are.
@@ -59,16 +59,15 @@ final class RowMapping {
     List<ColumnType> numbered = new ArrayList<>(input);
     numbered.add(ColumnType.LONG);
     changes =
-        CompiledSelect.compile(
-            selecting(select.filter(), outputs),
-            numbered,
-            Functions.LIBRARY);
+        CompiledSelect.compile(selecting(select.filter(), outputs), numbered, Functions.LIBRARY);
   }
 
   /** Gives the rows that pass a filter, as they are. */
   static RowMapping filtering(@Nullable Expr filter, List<ColumnType> input, Params params) {
     List<Expr> all =
-        IntStream.range(0, input.size()).<Expr>mapToObj(i -> new Expr.ColumnRef(i, input.get(i))).toList();
+        IntStream.range(0, input.size())
+            .<Expr>mapToObj(i -> new Expr.ColumnRef(i, input.get(i)))
+            .toList();
     return new RowMapping(selecting(filter, all), input, params);
   }
 

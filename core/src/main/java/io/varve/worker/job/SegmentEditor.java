@@ -1,7 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.timeline.Tombstones;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.base.Futures;
@@ -23,6 +21,7 @@ import io.varve.timeline.FileRef;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.command.Command;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerPool;
@@ -41,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out a DELETE or an UPDATE. It searches each segment that the filter allows, on every
@@ -86,7 +86,9 @@ final class SegmentEditor {
         new RowMapping(plan.query().stages().getFirst(), schema.types(), plan.query().params());
     matching = RowMapping.filtering(counting.stages().getFirst().filter(), schema.types(), params);
     tombstones =
-        leavesTombstones ? new TombstoneCollector(schema, !requireNonNull(plan.edit()).deletes()) : null;
+        leavesTombstones
+            ? new TombstoneCollector(schema, !requireNonNull(plan.edit()).deletes())
+            : null;
     limits = context.capacity().threadLimits(cancelled);
   }
 

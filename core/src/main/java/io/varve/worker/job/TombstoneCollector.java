@@ -1,18 +1,16 @@
 package io.varve.worker.job;
 
-import org.jspecify.annotations.Nullable;
 import io.varve.base.Interval;
 import io.varve.cluster.ErasedRows;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.BlockView;
 import io.varve.timeline.Tombstones;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the tombstones of a final job. Any thread may add to it. */
 final class TombstoneCollector {

@@ -1,10 +1,9 @@
 package io.varve.worker.lake;
 
-import io.varve.timeline.TableView;
-import io.varve.cluster.ErasedRows;
 import io.varve.base.ErrorCode;
 import io.varve.base.Futures;
 import io.varve.base.VarveException;
+import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.DataFiles;
@@ -18,6 +17,7 @@ import io.varve.objects.LakeFolder;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
+import io.varve.timeline.TableView;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.rewrite.BinPacking;
 import io.varve.worker.rewrite.Packer;
@@ -192,7 +192,8 @@ public final class FileReader {
     private void add(String file, RowFile.Rows rows) {
       checkLock.run();
       survey.add(FileSurvey.Findings.of(file, rows));
-      RowBatch batch = window.replaces() ? erased.dropFromReplace(rows.batch()) : erased.dropFrom(rows.batch());
+      RowBatch batch =
+          window.replaces() ? erased.dropFromReplace(rows.batch()) : erased.dropFrom(rows.batch());
       // Packing shrinks numbers. Distinct strings would take as much room, and be sorted twice.
       if (batch.heapBytes() > 2 * Vector.mostHeapBytes(batch.rows(), batch.width(), 0)) {
         writer.add(batch);

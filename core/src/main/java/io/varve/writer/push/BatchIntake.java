@@ -1,9 +1,8 @@
 package io.varve.writer.push;
 
-import io.varve.timeline.TableView;
-import io.varve.cluster.ErasedRows;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.WriterApi.Append;
 import io.varve.input.BatchReader;
 import io.varve.input.InputFormat;
@@ -13,6 +12,7 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.EncodedSegment;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.RowBatch;
+import io.varve.timeline.TableView;
 import io.varve.writer.env.SegmentPack;
 import io.varve.writer.live.BucketedRows;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,7 +1,7 @@
 package io.varve.writer.stream;
 
-import io.varve.cluster.ErasedRows;
 import io.varve.base.Suspects;
+import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
 import io.varve.input.NearKeyTally;

@@ -1,9 +1,9 @@
 package io.varve.writer.stream;
 
-import io.varve.cluster.ErasedRows;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.api.RejectedRecord.Loaded;
 import io.varve.cluster.api.WriterApi.Replayed;

@@ -1,7 +1,7 @@
 package io.varve.writer.stream;
 
-import io.varve.cluster.ErasedRows;
 import io.varve.base.Loop;
+import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;

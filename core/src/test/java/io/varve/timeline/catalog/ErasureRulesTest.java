@@ -1,7 +1,5 @@
 package io.varve.timeline.catalog;
 
-import java.util.stream.LongStream;
-import io.varve.timeline.Tombstones;
 import static io.varve.timeline.catalog.World.H;
 import static io.varve.timeline.catalog.World.HOUR;
 import static io.varve.timeline.catalog.World.TABLE;
@@ -14,11 +12,13 @@ import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,9 +63,11 @@ final class ErasureRulesTest {
     int most = Tombstones.MAX_OF_AN_ERASURE;
     for (long[] range : new long[][] {{0, most}, {most, 2L * most}, {-3, 0}}) {
       var some =
-          new Tombstones(List.of(0), false, THE_HOUR, LongStream.range(range[0], range[1]).toArray());
+          new Tombstones(
+              List.of(0), false, THE_HOUR, LongStream.range(range[0], range[1]).toArray());
       long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
-      world.done(new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(some, 9)));
+      world.done(
+          new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(some, 9)));
     }
     assertThat(world.follower.jobs().getLast().erasure().withoutTombstone()).isEqualTo(9);
     long drop = world.done(new Command.DropTable(world.request(), TABLE));

@@ -42,11 +42,13 @@ final class TombstonesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"flag", "text IS NULL", "MOD(key, 3) = 0 OR \"real\" > 0", "TRUE", "FALSE"})
+  @ValueSource(
+      strings = {"flag", "text IS NULL", "MOD(key, 3) = 0 OR \"real\" > 0", "TRUE", "FALSE"})
   void exactlyTheErasedRowsAreKnownAgain(String condition) {
     Random random = new Random(condition.hashCode());
     List<RowBatch> hours =
-        List.of(SampleRows.random(random, 3_000, 0), SampleRows.random(random, 3_000, SampleRows.HOUR));
+        List.of(
+            SampleRows.random(random, 3_000, 0), SampleRows.random(random, 3_000, SampleRows.HOUR));
     rig.append(hours);
 
     erase(Kind.DELETE, "DELETE FROM t WHERE " + condition);
@@ -105,7 +107,8 @@ final class TombstonesTest {
   }
 
   private Job run(Kind kind, Mode mode, Interval hours, String request) {
-    var spec = new JobSpec(Rig.TABLE, hours, request, null, kind, mode, null, null, null, List.of());
+    var spec =
+        new JobSpec(Rig.TABLE, hours, request, null, kind, mode, null, null, null, List.of());
     return rig.await(rig.done(new Command.SubmitJob(++requests, spec)));
   }
 }

@@ -1,34 +1,34 @@
 package io.varve.writer.stream;
 
-import java.nio.charset.StandardCharsets;
-import io.varve.timeline.Tombstones;
-import io.varve.timeline.Node;
-import io.varve.input.RecordReader;
-import io.varve.cluster.ErasedRows;
 import static io.varve.writer.stream.WriterRig.STREAM;
 import static io.varve.writer.stream.WriterRig.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
+import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.cluster.node.StreamKeys;
+import io.varve.input.RecordReader;
 import io.varve.meta.Verify;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Transform;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
 import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.catalog.NeededFile;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.WriterEnv;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,7 +129,16 @@ class RejectedRecordsTest {
         new Tombstones(columns, false, Interval.ALL, ErasedRows.digests(reader.finish(), columns));
     var spec =
         new JobSpec(
-            TABLE, Interval.ALL, "", null, JobSpec.Kind.DELETE, JobSpec.Mode.FINAL, null, null, null, List.of());
+            TABLE,
+            Interval.ALL,
+            "",
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.FINAL,
+            null,
+            null,
+            null,
+            List.of());
     long worker = done(new Command.OpenSession(rig.request(), "worker", Node.WORKER, "h:1", "h:2"));
     long job = done(new Command.SubmitJob(rig.request(), spec));
     long lock = done(new Command.ClaimJob(rig.request(), job, worker));
