@@ -11,8 +11,8 @@ import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.cluster.node.StreamKeys;
-import io.varve.input.RecordReader;
 import io.varve.cluster.streams.StreamProblems;
+import io.varve.input.RecordReader;
 import io.varve.meta.Verify;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -171,11 +171,13 @@ class RejectedRecordsTest {
             null,
             null,
             List.of());
-    long worker = rig.meta.done(new Command.OpenSession(rig.request(), "worker", Node.WORKER, "h:1", "h:2"));
+    long worker =
+        rig.meta.done(new Command.OpenSession(rig.request(), "worker", Node.WORKER, "h:1", "h:2"));
     long job = rig.meta.done(new Command.SubmitJob(rig.request(), spec));
     rig.loop.run(500);
     long lock = rig.meta.done(new Command.ClaimJob(rig.request(), job, worker));
-    rig.meta.done(new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(tombstones, 0)));
+    rig.meta.done(
+        new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(tombstones, 0)));
   }
 
   @Test
