@@ -44,6 +44,9 @@ final class Simulation {
   /** With this added to any seed, the run is long, and has {@link Delays}. */
   static final long DELAYING = 1L << 37;
 
+  /** With this added to any seed, columns are renamed, dropped, widened and added. */
+  static final long ALTERING = 1L << 35;
+
   private static final int GRACE_TICKS = 31;
 
   private final World world;

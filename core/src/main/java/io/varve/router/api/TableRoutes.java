@@ -2,6 +2,7 @@ package io.varve.router.api;
 
 import io.varve.base.Futures;
 import io.varve.base.Tenant;
+import io.varve.base.VarveException;
 import io.varve.cluster.metadata.DefinitionChange;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
@@ -12,6 +13,7 @@ import io.varve.schema.TableSchema;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -19,7 +21,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Creates, shows and drops tables. */
+/** Creates, shows, alters and drops tables. */
 record TableRoutes(CatalogLink catalog) {
   private record Changed(String table, long commit) {}
 
@@ -27,6 +29,7 @@ record TableRoutes(CatalogLink catalog) {
     routes.add("GET", "/v1/tables", Access.TENANT, this::list);
     routes.add("GET", "/v1/tables/{table}?snapshot", Access.TENANT, this::get);
     routes.add("PUT", "/v1/tables/{table}", Access.ADMIN, this::put);
+    routes.add("POST", "/v1/tables/{table}/columns", Access.ADMIN, this::alter);
     routes.addWithoutBody(
         "DELETE", "/v1/tables/{table}", Access.ADMIN, request -> drop(request.path("table")));
     routes.addWithoutBody(
@@ -82,27 +85,63 @@ record TableRoutes(CatalogLink catalog) {
         .thenCompose(timeline -> {
           var _ = change.apply(timeline); // A request that is refused should pause no stream.
           TableView meant = timeline.table(name);
-          return handOverIfNeeded(meant, schema)
+          return handOverUnless(meant == null || keepsRows(meant.schema(), schema), meant)
               .thenCompose(_ -> catalog.define(name, DefinitionChange.onlyOf(meant, change)));
         })
-        .thenCompose(commit -> onceHeeded(name, commit));
+        .thenCompose(commit -> changedForStreams(name, commit));
   }
 
-  private CompletableFuture<HttpResponse> dropTombstones(String name) {
+  /** A definition from a user has no gaps. */
+  private static boolean keepsRows(TableSchema current, TableSchema given) {
+    return given.columns().size() == current.liveColumns().size() && given.keepsValuesOf(current);
+  }
+
+  private CompletableFuture<HttpResponse> alter(HttpRequest request) {
+    String name = request.path("table");
+    ColumnChanges asked = request.json(ColumnChanges.class);
+    Function<Timeline, Command> change = timeline -> asked.commandFor(timeline.requireTable(name));
     return catalog
-        .write(new Command.DropTombstones(CatalogLink.newRequest(), name))
-        .thenCompose(commit -> onceHeeded(name, commit));
+        .latest()
+        .thenCompose(timeline -> defineOrHandOver(timeline.requireTable(name), change))
+        .exceptionallyCompose(failure -> recall(asked, name, VarveException.of(failure)))
+        .thenCompose(commit -> changedForStreams(name, commit));
   }
 
-  private CompletableFuture<HttpResponse> onceHeeded(String name, long commit) {
+  /** Streams pause only for a change that is waiting for nothing else. */
+  private CompletableFuture<Long> defineOrHandOver(
+      TableView table, Function<Timeline, Command> change) {
+    Function<Timeline, Command> meant = DefinitionChange.onlyOf(table, change);
+    return new DefinitionChange(catalog.metadata(), catalog.feed(), table.name())
+        .attempt(meant)
+        .thenCompose(outcome ->
+            outcome instanceof Outcome.Refused refused
+                    && refused.reason() == Outcome.Reason.NOT_READY
+                ? handOverUnless(false, table).thenCompose(_ -> catalog.define(table.name(), meant))
+                : catalog.observe(outcome.expect(Outcome.Done.class).commit()));
+  }
+
+  /** A change seldom fits the table that it has made, so its repeat is refused at first. */
+  private CompletableFuture<Long> recall(ColumnChanges asked, String name, VarveException failure) {
+    if (asked.requestId() == null || failure.code().httpStatus() >= 500) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return catalog
+        .write(new Command.RecallJob(asked.contents(name)))
+        .exceptionally(unknown -> {
+          VarveException why = VarveException.of(unknown);
+          throw why.code().httpStatus() >= 500 ? why : failure;
+        });
+  }
+
+  private CompletableFuture<HttpResponse> changedForStreams(String name, long commit) {
     return catalog
         .waitWhile(name, commit, TableRoutes::mayReadByOldDefinition)
         .thenApply(_ -> changed(name, commit));
   }
 
   /** Has the tasks commit what they have shown, if nobody will read it that way again. */
-  private CompletableFuture<?> handOverIfNeeded(@Nullable TableView table, TableSchema next) {
-    if (table == null || next.keepsRowsOf(table.schema())) {
+  private CompletableFuture<?> handOverUnless(boolean sameRows, @Nullable TableView table) {
+    if (table == null || sameRows) {
       return CompletableFuture.completedFuture(null);
     }
     return Futures.allOf(
@@ -127,6 +166,12 @@ record TableRoutes(CatalogLink catalog) {
     return catalog
         .define(name, _ -> new Command.DropTable(CatalogLink.newRequest(), name))
         .thenApply(commit -> changed(name, commit));
+  }
+
+  private CompletableFuture<HttpResponse> dropTombstones(String name) {
+    return catalog
+        .write(new Command.DropTombstones(CatalogLink.newRequest(), name))
+        .thenCompose(commit -> changedForStreams(name, commit));
   }
 
   private static HttpResponse changed(String name, long commit) {

@@ -26,9 +26,7 @@ final class TombstoneCollector {
   TombstoneCollector(TableSchema schema, boolean changes) {
     this.changes = changes;
     columns =
-        (schema.hasIdentity() && !changes
-                ? IntStream.of(schema.identityColumns())
-                : IntStream.range(0, schema.columns().size()))
+        IntStream.of(schema.hasIdentity() && !changes ? schema.identityColumns() : schema.liveIds())
             .boxed()
             .toList();
   }
