@@ -39,3 +39,5 @@ The lease is 2 s, and the calm between two troubles lasts 0.75 to 1.6 s.
 The main simulation has one stand-in for all replicas, and is unchanged. Its storms already end sessions at any moment.
 
 **Cost.** A node makes one more small call to each replica for each heartbeat. While a replica is down, each node also lists `meta/replicas/` every 3 s, to see whether it has moved.
+
+On real processes, with each new leader paused after a second, a hung writer's stream went on after 7 s. It took 5 s without elections, and had stood still for all 45 s before. The lease was 4 s, and each is one run.

@@ -202,3 +202,14 @@ Other work shared the machine in both runs, and more of it in the later ones.
 
 Later runs of single episodes all failed. The wide cold start failed on `2b6947e8` too, but only the newer code broke `NO_FAILED_QUERY` and `PARTIAL_ONLY_FOR_WRITERS` there, so a regression is not ruled out.
 `--zones` broke `HEDGED_READS` on three queries, and `ROLLS_ARE_SMOOTH`.
+
+### A writer without storage, at 0.5.0
+
+At `72c6eb43`, one wide run broke eight checks. The cluster was still unwell 60 s after its first episode, in which a writer lost its storage, and 16,546 answers broke `KEEPS_UP`. Only its summary was kept.
+
+**The writer is probably not the cause.** `KEEPS_UP` is not checked during that episode or the wait after it, and `CLEAN_COLD_START` had broken 8,336 times before any fault. That is from reading the audit.
+
+We played that episode and `storage-slow` at `--scale 0.05`, on 4 cores of a busy machine, after [the new comparison](storage-trouble.md#slow-for-all-and-cut-off-for-one). The writer gave way, and the cluster was healthy 1.8 s after the repair.
+Neither episode failed a query. `KEEPS_UP` still broke 176 times, all between 9 and 21 s into the cold start, and each such answer gave an age over 5 s or none. The cold start also refused 140 queries.
+
+**So the lasting illness was not reproduced, and the cold start is not cured.** The old comparison could keep a cut-off writer at work if commits took over 2.5 s, which might explain the two slow pushes in `COMMITS_RESUME`. That is a guess, since the old code was not run at this size.
