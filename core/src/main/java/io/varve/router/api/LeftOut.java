@@ -44,6 +44,9 @@ final class LeftOut {
       if (transform.unstored().contains(known) && !column.has("stored")) {
         lost.add("'stored' of " + name);
       }
+      if (input.field() != null && !column.has("field")) {
+        lost.add("the 'field' %s of %s".formatted(input.field(), name));
+      }
       if (input.path() != null && !column.has("path")) {
         lost.add("the 'path' %s of %s".formatted(input.path(), name));
       }

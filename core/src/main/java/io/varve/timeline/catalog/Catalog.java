@@ -119,7 +119,11 @@ public final class Catalog {
     if (!state.rules.since(Rules.V5) && rules.since(Rules.V5)) {
       new FormerSourceRules(state).takeOverFromLeftTopics();
     }
+    boolean reachesV6 = !state.rules.since(Rules.V6) && rules.since(Rules.V6);
     state.rules = rules;
+    if (reachesV6) {
+      rejects.showAllKept();
+    }
     advanceClock(wallMillis);
     List<Outcome> outcomes = new ArrayList<>(commands.size());
     for (Command command : commands) {
@@ -166,6 +170,8 @@ public final class Catalog {
           tables.unlessRecreated(meant.ids(), () -> decide(meant.bare()));
       case Command.Define define -> tables.unlessOvertaken(define, () -> decide(define.change()));
       case Command.PutTable put -> tables.define(() -> tables.put(put.table(), put.schema()));
+      case Command.AlterColumns alter ->
+          tables.define(() -> new ColumnRules(state, tables, rollups).alter(alter));
       case Command.DropTable drop -> tables.drop(drop.table());
       case Command.PutStream put ->
           tables.define(() -> streams.put(put.table(), put.stream(), put.spec()));
