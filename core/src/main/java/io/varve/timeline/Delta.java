@@ -84,8 +84,8 @@ public record Delta(
   }
 
   /**
-   * The schema, the width, the rollups, the inbox, the arrivals and the offsets are null if
-   * unchanged.
+   * The schema, the width, the rollups, the inbox, the arrivals, the offsets and the tombstones are
+   * null if unchanged.
    */
   record TablePatch(
       long id,
@@ -101,7 +101,8 @@ public record Delta(
       @JsonInclude(JsonInclude.Include.NON_NULL) Inbox.@Nullable Changes inbox,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> arrivals,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL)
-          @Nullable Patch<Long, TaskOffsets> committed) {
+          @Nullable Patch<Long, TaskOffsets> committed,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tombstones> tombstones) {
     /** Snapshots before format 4 hold deltas without cuts. */
     TablePatch {
       cuts = Objects.requireNonNullElseGet(cuts, () -> new Patch<>(List.of(), List.of()));
@@ -126,7 +127,8 @@ public record Delta(
               Rollups.Changes.between(from.rollups(), newer.rollups()),
               Inbox.Changes.between(from.inbox(), newer.inbox()),
               from.arrivals().equals(newer.arrivals()) ? null : newer.arrivals(),
-              committed.changesNothing() ? null : committed);
+              committed.changesNothing() ? null : committed,
+              from.tombstones().equals(newer.tombstones()) ? null : newer.tombstones());
       return patch.changesNothing() ? null : patch;
     }
 
@@ -136,6 +138,7 @@ public record Delta(
           && inbox == null
           && arrivals == null
           && committed == null
+          && tombstones == null
           && buckets.changesNothing()
           && streams.changesNothing()
           && tasks.changesNothing()
@@ -160,7 +163,8 @@ public record Delta(
           rollups == null ? from.rollups() : rollups.applyTo(from.rollups()),
           inbox == null ? from.inbox() : inbox.applyTo(from.inbox()),
           Objects.requireNonNullElse(arrivals, from.arrivals()),
-          committed == null ? from.committed() : committed.applyTo(from.committedIndex()));
+          committed == null ? from.committed() : committed.applyTo(from.committedIndex()),
+          Objects.requireNonNullElse(tombstones, from.tombstones()));
     }
 
     private static TableView startingPoint(
