@@ -65,7 +65,7 @@ final class SuspectQueriesTest {
 
   private long lock() {
     script.commitLiveRows();
- var _ = script.stageBackfill();
+    var _ = script.stageBackfill();
     stores().forEach(store -> store.host.queuedMillis = 20);
     return script.cluster.meta.timeline().locks().getFirst().id();
   }

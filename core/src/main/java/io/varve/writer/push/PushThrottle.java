@@ -159,7 +159,7 @@ final class PushThrottle {
       unshownBytes -= shown.bytes;
       shownLately += (double) shown.bytes;
       // The last batch before a stall ended has not waited for all of that stall.
- lastLagNanos = Math.max(waitedNanos, askedAtNanos - shown.atNanos);
+      lastLagNanos = Math.max(waitedNanos, askedAtNanos - shown.atNanos);
     }
     waitedNanos = unshown.isEmpty() ? 0 : askedAtNanos - unshown.getFirst().atNanos;
     lagging = Math.max(lastLagNanos, waitedNanos) > SOME_LAG.toNanos();
