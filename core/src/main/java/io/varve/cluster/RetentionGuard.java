@@ -5,8 +5,6 @@ import io.varve.base.Futures;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Metadata;
-import io.varve.query.exec.CompiledSelect;
-import io.varve.query.function.Functions;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Stages;
@@ -72,7 +70,7 @@ public final class RetentionGuard {
     if (retainedFrom.isEmpty() || !(scan.source() instanceof Source.Table(String source))) {
       return null;
     }
-    Interval range = rangeOf(scan);
+    Interval range = scan.timeRange();
     if (range.start() >= Math.min(keptFrom(source), range.end())) {
       return null;
     }
@@ -110,11 +108,5 @@ public final class RetentionGuard {
             .formatted(source, Instant.ofEpochMilli(keptFrom(source))));
   }
 
-  private static Interval rangeOf(PlannedQuery scan) {
-    return CompiledSelect.compile(
-            scan.stages().getFirst(),
-            scan.input().stream().map(Column::type).toList(),
-            Functions.LIBRARY)
-        .timeRange(scan.params());
-  }
+  
 }

@@ -56,6 +56,12 @@ public final class Functions {
     return NestedFunctions.INFALLIBLE.contains(name);
   }
 
+  /** Whether a call gives null if any of its arguments is null. */
+  public static boolean passesNulls(Expr.Call call) {
+    return overloads(call.name()).stream()
+        .anyMatch(each -> each.result() == call.type() && !each.code().get().acceptsNulls());
+  }
+
   public static Set<String> names() {
     return Set.copyOf(BY_NAME.keySet());
   }

@@ -33,6 +33,7 @@ public sealed interface Expr {
       case Cast e -> List.of(e.operand());
       case TimeFloor e -> List.of(e.time());
       case Call e -> e.arguments();
+      case Planned e -> e.operands();
     };
   }
 
@@ -47,6 +48,18 @@ public sealed interface Expr {
     @Override
     default ColumnType type() {
       return ColumnType.BOOLEAN;
+    }
+  }
+
+  /** A node that only the planner knows. It is replaced before a stage is compiled or sent. */
+  non-sealed interface Planned extends Expr {
+    List<Expr> operands();
+
+    Expr withOperands(List<Expr> others);
+
+    /** Whether its value may be unknown though those of its operands are known. */
+    default boolean readsRows() {
+      return false;
     }
   }
 

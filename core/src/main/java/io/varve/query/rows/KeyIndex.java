@@ -139,7 +139,7 @@ public final class KeyIndex {
   }
 
   /** The next row with this one's keys, or {@link #NONE}. */
-  int next(int row) {
+  public int next(int row) {
     return nextRows[row];
   }
 

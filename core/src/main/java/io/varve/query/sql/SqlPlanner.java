@@ -11,23 +11,27 @@ import io.varve.query.function.Times;
 import io.varve.query.plan.TransformStep;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.bind.Binding;
+import io.varve.query.sql.bind.BoundQuery;
 import io.varve.query.sql.bind.EditBinder;
 import io.varve.query.sql.bind.QueryBinder;
 import io.varve.query.sql.bind.ReplaceBinder;
 import io.varve.query.sql.bind.TransformBinder;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.Parser;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.parse.Statement;
-import io.varve.query.sql.relation.BoundQuery;
-import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
-import io.varve.query.sql.relation.Template;
 import io.varve.query.sql.relation.TimelineTables;
+import io.varve.query.sql.run.Executor;
+import io.varve.query.sql.run.JobPlan;
+import io.varve.query.sql.run.PlanRunner;
+import io.varve.query.sql.run.ReplacePlan;
+import io.varve.query.sql.run.Template;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Timeline;
@@ -114,28 +118,33 @@ public final class SqlPlanner {
     return parsed == null ? null : templates.getIfPresent(Variant.of(parsed, query));
   }
 
+  /** The query's stages, or only its columns if its source is {@link Source.Compound}. */
   public PlannedQuery plan(Lexed query, Schemas schemas) {
-    Template known = templateOf(query);
-    if (known != null && known.fits(query, schemas)) {
-      return known.fill(query);
-    }
-    Parsed parsed = parsed(query);
-    Binding binding = Binding.of(query);
-    Template bound = bind(parsed, query, schemas, binding);
-    Template template = binding.evaluation().used() ? bound.asCompound() : bound;
-    parsed.pinnedSlots = List.copyOf(template.assumptions().pinned().keySet());
-    templates.put(Variant.of(parsed, query), template);
-    return template.fill(query);
+    return fitting(query, schemas).fill(query);
   }
 
-  /**
-   * Runs the parts of a {@link Source.Compound} query, waiting for each, and gives the plan of what
-   * is left. That reads a table, or rows that are at hand.
-   */
+  /** The query's operators. */
+  public Plan operators(Lexed query, Schemas schemas) {
+    return fitting(query, schemas).plan();
+  }
+
+  private Template fitting(Lexed query, Schemas schemas) {
+    Template known = templateOf(query);
+    if (known != null && known.fits(query, schemas)) {
+      return known;
+    }
+    Parsed parsed = parsed(query);
+    Template template = bind(parsed.statement, query, schemas);
+    parsed.pinnedSlots = template.pinnedSlots();
+    templates.put(Variant.of(parsed, query), template);
+    return template;
+  }
+
+  /** See {@link Executor#lastOf}. */
   public PlannedQuery resolve(Lexed query, Schemas schemas, PlanRunner runner) {
-    Binding binding = Binding.of(query, runner);
+    Plan plan = operators(query, schemas);
     try {
-      return binding.filled(bind(parsed(query), query, schemas, binding));
+      return new Executor(query, plan.use(), schemas, runner).lastOf(plan);
     } catch (VarveException failure) {
       throw Limits.ofStep(failure);
     }
@@ -151,11 +160,15 @@ public final class SqlPlanner {
     return parsed;
   }
 
-  private static Template bind(Parsed parsed, Lexed query, Schemas schemas, Binding binding) {
-    BoundQuery bound = new QueryBinder(binding, schemas).bind(parsed.statement.query()).shown();
-    Long outerLimit = query.query.outerLimit();
-    return binding.template(
-        outerLimit == null ? bound : bound.limitedTo(outerLimit), parsed.statement.explain());
+  private static Template bind(Statement.Query statement, Lexed query, Schemas schemas) {
+    Binding binding = Binding.of(query, Coercion.Use.QUERY);
+    return new Template(binding.plan(bound(statement, binding, schemas), statement.explain()), binding.literals());
+  }
+
+  private static BoundQuery bound(Statement.Query statement, Binding binding, Schemas schemas) {
+    BoundQuery bound = new QueryBinder(binding, schemas).bind(statement.query()).shown();
+    Long outerLimit = binding.statement().query.outerLimit();
+    return outerLimit == null ? bound : bound.limitedTo(outerLimit);
   }
 
   private static Parsed parse(Lexed query) {
@@ -166,16 +179,28 @@ public final class SqlPlanner {
         "REPLACE, DELETE and UPDATE run as jobs: send this to POST /v1/sql/task");
   }
 
-  /**
-   * Plans a REPLACE, a DELETE or an UPDATE.
-   *
-   * @param runner runs the statement's subqueries and joined tables. Without one, the plan is good
-   *     only for its target and its interval.
-   */
+  /** Plans a REPLACE, a DELETE or an UPDATE, within {@code memory}. */
+  public static ReplacePlan planReplace(SqlQuery query, Timeline timeline, QueryMemory memory) {
+    return planReplace(query, new TimelineTables(timeline, _ -> null)::schema, memory);
+  }
+
+  /** The same, where {@code tables} gives a schema, or null. */
   public static ReplacePlan planReplace(
-      SqlQuery query, Timeline timeline, @Nullable PlanRunner runner) {
-    TimelineTables tables = new TimelineTables(timeline, _ -> null);
-    return planReplace(query, tables::schema, tables, runner, QueryMemory.UNCOUNTED);
+      SqlQuery query, Function<String, @Nullable TableSchema> tables, QueryMemory memory) {
+    Schemas schemas =
+        source -> {
+          TableSchema schema = source instanceof Source.Table(String name) ? tables.apply(name) : null;
+          return schema == null ? null : schema.columns();
+        };
+    Lexed lexed = Lexed.ofJob(query).within(Limits.within(CHECKING_TIME).chargedTo(memory));
+    QueryBinder queries = new QueryBinder(Binding.of(lexed, Coercion.Use.WRITE), schemas);
+    return switch (Parser.parse(lexed)) {
+      case Statement.Replace replace -> new ReplaceBinder(queries, tables).bind(replace);
+      case Statement.Edit edit -> new EditBinder(queries, tables).bind(edit);
+      default ->
+          throw SqlErrors.invalid(
+              "A task must be a REPLACE statement, a DELETE or an UPDATE: send queries to POST /v1/sql");
+    };
   }
 
   /** See {@link TransformBinder#stepsOf}. */
@@ -192,25 +217,17 @@ public final class SqlPlanner {
     return current -> slips.forEach(slip -> slip.refuseUnlessIn(current));
   }
 
-  /** A query that workers run. If it is compound, it is right only if its parts were run. */
-  public record ExportPlan(PlannedQuery query, boolean compound) {}
+  
 
   /** As {@link #planReplace}, for a SELECT. It is widened, as a job is not tried twice. */
-  public static ExportPlan planExport(
-      SqlQuery query,
-      @Nullable Tenant tenant,
-      Schemas tables,
-      @Nullable PlanRunner runner,
-      QueryMemory memory) {
-    Limits limits =
-        runner == null ? Limits.within(CHECKING_TIME).chargedTo(memory) : runner.limits();
+  public static JobPlan planExport(SqlQuery query, @Nullable Tenant tenant, Schemas tables, QueryMemory memory) {
+    Limits limits = Limits.within(CHECKING_TIME).chargedTo(memory);
     Lexed lexed = Lexed.of(query, tenant).widened().within(limits);
     if (!(Parser.parse(lexed) instanceof Statement.Query statement) || statement.explain()) {
       throw SqlErrors.invalid("An export takes a SELECT");
     }
-    Binding binding = Binding.of(lexed, runner);
-    Template template = bind(new Parsed(statement, 0), lexed, tables, binding);
-    return new ExportPlan(binding.filled(template), binding.evaluation().used());
+    Binding binding = Binding.of(lexed, Coercion.Use.QUERY);
+    return binding.jobPlan(bound(statement, binding, tables));
   }
 
   /**
@@ -232,9 +249,7 @@ public final class SqlPlanner {
           planExport(
               new SqlQuery(sql, nulls, SqlQuery.DEFAULT_ZONE, 0),
               null,
-              tables,
-              null,
-              QueryMemory.UNCOUNTED);
+              tables, QueryMemory.UNCOUNTED);
     } catch (VarveException _) {
       if (read.contains(own)) {
         return Optional.empty();
@@ -272,42 +287,11 @@ public final class SqlPlanner {
             .formatted(outputs, quoted(table), filter);
     List<Value> ends = List.of(Value.ofLong(interval.start()), Value.ofLong(interval.end()));
     Lexed query = Lexed.of(new SqlQuery(sql, ends, SqlQuery.DEFAULT_ZONE, 0));
-    return bind(parse(query), query, new TimelineTables(timeline, _ -> null), Binding.of(query))
+    return bind(parse(query).statement, query, new TimelineTables(timeline, _ -> null))
         .fill(query);
   }
 
   private static String quoted(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
-  }
-
-  /** The same without a runner, within {@code memory}. {@code tables} gives a schema, or null. */
-  public static ReplacePlan planReplace(
-      SqlQuery query, Function<String, @Nullable TableSchema> tables, QueryMemory memory) {
-    Schemas schemas =
-        source -> {
-          TableSchema schema =
-              source instanceof Source.Table(String name) ? tables.apply(name) : null;
-          return schema == null ? null : schema.columns();
-        };
-    return planReplace(query, tables, schemas, null, memory);
-  }
-
-  private static ReplacePlan planReplace(
-      SqlQuery query,
-      Function<String, @Nullable TableSchema> tables,
-      Schemas schemas,
-      @Nullable PlanRunner runner,
-      QueryMemory memory) {
-    Limits limits =
-        runner == null ? Limits.within(CHECKING_TIME).chargedTo(memory) : runner.limits();
-    Lexed lexed = Lexed.ofJob(query).within(limits);
-    QueryBinder queries = new QueryBinder(Binding.ofWrite(lexed, runner), schemas);
-    return switch (Parser.parse(lexed)) {
-      case Statement.Replace replace -> new ReplaceBinder(queries, tables).bind(replace);
-      case Statement.Edit edit -> new EditBinder(queries, tables).bind(edit);
-      default ->
-          throw SqlErrors.invalid(
-              "A task must be a REPLACE statement, a DELETE or an UPDATE: send queries to POST /v1/sql");
-    };
   }
 }

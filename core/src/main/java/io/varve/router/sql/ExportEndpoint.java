@@ -23,8 +23,9 @@ import io.varve.objects.ObjectStore;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.relation.Schemas;
-import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.TimelineTables;
 import io.varve.schema.Column;
 import io.varve.schema.Decimal;
 import io.varve.timeline.Job;
@@ -34,7 +35,6 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -141,29 +141,17 @@ record ExportEndpoint(
     return TaskEndpoint.reaching(body.queryContext().minCommit(), timeline);
   }
 
-  /** Planning shows which tables it names, in joins, subqueries and lookups too. */
   private List<String> tablesOf(ExportRequest request, Timeline timeline) {
-    Set<String> named = new LinkedHashSet<>();
-    Schemas tables =
-        source -> {
-          TableView table =
-              source instanceof Source.Table(String name) ? timeline.table(name) : null;
-          if (table == null) {
-            return null;
-          }
-          named.add(table.name());
-          return table.schema().columns();
-        };
+    Plan plan;
     try (QueryMemory account = memory.open()) {
-      requireWritable(
-          SqlPlanner.planExport(request.query(), request.tenant(), tables, null, account)
-              .query()
-              .columns());
+      Schemas tables = new TimelineTables(timeline, _ -> null);
+      plan = SqlPlanner.planExport(request.query(), request.tenant(), tables, account).plan();
     }
-    if (named.isEmpty()) {
+    requireWritable(plan.columns());
+    if (plan.tables().isEmpty()) {
       throw VarveException.badInput("An export's query must read a table");
     }
-    return List.copyOf(named);
+    return plan.tables();
   }
 
   /** Spark and DuckDB take names in any case for the same. */

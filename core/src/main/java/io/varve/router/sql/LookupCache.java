@@ -5,11 +5,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Budget;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
+import io.varve.query.rows.Window;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.TableView;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -26,7 +28,7 @@ final class LookupCache {
 
   private static final int ENTRY_BYTES = 4096;
 
-  private record Key(long table, List<Select> stages, Params params) {}
+  private record Key(long table, List<Select> stages, Map<Integer, List<Window>> windows, Params params) {}
 
   private record Kept(List<Bucket> buckets, RowBatch rows) {}
 
@@ -40,7 +42,7 @@ final class LookupCache {
   /** {@code read} runs the plan on that table's committed rows. */
   CompletableFuture<RowBatch> get(
       TableView table, PlannedQuery plan, Supplier<CompletableFuture<RowBatch>> read) {
-    Key key = new Key(table.id(), plan.stages(), plan.params());
+    Key key = new Key(table.id(), plan.stages(), plan.windows(), plan.params());
     Kept known = kept.getIfPresent(key);
     if (known != null && known.buckets().equals(table.buckets())) {
       return CompletableFuture.completedFuture(known.rows());

@@ -127,7 +127,8 @@ record PlanText(IntFunction<String> columns, Params params) {
                   e.zone());
       case Expr.Call e when e.name().equals(Lookups.NAME) ->
           "LOOKUP(" + of(e.arguments().subList(1, e.arguments().size()), ", ") + ")";
-      case Expr.Call e -> e.name() + "(" + of(e.arguments(), ", ") + ")";
+      case Expr.Planned e -> of(e.operands(), ", ");
+ case Expr.Call e -> e.name() + "(" + of(e.arguments(), ", ") + ")";
     };
   }
 

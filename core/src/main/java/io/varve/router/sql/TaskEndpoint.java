@@ -24,7 +24,7 @@ import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
-import io.varve.query.sql.relation.ReplacePlan;
+import io.varve.query.sql.run.ReplacePlan;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.TableView;
@@ -34,8 +34,6 @@ import io.varve.timeline.command.Outcome;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -222,16 +220,15 @@ record TaskEndpoint(
     return FileCheck.upload(objects, session.nextObjectKey(), request.toJson().getBytes(UTF_8));
   }
 
-  /** The first planning pays for the second too, which takes its place in memory. */
   private Planned plan(SqlQuery query, Timeline timeline) {
     try (QueryMemory account = memory.open()) {
-      return plan(query, timeline, sources(query, timeline, account));
+      return checked(SqlPlanner.planReplace(query, timeline, account), timeline);
     }
   }
 
   /** A column that is added later fails the job only if it has values by then. */
-  private static Planned plan(SqlQuery query, Timeline timeline, List<String> sources) {
-    ReplacePlan plan = SqlPlanner.planReplace(query, timeline, null);
+  private static Planned checked(ReplacePlan plan, Timeline timeline) {
+    List<String> sources = Stream.concat(Stream.of(plan.target()), plan.rows().plan().tables().stream()).distinct().sorted().toList();
     if (!plan.leftOut().isEmpty()) {
       throw VarveException.badInput(
           "The query leaves out the columns %s, whose values would be lost. To empty one, write NULL AS %s"
@@ -245,20 +242,5 @@ record TaskEndpoint(
     return new Planned(timeline, plan, sources, streamed);
   }
 
-  /** Planning shows which tables it names, in joins, subqueries and lookups too. */
-  private static List<String> sources(SqlQuery query, Timeline timeline, QueryMemory account) {
-    Set<String> named = new TreeSet<>();
-    SqlPlanner.planReplace(
-        query,
-        name -> {
-          TableView table = timeline.table(name);
-          if (table == null) {
-            return null;
-          }
-          named.add(name);
-          return table.schema();
-        },
-        account);
-    return List.copyOf(named);
-  }
+  
 }

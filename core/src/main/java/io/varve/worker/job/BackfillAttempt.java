@@ -87,7 +87,7 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
         .thenRunAsync(files::requireUnchanged, context.jobs().executor());
   }
 
-  private CompletableFuture<?> requireNoneFiltered(SubqueryRunner hidden, TableView table) {
+  private CompletableFuture<?> requireNoneFiltered(JobScans hidden, TableView table) {
     String doubted = survey.doubtedRows().orElse(null);
     if (doubted == null) {
       return CompletableFuture.completedFuture(true);
@@ -108,7 +108,7 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
   }
 
   /** The hidden rows are read only if a column would be left without values. */
-  private CompletableFuture<?> requireNothingLost(SubqueryRunner hidden, TableView table) {
+  private CompletableFuture<?> requireNothingLost(JobScans hidden, TableView table) {
     BackfillGuards.Allowed allowed = files.request().allowed();
     List<String> gaps =
         survey.gaps().keySet().stream()

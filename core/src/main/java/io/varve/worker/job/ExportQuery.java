@@ -5,11 +5,9 @@ import io.varve.cluster.api.WorkerApi;
 import io.varve.input.Provenance;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.QueryMemory;
-import io.varve.query.function.Functions;
 import io.varve.query.sql.SqlPlanner;
-import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.sql.relation.TimelineTables;
+import io.varve.query.sql.run.JobPlan;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
@@ -26,72 +24,46 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * An export's query, and the writing of its rows. One that maps rows to rows is run entry by entry,
- * on any worker. A {@link PartitionedQuery} is run on all threads of the job's own worker. Any
+ * on any worker. One that a {@link PartitionedSource} can divide is run on all threads of the job's own worker. Any
  * other, such as one with an order, must fit in that worker's memory.
  */
 final class ExportQuery {
   private final WorkerContext context;
-  private final SubqueryRunner runner;
+  private final JobScans runner;
   private final ExportFolder folder;
   private final String mark;
   private final PlannedQuery query;
-  private final @Nullable PartitionedQuery partitioned;
+  
   private final List<Entry> input;
 
   private ExportQuery(
-      SubqueryRunner runner,
+      JobScans runner,
       ExportFolder folder,
       String mark,
-      PlannedQuery query,
-      @Nullable PartitionedQuery partitioned) {
+      PlannedQuery query) {
     context = runner.context();
     this.runner = runner;
     this.folder = folder;
     this.mark = Provenance.completed(mark, table -> runner.tables().requireTable(table).schema());
     this.query = query;
-    this.partitioned = partitioned;
+    
     input = streams() ? entriesRead() : List.of();
   }
 
   /**
-   * Planning waits for any subqueries, which need the pool's threads, so it then leaves the pool.
+   * A compound plan waits for its parts, which need the pool's threads, so it then leaves the pool.
    */
   static CompletableFuture<ExportQuery> plan(
-      ExportRequest request, ExportFolder folder, String mark, SubqueryRunner runner) {
-    Function<@Nullable PlanRunner, SqlPlanner.ExportPlan> bind =
-        parts ->
-            SqlPlanner.planExport(
-                request.query(),
-                request.tenant(),
-                new TimelineTables(runner.tables(), _ -> null),
-                parts,
-                QueryMemory.UNCOUNTED);
-    Function<PlannedQuery, ExportQuery> of =
-        query ->
-            new ExportQuery(
-                runner,
-                folder,
-                mark,
-                query,
-                isOrdered(query) ? null : PartitionedQuery.ofGroups(query));
-    SqlPlanner.ExportPlan first = bind.apply(null);
-    if (!first.compound()) {
-      return CompletableFuture.completedFuture(of.apply(first.query()));
-    }
-    PartitionedQuery windows =
-        isOrdered(first.query())
-            ? null
-            : PartitionedQuery.ofWindows(parts -> bind.apply(parts).query());
-    return windows != null
-        ? CompletableFuture.completedFuture(
-            new ExportQuery(runner, folder, mark, first.query(), windows))
-        : CompletableFuture.supplyAsync(
-            () -> of.apply(bind.apply(runner).query()), Thread::startVirtualThread);
+      ExportRequest request, ExportFolder folder, String mark, JobScans runner) {
+    JobPlan plan = SqlPlanner.planExport(request.query(), request.tenant(), runner.schemas(), QueryMemory.UNCOUNTED);
+    Supplier<ExportQuery> resolved = () -> new ExportQuery(runner, folder, mark, plan.resolve(runner.schemas(), runner));
+    return plan.plan().compound()
+        ? CompletableFuture.supplyAsync(resolved, Thread::startVirtualThread)
+        : CompletableFuture.completedFuture(resolved.get());
   }
 
   private static boolean isOrdered(PlannedQuery query) {
@@ -108,7 +80,7 @@ final class ExportQuery {
 
   /** Whether it is run by {@link #write}, and not by {@link #writeAll}. */
   boolean streams() {
-    return partitioned == null && SqlSource.streams(query) && !isOrdered(query);
+    return SqlSource.streams(query) && !isOrdered(query);
   }
 
   List<Entry> input() {
@@ -122,7 +94,7 @@ final class ExportQuery {
   private List<Entry> entriesRead() {
     TableView table = runner.tables().requireTable(query.source().toString());
     CompiledSelect select =
-        CompiledSelect.compile(query.stages().getFirst(), inputTypes(), Functions.LIBRARY);
+        query.first();
     int key = table.schema().keyColumn();
     long slots = select.keyFilter(query.params(), key).slotsToRead();
     return JobSource.committedIn(table, select.timeRange(query.params())).stream()
@@ -157,9 +129,9 @@ final class ExportQuery {
   }
 
   CompletableFuture<?> writeAll(Consumer<WorkerApi.ExportedFile> written) {
-    if (partitioned != null) {
+    if (!isOrdered(query) && !PartitionedSource.keysOf(query).isEmpty()) {
       return new PartitionedSource(
-              context, runner.tables(), _ -> filesTo(written), partitioned, runner.cancelled())
+              context, runner.tables(), _ -> filesTo(written), query, runner.cancelled())
           .finish(CompletableFuture::completedFuture);
     }
     return runner

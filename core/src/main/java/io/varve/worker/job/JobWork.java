@@ -15,9 +15,11 @@ import io.varve.cluster.api.WorkerApi;
 import io.varve.input.Provenance;
 import io.varve.input.TimeWindow;
 import io.varve.objects.Lake;
+import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.SqlQuery;
-import io.varve.query.sql.relation.ReplacePlan;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;
 import io.varve.timeline.Carry;
@@ -110,7 +112,7 @@ final class JobWork {
       source =
           spec.compaction()
               ? pinned.thenApplyAsync(this::compaction, context.jobs().executor())
-              : planned(this::windowed, this::sourceOf);
+              : planned(this::sourceOf);
     }
     return source;
   }
@@ -142,7 +144,7 @@ final class JobWork {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 ExportFolder folder = folderOf(request);
                 var runner =
-                    new SubqueryRunner(context, tables, () -> cancelled, _ -> ranParts = true);
+                    new JobScans(context, tables, () -> cancelled, _ -> ranParts = true);
                 return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);
               },
               context.jobs().executor());
@@ -151,13 +153,13 @@ final class JobWork {
   }
 
   /** Runs queries on the rows that the job will hide, which are those of any lock that it fills. */
-  CompletableFuture<SubqueryRunner> hidden() {
+  CompletableFuture<JobScans> hidden() {
     return (spec.replace() == 0 ? pinned : context.metadata().input(spec.replace()))
         .thenApply(this::runnerOn);
   }
 
-  private SubqueryRunner runnerOn(Timeline tables) {
-    return new SubqueryRunner(context, tables, () -> cancelled, _ -> {});
+  private JobScans runnerOn(Timeline tables) {
+    return new JobScans(context, tables, () -> cancelled, _ -> {});
   }
 
   /** See {@link Carry#isNeededBy}. An erasure may have taken an export's table. */
@@ -185,22 +187,12 @@ final class JobWork {
         new ReplaceWriter(target, spec.interval(), context.capacity().heldBytes(), packer);
   }
 
-  private @Nullable JobSource windowed(Timeline tables, SqlQuery request) {
-    PartitionedQuery query =
-        PartitionedQuery.ofWindows(
-            runner -> SqlPlanner.planReplace(request, tables, runner).query());
-    if (query == null) {
-      return null;
-    }
-    retention.check(query.scan());
-    return new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
-  }
-
-  private JobSource sourceOf(Timeline tables, ReplacePlan plan) {
-    retention.checkLast(plan.query(), tables.requireTable(spec.table()), spec.interval());
-    PartitionedQuery query = PartitionedQuery.ofGroups(plan.query());
-    return query == null
-        ? new SqlSource(context, tables, spec, plan.query(), () -> cancelled)
+  private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
+    Timeline tables = scans.tables();
+    PlannedQuery query = plan.rows().resolve(scans.schemas(), scans);
+    retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
+    return PartitionedSource.keysOf(query).isEmpty()
+        ? new SqlSource(context, tables, spec, query, () -> cancelled)
         : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
   }
 
@@ -216,10 +208,7 @@ final class JobWork {
   /** For a DELETE or an UPDATE. */
   CompletableFuture<SegmentEditor> editor(OldCarries carries) {
     return planned(
-        (_, _) -> null,
-        (tables, plan) ->
-            new SegmentEditor(
-                context, tables.requireTable(spec.table()), plan, carries, () -> cancelled));
+        (plan, scans) -> new SegmentEditor(context, scans.tables().requireTable(spec.table()), plan.resolveEdit(scans.schemas(), scans), carries, () -> cancelled));
   }
 
   /** Stops the work soon. It is for a lock that has ended, so nothing could be committed anyway. */
@@ -318,14 +307,8 @@ final class JobWork {
         table, spec.interval(), Rewriter.merging(context, context.jobs(), table.schema()));
   }
 
-  /**
-   * Planning waits for any subqueries, which need the pool's threads, so it then leaves the pool.
-   *
-   * @param withoutParts what to make of a compound statement whose parts need not be run first
-   */
-  private <T> CompletableFuture<T> planned(
-      BiFunction<Timeline, SqlQuery, @Nullable T> withoutParts,
-      BiFunction<Timeline, ReplacePlan, T> use) {
+  /** A compound plan waits for its parts, which need the pool's threads, so it leaves the pool. */
+  private <T> CompletableFuture<T> planned(BiFunction<ReplacePlan, JobScans, T> use) {
     return pinned
         .thenCombine(
             retention.learn(context.metadata(), spec.table(), sources()), (tables, _) -> tables)
@@ -336,23 +319,13 @@ final class JobWork {
               if (stored.acceptsLoss()) {
                 retention.waive();
               }
-              ReplacePlan plan = SqlPlanner.planReplace(request, tables, null);
-              var runner = new SubqueryRunner(context, tables, () -> cancelled, retention::check);
+              ReplacePlan plan = SqlPlanner.planReplace(request, tables, QueryMemory.UNCOUNTED);
+              var runner = new JobScans(context, tables, () -> cancelled, retention::check);
               return requireNoValueLost(plan, runner)
-                  .thenCompose(_ -> {
-                    T ready =
-                        plan.compound()
-                            ? withoutParts.apply(tables, request)
-                            : use.apply(tables, plan);
-                    return ready != null
-                        ? CompletableFuture.completedFuture(ready)
-                        : CompletableFuture.supplyAsync(
-                            () -> {
-                              ranParts = true;
-                              return use.apply(tables, runParts(request, tables, runner));
-                            },
-                            Thread::startVirtualThread);
-                  });
+                  .thenCompose(_ ->
+                      plan.compound()
+                          ? CompletableFuture.supplyAsync(() -> withParts(plan, runner, use), Thread::startVirtualThread)
+                          : CompletableFuture.completedFuture(use.apply(plan, runner)));
             },
             context.jobs().executor());
   }
@@ -362,7 +335,7 @@ final class JobWork {
   }
 
   /** A statement gives every column when it is submitted, but more may be added while it waits. */
-  private static CompletableFuture<?> requireNoValueLost(ReplacePlan plan, SubqueryRunner runner) {
+  private static CompletableFuture<?> requireNoValueLost(ReplacePlan plan, JobScans runner) {
     if (plan.leftOut().isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -379,15 +352,16 @@ final class JobWork {
   }
 
   /** A query is told to narrow its filter or add a LIMIT, which in a REPLACE would lose rows. */
-  private static ReplacePlan runParts(SqlQuery request, Timeline tables, SubqueryRunner runner) {
+  private <T> T withParts(ReplacePlan plan, JobScans runner, BiFunction<ReplacePlan, JobScans, T> use) {
+    ranParts = true;
     try {
-      return SqlPlanner.planReplace(request, tables, runner);
+      return use.apply(plan, runner);
     } catch (VarveException failure) {
       throw failure.code() != ErrorCode.TOO_LARGE
           ? failure
           : new VarveException(
               ErrorCode.TOO_LARGE,
-              "A job holds a union, a subquery or a join's smaller side in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and the statement no join, subquery or grouping"
+              "A job holds a union, a subquery or a join's smaller side in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and follows no union or grouping"
                   .formatted(runner.limits().maxRows()),
               failure);
     }

@@ -9,6 +9,11 @@ import io.varve.query.exec.read.Span;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
+import io.varve.query.rows.Window;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Source;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
@@ -37,7 +42,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link PartitionedQuery} on every thread, in bounded memory and disk.
+ * Runs a query on every thread, in bounded memory and disk. Each takes a share of the table's rows, in which those with the same {@link #keysOf keys} stay together.
  *
  * <p>As far as the query groups by the table's key or by time, its input is divided into {@link
  * Region regions}, which are grouped where they lie. A region that has too many groups and cannot
@@ -58,7 +63,7 @@ final class PartitionedSource implements JobSource {
   private final WorkerContext context;
   private final WorkerPool pool;
   private final TableSchema source;
-  private final PartitionedQuery query;
+  private final PlannedQuery query;
   private final Params params;
   private final CompiledSelect grouping;
   private final Function<Packer, RowWriter> results;
@@ -76,13 +81,13 @@ final class PartitionedSource implements JobSource {
       WorkerContext context,
       Timeline pinned,
       Function<Packer, RowWriter> results,
-      PartitionedQuery query,
+      PlannedQuery query,
       BooleanSupplier cancelled) {
     this.context = context;
     this.query = query;
-    params = query.scan().params();
-    grouping = query.compile();
-    TableView table = pinned.requireTable(query.table());
+    params = query.params();
+    grouping = query.first();
+    TableView table = pinned.requireTable(query.source().toString());
     source = table.schema();
     entries =
         JobSource.committedIn(table, grouping.timeRange(params)).stream()
@@ -101,6 +106,26 @@ final class PartitionedSource implements JobSource {
     }
     outputRows = capacity.outputRows(source);
     stepRows = Math.clamp(share.maxBytes() / groupBytes, 1, outputRows);
+  }
+
+  /**
+   * Those of the query's only GROUP BY, or else of its windows' PARTITION BY. There are none if it
+   * cannot be divided by them.
+   */
+  static List<Expr> keysOf(PlannedQuery query) {
+    Select first = query.stages().getFirst();
+    if (!(query.source() instanceof Source.Table)
+        || !Stages.keepsAll(first)
+        || !query.stages().stream().skip(1).allMatch(Stages::onlyProjects)) {
+      return List.of();
+    }
+    if (query.windows().isEmpty()) {
+      return first.groupBy();
+    }
+    List<Window> windows = query.windows().get(1);
+    return windows == null || query.windows().size() > 1 || first.grouped()
+        ? List.of()
+        : Window.commonPartition(windows).stream().map(first.outputs()::get).toList();
   }
 
   @Override
@@ -132,7 +157,7 @@ final class PartitionedSource implements JobSource {
 
   @Override
   public CompletableFuture<?> finish(Rewriter.Sink sink) {
-    Region.Axes axes = Region.Axes.of(query.keys(), source);
+    Region.Axes axes = Region.Axes.of(keysOf(query), source);
     return rewrite(Region.of(axes, entries, Slots.ALL, grouping.timeRange(params)), sink);
   }
 
@@ -260,7 +285,7 @@ final class PartitionedSource implements JobSource {
   private RowBatch groups(CompiledSelect stage, Consumer<Scan> input, Limits limits) {
     Scan scan = stage.open(params, limits);
     input.accept(scan);
-    return query.rest().apply(scan.finish(), limits);
+    return LocalStages.run(query, 1, scan.finish(), limits);
   }
 
   private CompletableFuture<List<StoredSegment>> write(Consumer<RowWriter> rows) {

@@ -1,16 +1,13 @@
 package io.varve.worker.job;
 
-import static java.util.Objects.requireNonNull;
-
 import io.varve.base.Futures;
 import io.varve.base.Interval;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
-import io.varve.query.function.Functions;
 import io.varve.query.plan.Params;
 import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.sql.relation.ReplacePlan;
+import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
@@ -66,19 +63,19 @@ final class SegmentEditor {
   SegmentEditor(
       WorkerContext context,
       TableView table,
-      ReplacePlan plan,
+      ReplacePlan.EditStages plan,
       OldCarries carries,
       BooleanSupplier cancelled) {
     this.carries = carries;
     this.context = context;
     this.table = table;
     schema = table.schema();
-    PlannedQuery counting = requireNonNull(plan.edit()).matches();
+    PlannedQuery counting = plan.matches();
     matches =
-        CompiledSelect.compile(counting.stages().getFirst(), schema.types(), Functions.LIBRARY);
+        counting.first();
     params = counting.params();
     mapping =
-        new RowMapping(plan.query().stages().getFirst(), schema.types(), plan.query().params());
+        new RowMapping(plan.rewrite().stages().getFirst(), schema.types(), plan.rewrite().params());
     limits = context.capacity().threadLimits(cancelled);
   }
 

@@ -11,6 +11,7 @@ import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
@@ -93,7 +94,7 @@ final class Spill {
   Spill(
       WorkerContext context,
       TableSchema source,
-      PartitionedQuery query,
+      PlannedQuery query,
       Interval times,
       Range kept,
       Limits limits) {
@@ -102,7 +103,7 @@ final class Spill {
     this.kept = kept;
     this.limits = limits;
     buffers = new TaskBuffers(context);
-    Select grouping = query.scan().stages().getFirst();
+    Select grouping = query.stages().getFirst();
     List<Expr> positions = Repeater.positionsIn(grouping.filter());
     List<Column> columns = new ArrayList<>(source.columns());
     positions.forEach(_ -> columns.add(new Column(" position" + columns.size(), ColumnType.LONG)));
@@ -119,7 +120,7 @@ final class Spill {
             null);
     withKeys =
         new RowMapping(
-            withKeys(grouping, query.keys(), times), source.types(), query.scan().params());
+            withKeys(grouping, PartitionedSource.keysOf(query), times), source.types(), query.params());
     Select after =
         Stages.mapInput(Stages.withFilter(grouping, null), expr -> stored(expr, positions));
     rest = CompiledSelect.compile(after, types, Functions.LIBRARY);

@@ -4,12 +4,10 @@ import io.varve.base.Interval;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
-import io.varve.query.function.Functions;
-import io.varve.query.plan.Select;
+import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.relation.LocalStages;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
-import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
 import io.varve.segment.column.BlockView;
@@ -33,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a REPLACE's query. One that maps rows to rows streams on every thread, at any size.
  * Its input is cut by key first, so that unless it changes keys or buckets, each piece becomes one
- * finished segment in one pass. Any other that is no {@link PartitionedQuery}, such as one with a
+ * finished segment in one pass. Any other that is no {@link PartitionedSource}, such as one with a
  * limit, runs on one thread, in memory.
  */
 final class SqlSource implements JobSource {
@@ -59,11 +57,7 @@ final class SqlSource implements JobSource {
     target = pinned.requireTable(job.table()).schema();
     interval = job.interval();
     this.query = query;
-    first =
-        CompiledSelect.compile(
-            query.stages().getFirst(),
-            query.input().stream().map(Column::type).toList(),
-            Functions.LIBRARY);
+    first = query.first();
     boolean streams = streams(query);
     limits =
         streams
@@ -80,18 +74,10 @@ final class SqlSource implements JobSource {
   static boolean streams(PlannedQuery query) {
     return query.source() instanceof Source.Table
         && query.stages().size() == 1
-        && mapsRows(query.stages().getFirst());
-  }
+        && Stages.onlyProjects(query.stages().getFirst());
+ }
 
-  static boolean keepsAll(Select stage) {
-    return stage.offset() == 0 && stage.limit() == Select.NO_LIMIT;
-  }
-
-  static boolean mapsRows(Select stage) {
-    return !stage.grouped() && keepsAll(stage);
-  }
-
-  @Override
+ @Override
   public TableSchema schema() {
     return source;
   }

@@ -9,7 +9,7 @@ import io.varve.base.Interval;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.SqlQuery;
-import io.varve.query.sql.relation.ReplacePlan;
+import io.varve.query.sql.run.ReplacePlan;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

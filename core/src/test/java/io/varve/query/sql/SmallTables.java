@@ -4,24 +4,19 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
+import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Rational;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
-import io.varve.query.sql.bind.Binding;
-import io.varve.query.sql.bind.EditBinder;
-import io.varve.query.sql.bind.QueryBinder;
-import io.varve.query.sql.bind.ReplaceBinder;
 import io.varve.query.sql.parse.Lexed;
-import io.varve.query.sql.parse.Parser;
 import io.varve.query.sql.parse.SqlQuery;
-import io.varve.query.sql.parse.Statement;
 import io.varve.query.sql.relation.LocalStages;
-import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Regrouping;
-import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.run.PlanRunner;
+import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
@@ -149,14 +144,9 @@ final class SmallTables implements Schemas, PlanRunner {
 
   /** The rows that a REPLACE, a DELETE or an UPDATE leaves, without their times. */
   String write(String sql) {
-    Lexed lexed = Lexed.ofJob(SampleSql.query(sql));
-    QueryBinder queries = new QueryBinder(Binding.ofWrite(lexed, this), this);
-    ReplacePlan plan =
-        Parser.parse(lexed) instanceof Statement.Edit edit
-            ? new EditBinder(queries, this::schema).bind(edit)
-            : new ReplaceBinder(queries, this::schema)
-                .bind((Statement.Replace) Parser.parse(lexed));
-    return spelled(run(plan.query(), false).join(), tables.get(plan.target()).columns(), 1);
+    ReplacePlan plan = SqlPlanner.planReplace(SampleSql.query(sql), this::schema, QueryMemory.UNCOUNTED);
+    PlannedQuery rows = plan.edit() == null ? plan.rows().resolve(this, this) : plan.resolveEdit(this, this).rewrite();
+    return spelled(run(rows, false).join(), tables.get(plan.target()).columns(), 1);
   }
 
   RowBatch rowsOf(String table) {
@@ -219,7 +209,7 @@ final class SmallTables implements Schemas, PlanRunner {
     Supplier<RowBatch> scan = () -> LocalStages.run(Regrouping.of(plan), 0, scanned(name), limits);
     return CompletableFuture.completedFuture(
         lookup
-            ? lookups.computeIfAbsent(List.of(name, plan.stages(), plan.params()), _ -> scan.get())
+            ? lookups.computeIfAbsent(List.of(name, plan.stages(), plan.windows(), plan.params()), _ -> scan.get())
             : scan.get());
   }
 

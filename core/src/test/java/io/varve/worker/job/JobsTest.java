@@ -12,12 +12,11 @@ import io.varve.base.Mappers;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.query.exec.Limits;
+import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.LocalStages;
-import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
@@ -44,7 +43,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -315,8 +313,7 @@ class JobsTest {
     SqlQuery whole =
         new SqlQuery("REPLACE INTO t OVERWRITE ALL " + select, List.of(), SqlQuery.DEFAULT_ZONE, 0);
     RowBatch kept =
-        LocalStages.runAll(
-            SqlPlanner.planReplace(whole, rig.timeline(), runnerOver(all)).query(), Limits.NONE);
+        LocalStages.run(SqlPlanner.planReplace(whole, rig.timeline(), QueryMemory.UNCOUNTED).query(), 0, all, Limits.NONE);
     List<String> expected =
         bag(RowBatch.concat(List.of(kept, all.byBucket(Granularity.HOUR).get(2 * HOUR))));
 
@@ -337,28 +334,28 @@ class JobsTest {
         LEFT JOIN (SELECT "key" AS k, MAX("text") AS "text" FROM t GROUP BY 1) n ON "key" = k GROUP BY 1, 2, 3
         """;
 
-    ReplacePlan plan =
-        SqlPlanner.planReplace(
-            new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0),
-            rig.timeline(),
-            new SubqueryRunner(context, rig.timeline(), () -> false, _ -> {}));
+    PlannedQuery last = resolved(sql, new JobScans(context, rig.timeline(), () -> false, _ -> {}));
 
-    assertThat(PartitionedQuery.ofGroups(plan.query())).isNotNull();
+    assertThat(PartitionedSource.keysOf(last)).isNotEmpty();
   }
 
   @Test
   void theBranchesOfAUnionShareAJobsMemory() {
     rig.queryBytes = 5_000_000;
-    var runner = new SubqueryRunner(directContext(), rig.timeline(), () -> false, _ -> {});
+    var runner = new JobScans(directContext(), rig.timeline(), () -> false, _ -> {});
     String sql =
         IntStream.range(0, 100)
             .mapToObj(branch -> select("__time", "amount + " + branch))
             .collect(Collectors.joining(" UNION ALL ", "REPLACE INTO t OVERWRITE ALL ", ""));
-    var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
-
-    assertThatThrownBy(() -> SqlPlanner.planReplace(query, rig.timeline(), runner))
+    
+assertThatThrownBy(() -> resolved(sql, runner))
         .hasMessageContaining("bytes of memory");
     assertThat(runner.heldBytes().get()).isBetween(1L, rig.queryBytes);
+  }
+
+  private static PlannedQuery resolved(String sql, JobScans scans) {
+    var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
+    return SqlPlanner.planReplace(query, scans.tables(), QueryMemory.UNCOUNTED).rows().resolve(scans.schemas(), scans);
   }
 
   /** A worker's, with pools that run their work at once. */
@@ -380,20 +377,6 @@ class JobsTest {
         slow.capacity(),
         slow.metrics(),
         slow.suspects());
-  }
-
-  private static PlanRunner runnerOver(RowBatch table) {
-    return new PlanRunner() {
-      @Override
-      public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
-        return CompletableFuture.completedFuture(LocalStages.run(plan, 0, table, limits()));
-      }
-
-      @Override
-      public Limits limits() {
-        return Limits.NONE;
-      }
-    };
   }
 
   /** Runs a REPLACE on a new worker, and takes it back. */

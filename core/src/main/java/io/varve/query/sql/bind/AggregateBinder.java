@@ -8,8 +8,8 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -118,7 +118,7 @@ record AggregateBinder(ExprBinder exprs) {
             ? null
             : TimePredicates.simplify(
                 inside.coercion().condition(inside.bind(filterNode), "FILTER"));
-    boolean ofSketches = argument != null && Labels.isSketch(argument);
+    boolean ofSketches = argument != null && Typed.isSketch(argument);
     if (ofSketches && (distinct || kind == Kind.APPROX_COUNT_DISTINCT)) {
       throw SqlErrors.invalid(name + " cannot count the values in sketches: use " + THETA_COUNT);
     }
@@ -148,22 +148,22 @@ record AggregateBinder(ExprBinder exprs) {
     Expr result =
         typed(aggregate, sum -> exprs.coercion().decimals().sum(sum, grouping::add), grouping::add);
     if (name.equals(THETA_COUNT)) {
-      Expr estimate = Exprs.call("$THETA_SKETCH_ESTIMATE", ColumnType.DOUBLE, Labels.bare(result));
+      Expr estimate = Exprs.call("$THETA_SKETCH_ESTIMATE", ColumnType.DOUBLE, Typed.bare(result));
       return new Expr.Cast(Exprs.call("ROUND", ColumnType.DOUBLE, estimate), ColumnType.LONG);
     }
     return name.startsWith("STDDEV") ? Exprs.call("SQRT", ColumnType.DOUBLE, result) : result;
   }
 
   /**
-   * An aggregate's result with its label.
+   * An aggregate's result with its SQL type.
    *
-   * @param sum computes a SUM of decimals, and labels it
+   * @param sum computes a SUM of decimals, with its SQL type
    * @param place computes any other aggregate
    */
   static Expr typed(
       Aggregate aggregate, Function<Aggregate, Expr> sum, Function<Aggregate, Expr> place) {
     Expr argument = Objects.requireNonNullElse(aggregate.argument(), Exprs.NULL);
-    if (Labels.isQuotient(argument) && EnumSet.of(Kind.SUM, Kind.AVG).contains(aggregate.kind())) {
+    if (Typed.isQuotient(argument) && EnumSet.of(Kind.SUM, Kind.AVG).contains(aggregate.kind())) {
       Expr filter = aggregate.filter();
       return Decimals.ofQuotients(
           argument,
@@ -173,13 +173,13 @@ record AggregateBinder(ExprBinder exprs) {
               : place.apply(
                   new Aggregate(Kind.COUNT, Decimals.toDouble(argument), false, filter, 0)));
     }
-    boolean decimal = Labels.isDecimal(argument);
+    boolean decimal = Typed.isDecimal(argument);
     return switch (aggregate.kind()) {
-      case MIN, MAX, EARLIEST, LATEST, THETA_UNION -> Labels.like(argument, place.apply(aggregate));
+      case MIN, MAX, EARLIEST, LATEST, THETA_UNION -> Typed.like(argument, place.apply(aggregate));
       case THETA ->
-          Labels.sketch(
+          Typed.sketch(
               place.apply(aggregate),
-              Labels.typeOf(argument) + " " + argument.type() + " " + Decimals.scaleOf(argument));
+              Typed.typeOf(argument) + " " + argument.type() + " " + Decimals.scaleOf(argument));
       case SUM -> (decimal ? sum : place).apply(aggregate);
       case AVG ->
           decimal
@@ -217,7 +217,7 @@ record AggregateBinder(ExprBinder exprs) {
     Expr time = Decimals.narrowed(given);
     if (!Exprs.isLongLike(time.type())) {
       throw SqlErrors.invalid(
-          aggregate.kind() + "_BY needs a TIMESTAMP, not a " + Labels.typeName(time));
+          aggregate.kind() + "_BY needs a TIMESTAMP, not a " + Typed.typeName(time));
     }
     Expr timed = new Expr.Not(new Expr.IsNull(time));
     Expr filter =
@@ -233,7 +233,7 @@ record AggregateBinder(ExprBinder exprs) {
     ExprBinder inside = exprs.insideAggregate();
     Expr value = Decimals.shown(inside.bind(operands.getFirst()));
     // Any other type sorts as its text does.
-    boolean number = Labels.typeOf(value) == ColumnType.LONG || value.type() == ColumnType.DOUBLE;
+    boolean number = Typed.typeOf(value) == ColumnType.LONG || value.type() == ColumnType.DOUBLE;
     SortKey key =
         !order.isEmpty()
             ? SelectBinder.sortKey(order.getFirst(), inside::bind)

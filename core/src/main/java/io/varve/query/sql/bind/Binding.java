@@ -2,56 +2,34 @@ package io.varve.query.sql.bind;
 
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.ExprSize;
 import io.varve.query.sql.parse.Lexed;
-import io.varve.query.sql.relation.BoundQuery;
-import io.varve.query.sql.relation.Evaluation;
-import io.varve.query.sql.relation.PlanRunner;
-import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.sql.relation.Template;
-import org.jspecify.annotations.Nullable;
+import io.varve.query.sql.run.JobPlan;
 
 /** What all the binders of one statement share. */
-public record Binding(
-    Literals literals,
-    Coercion coercion,
-    ExprSize size,
-    Evaluation evaluation,
-    RowFilters rowFilters) {
-  /** For checking a statement, and planning it if it has no parts. */
-  public static Binding of(Lexed lexed) {
-    return of(lexed, null);
-  }
-
-  public static Binding of(Lexed lexed, @Nullable PlanRunner runner) {
-    return of(lexed, runner, Coercion.Use.QUERY);
-  }
-
-  /** For a REPLACE, a DELETE or an UPDATE. */
-  public static Binding ofWrite(Lexed lexed, @Nullable PlanRunner runner) {
-    return of(lexed, runner, Coercion.Use.WRITE);
-  }
-
-  static Binding of(Lexed lexed, @Nullable PlanRunner runner, Coercion.Use use) {
-    Literals literals = new Literals(lexed);
+public record Binding(Lexed statement, Literals literals, Coercion coercion, ExprSize size) {
+  public static Binding of(Lexed statement, Coercion.Use use) {
+    Literals literals = new Literals(statement);
     return new Binding(
+        statement,
         literals,
-        new Coercion(lexed.query.zone(), literals, use),
-        new ExprSize(lexed.limits().memory()),
-        new Evaluation(literals, runner),
-        new RowFilters(lexed));
+        new Coercion(statement.query.zone(), literals, use),
+        new ExprSize(statement.limits().memory()));
   }
 
   /** Fails if the query is cancelled or out of time. */
   void checkIn() {
-    rowFilters.lexed().limits().checkWanted();
+    statement.limits().checkWanted();
   }
 
-  public Template template(BoundQuery query, boolean explain) {
-    return Template.of(evaluation.resolved(query), literals, explain);
+  /** Every plan is made here, so each of its tables gets the tenant's filter. */
+  public Plan plan(BoundQuery query, boolean explain) {
+    return Plan.of(
+        query.last(), query.names(), new RowFilters(this)::of, coercion.use(), explain, statement.limits().memory());
   }
 
-  public PlannedQuery filled(Template template) {
-    return template.fill(literals.computation());
+  public JobPlan jobPlan(BoundQuery query) {
+    return JobPlan.of(plan(query, false), statement, literals);
   }
 }

@@ -1,8 +1,6 @@
 package io.varve.query.sql.bind;
 
 import io.varve.base.Interval;
-import io.varve.query.exec.CompiledSelect;
-import io.varve.query.function.Functions;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -12,13 +10,14 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Subquery;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.Statement;
-import io.varve.query.sql.relation.BoundQuery;
-import io.varve.query.sql.relation.BoundQuery.Relation;
-import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.run.JobPlan;
+import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
@@ -81,32 +80,22 @@ public final class EditBinder {
         Scope.of(
             alias == null ? List.of(Source.Table.SCHEMA, target.name()) : alias.names,
             schema.columns());
-    Relation rows = new Relation(target, schema.columns(), List.of(), null, scope);
+    Scan rows = new Scan(target, schema.columns());
+    ExprBinder conditions = ExprBinder.ofRows(queries, "WHERE", scope);
+    List<Expr> terms = termsOf(where).stream().map(conditions::condition).map(TimePredicates::simplify).toList();
     // The lock is taken before any subquery runs, so only the other terms may narrow it.
-    List<Expr> terms = new ArrayList<>();
-    List<Expr> certain = new ArrayList<>();
-    for (SqlNode term : termsOf(where)) {
-      int parts = binding.evaluation().parts();
-      terms.add(
-          TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", scope).condition(term)));
-      if (binding.evaluation().parts() == parts) {
-        certain.add(terms.getLast());
-      }
-    }
+    List<Expr> certain = terms.stream().filter(term -> !Subquery.isIn(term)).toList();
     Expr matches = terms.isEmpty() ? TRUE : Exprs.and(terms);
     Select rewrite =
         update == null
             ? Stages.project(either(matches, Exprs.FALSE, TRUE), scope.exprs())
             : Stages.project(null, updated(update, matches, scope, schema));
-    PlannedQuery counting = counting(rows, matches);
+    JobPlan counting = counting(rows, matches);
     return new ReplacePlan(
         target.name(),
-        bucketsOf(
-            certain.size() == terms.size() ? counting : counting(rows, Exprs.andIfAny(certain)),
-            schema),
-        plan(rows.then(List.of(rewrite), scope.names())),
+        bucketsOf((certain.size() == terms.size() ? counting : counting(rows, Exprs.andIfAny(certain))).query().timeRange(), schema),
+        binding.jobPlan(new BoundQuery(new Stage(rows, rewrite), scope.names())),
         new ReplacePlan.Edit(update == null, counting),
-        binding.evaluation().used(),
         List.of());
   }
 
@@ -116,11 +105,9 @@ public final class EditBinder {
         : Stream.ofNullable(where).toList();
   }
 
-  private PlannedQuery counting(Relation rows, @Nullable Expr filter) {
-    return plan(
-        rows.then(
-            List.of(Stages.group(filter, List.of(), List.of(Aggregate.countRows()))),
-            List.of("matches")));
+  private JobPlan counting(Scan rows, @Nullable Expr filter) {
+    Select count = Stages.group(filter, List.of(), List.of(Aggregate.countRows()));
+    return binding.jobPlan(new BoundQuery(new Stage(rows, count), List.of("matches")));
   }
 
   private List<Expr> updated(SqlUpdate update, Expr matches, Scope scope, TableSchema schema) {
@@ -151,7 +138,7 @@ public final class EditBinder {
               matches,
               AssignmentCast.of(
                   value,
-                  Expr.ColumnRef.class::isInstance,
+                  Exprs::columnOf,
                   schema.columns().get(index),
                   binding.coercion()),
               old));
@@ -164,14 +151,7 @@ public final class EditBinder {
     return new Expr.Case(List.of(condition), List.of(matched), otherwise, otherwise.type());
   }
 
-  private PlannedQuery plan(BoundQuery query) {
-    return binding.filled(binding.template(query, false));
-  }
-
-  private static Interval bucketsOf(PlannedQuery counting, TableSchema schema) {
-    Interval times =
-        CompiledSelect.compile(counting.stages().getFirst(), schema.types(), Functions.LIBRARY)
-            .timeRange(counting.params());
+  private static Interval bucketsOf(Interval times, TableSchema schema) {
     Granularity granularity = schema.segmentGranularity();
     long first = Math.min(times.start(), FARTHEST_TIME);
     long last = Math.max(Math.max(first, -FARTHEST_TIME), times.end() - 1);

@@ -7,9 +7,9 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import java.util.List;
@@ -45,7 +45,7 @@ record ExprBinder(
 
   /** For a clause that sees only the input's rows, such as WHERE. */
   static ExprBinder ofRows(QueryBinder queries, String clause, Scope input) {
-    return new ExprBinder(queries, clause, input, Scope.EMPTY, null, null, false);
+    return new ExprBinder(queries, clause, input, Scope.EMPTY, null, null, queries.sharing());
   }
 
   /** For a clause whose subqueries may name no table. */
@@ -206,7 +206,7 @@ record ExprBinder(
     }
     Expr text = slot(Literals.slotOf(literal.getValue()));
     return literal.tag.equals("DATE")
-        ? Labels.date(coercion().cast(text, ColumnType.TIMESTAMP))
+        ? Typed.date(coercion().cast(text, ColumnType.TIMESTAMP))
         : Exprs.call(
             Comparisons.TIME_LITERAL, ColumnType.TIMESTAMP, text, Exprs.of(coercion().zone()));
   }

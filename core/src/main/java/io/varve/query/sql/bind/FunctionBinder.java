@@ -13,7 +13,7 @@ import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
@@ -85,7 +85,7 @@ record FunctionBinder(ExprBinder exprs) {
         List<Expr> arguments = exprs.bindAll(operands);
         if (function.equals("CONCAT")
             && arguments.stream()
-                .map(Labels::nestedOf)
+                .map(Typed::nestedOf)
                 .anyMatch(type -> type != null && type.isArray())) {
           throw SqlErrors.unsupported("Concatenating an array");
         }
@@ -143,7 +143,7 @@ record FunctionBinder(ExprBinder exprs) {
 
   static Expr coalesce(List<Expr> arguments, Coercion coercion) {
     List<Expr> choices = coercion.alternatives(arguments);
-    return Labels.like(choices.getFirst(), new Expr.Coalesce(choices, choices.getFirst().type()));
+    return Typed.like(choices.getFirst(), new Expr.Coalesce(choices, choices.getFirst().type()));
   }
 
   /** Text is ordered otherwise than numbers are, so the two may not meet. */
@@ -151,12 +151,12 @@ record FunctionBinder(ExprBinder exprs) {
     List<Expr> choices = exprs.coercion().alternatives(arguments);
     Expr first = choices.getFirst();
     for (Expr argument : arguments) {
-      if (Labels.isText(first) && !Labels.isText(argument) && !Exprs.isNull(argument)) {
+      if (Typed.isText(first) && !Typed.isText(argument) && !Exprs.isNull(argument)) {
         throw Comparisons.textAgainst(argument);
       }
     }
     ColumnType type = first.type() == ColumnType.BOOLEAN ? LONG : first.type();
-    return Labels.like(first, new Expr.Call(name, Exprs.map(choices, Labels::bare), type));
+    return Typed.like(first, new Expr.Call(name, Exprs.map(choices, Typed::bare), type));
   }
 
   /** A function that keeps a decimal or a quotient exact, or null. Any other takes a double. */
@@ -182,7 +182,7 @@ record FunctionBinder(ExprBinder exprs) {
     }
     Value count = exprs.binding().literals().pin(digits);
     return count.missing()
-        ? Labels.decimal(Exprs.nullOf(LONG), Decimal.ofScale(0))
+        ? Typed.decimal(Exprs.nullOf(LONG), Decimal.ofScale(0))
         : decimals.rounded(number, count.bits(), mode);
   }
 
@@ -203,16 +203,16 @@ record FunctionBinder(ExprBinder exprs) {
                     exprs.longConstantText(operands.getFirst(), "The pattern of STRING_FORMAT"))));
     for (SqlNode operand : operands.subList(1, operands.size())) {
       Expr value = Decimals.shown(exprs.bind(operand));
-      arguments.add(Labels.bare(value));
+      arguments.add(Typed.bare(value));
       arguments.add(Decimals.formOf(value));
-      arguments.add(Exprs.of(Labels.isDecimal(value) ? Decimals.scaleOf(value) : -1));
+      arguments.add(Exprs.of(Typed.isDecimal(value) ? Decimals.scaleOf(value) : -1));
     }
     return new Expr.Call("$FORMAT", List.copyOf(arguments), ColumnType.STRING);
   }
 
   private Expr nullIf(List<Expr> arguments) {
     Expr value = arguments.getFirst();
-    return Labels.like(
+    return Typed.like(
         value,
         new Expr.Case(
             List.of(exprs.coercion().compare(Compare.Op.EQ, value, arguments.getLast())),

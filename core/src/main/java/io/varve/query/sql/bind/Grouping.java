@@ -5,9 +5,9 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.SortKey;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
@@ -91,11 +91,11 @@ final class Grouping {
         || Exprs.contains(bound, GroupingSets::isGrouping)) {
       return bound;
     }
-    Computed key = new Computed(spelling, Labels.bare(bound));
+    Computed key = new Computed(spelling, Typed.bare(bound));
     if (!computed.contains(key)) {
       computed.add(key);
     }
-    return Labels.standIn(bound, FIRST_COMPUTED + computed.indexOf(key));
+    return Typed.standIn(bound, FIRST_COMPUTED + computed.indexOf(key));
   }
 
   /** What a computed key's column stands for, or else the expression itself. */
@@ -142,8 +142,8 @@ final class Grouping {
     if (!opaque || !isFixed(item) || isColumn(input, name, item)) {
       return item;
     }
-    constants.add(Labels.bare(item));
-    return Labels.standIn(item, FIRST_CONSTANT + constants.size() - 1);
+    constants.add(Typed.bare(item));
+    return Typed.standIn(item, FIRST_CONSTANT + constants.size() - 1);
   }
 
   private static boolean isColumn(Scope scope, String name, Expr item) {
@@ -153,12 +153,12 @@ final class Grouping {
 
   /** Once the keys are known, a {@link #selected} constant that is no key is a constant again. */
   Expr settled(Expr item) {
-    if (Labels.bare(item) instanceof Expr.ColumnRef column
+    if (Typed.bare(item) instanceof Expr.ColumnRef column
         && column.index() >= FIRST_CONSTANT
         && !Windowing.isWindow(column)
         && !groupsBy(column)) {
       Expr constant = constants.get(column.index() - FIRST_CONSTANT);
-      return asKey(constant).equals(constant) ? Labels.like(item, constant) : item;
+      return asKey(constant).equals(constant) ? Typed.like(item, constant) : item;
     }
     return item;
   }
@@ -227,12 +227,12 @@ final class Grouping {
     if (aggregates(expr) || Windowing.isIn(expr)) {
       throw SqlErrors.invalid("GROUP BY cannot hold an aggregate or a window function");
     }
-    Expr key = Exprs.withoutRelabelling(Labels.bare(expr));
-    Integer known = keyIndexes.putIfAbsent(opaque ? Labels.bare(expr) : key, keys.size());
+    Expr key = Exprs.withoutRelabelling(Typed.bare(expr));
+    Integer known = keyIndexes.putIfAbsent(opaque ? Typed.bare(expr) : key, keys.size());
     if (known != null) {
       return known;
     }
-    if (Labels.isQuotient(expr) && !Exprs.isConstant(key)) {
+    if (Typed.isQuotient(expr) && !Exprs.isConstant(key)) {
       quotients.add(keys.size());
     }
     firstWithBits.putIfAbsent(key, keys.size());
@@ -246,7 +246,7 @@ final class Grouping {
   Expr grouping(List<Expr> arguments) {
     asksForSets = true;
     return new Expr.Call(
-        GroupingSets.GROUPING, Exprs.map(arguments, Labels::bare), ColumnType.LONG);
+        GroupingSets.GROUPING, Exprs.map(arguments, Typed::bare), ColumnType.LONG);
   }
 
   boolean asksForSets() {
@@ -255,7 +255,7 @@ final class Grouping {
 
   /** Whether a column is a key, or a part of one. */
   boolean groupsBy(Expr column) {
-    Expr bare = Exprs.withoutRelabelling(Labels.bare(column));
+    Expr bare = Exprs.withoutRelabelling(Typed.bare(column));
     return keys.stream().anyMatch(key -> Exprs.contains(key, bare::equals));
   }
 
@@ -299,7 +299,7 @@ final class Grouping {
   }
 
   private static Expr doubleOf(Expr bareQuotient) {
-    return Decimals.toDouble(Labels.quotient(bareQuotient));
+    return Decimals.toDouble(Typed.quotient(bareQuotient));
   }
 
   /** {@code problem} ends the message about a column that is neither a key nor aggregated. */
@@ -337,7 +337,7 @@ final class Grouping {
     if (column.index() >= FIRST_CONSTANT) {
       return asKey(constants.get(column.index() - FIRST_CONSTANT));
     }
-    int named = Exprs.map(input.exprs(), Labels::bare).indexOf(column);
+    int named = Exprs.map(input.exprs(), Typed::bare).indexOf(column);
     throw SqlErrors.invalid(
         (named < 0 ? "An expression" : "Column " + input.names().get(named)) + problem);
   }

@@ -2,25 +2,18 @@ package io.varve.query.sql.bind;
 
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
-import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.PartialAggregates;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operator.Sets;
+import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.parse.SqlErrors;
-import io.varve.query.sql.relation.BoundQuery;
-import io.varve.query.sql.relation.Evaluation;
-import io.varve.query.sql.relation.Shortcut;
-import io.varve.query.sql.relation.Step;
 import io.varve.schema.ColumnType;
-import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -31,8 +24,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * GROUPING SETS, ROLLUP and CUBE. If one set has every key, and the aggregates can be merged, the
- * table is read once and the router rolls the other sets up. Otherwise it is read for each set.
+ * GROUPING SETS, ROLLUP and CUBE.
  *
  * @param sets the indexes of each set's keys
  */
@@ -104,71 +96,21 @@ record GroupingSets(List<BitSet> sets) {
   }
 
   /** Takes a stage that groups by the keys of all the sets. */
-  Step apply(Step step, Evaluation evaluation) {
-    Select stage = step.stage();
+  Stage apply(Operator input, Select stage) {
     if (sets.size() == 1) {
-      return new Step(step.from(), Exprs.map(stage, expr -> withGrouping(expr, Exprs.of(0))));
+      return new Stage(input, Exprs.map(stage, expr -> withGrouping(expr, Exprs.of(0))));
     }
-    Select groups = Stages.group(stage.filter(), stage.groupBy(), stage.aggregates());
-    int keys = groups.groupBy().size();
-    PartialAggregates split = PartialAggregates.of(groups);
-    Supplier<RowBatch> apart =
-        () -> ofAllSets(set -> new Step(step.from(), alone(groups, set)), evaluation);
-    RowBatch rows =
-        split != null && sets.stream().anyMatch(set -> set.cardinality() == keys)
-            ? Shortcut.orElse(
-                () -> rolledUp(new Step(step.from(), groups), split, evaluation), apart)
-            : apart.get();
-    Expr set = new Expr.ColumnRef(groups.outputs().size(), ColumnType.LONG);
+    Sets groups = new Sets(input, Stages.group(stage.filter(), stage.groupBy(), stage.aggregates()), sets);
+    Expr set = groups.columns().getLast();
     UnaryOperator<Expr> restate = expr -> withGrouping(expr, set);
-    return Step.over(rows, Stages.ending(stage, Exprs.mapIfAny(stage.having(), restate), restate));
-  }
-
-  private RowBatch rolledUp(Step groups, PartialAggregates split, Evaluation evaluation) {
-    Select stage = groups.stage();
-    RowBatch finest =
-        evaluation.rows(
-            new Step(groups.from(), Stages.group(stage.filter(), stage.groupBy(), split.partials()))
-                .query());
-    List<Expr> keys = Exprs.references(stage.groupBy());
-    return ofAllSets(
-        set ->
-            Step.over(finest, split.merging(null, keys, sets.get(set), split.after(keys.size()))),
-        evaluation);
-  }
-
-  /** The groups of every set, each with the set's number last. */
-  private RowBatch ofAllSets(IntFunction<Step> ofSet, Evaluation evaluation) {
-    List<BoundQuery> parts = new ArrayList<>();
-    for (int set = 0; set < sets.size(); set++) {
-      Step part = ofSet.apply(set);
-      List<Expr> row = new ArrayList<>(part.stage().outputs());
-      row.add(Exprs.of(set));
-      parts.add(new Step(part.from(), Stages.withOutputs(part.stage(), row)).query());
-    }
-    return evaluation.union(parts);
+    return new Stage(groups, Stages.ending(stage, Exprs.mapIfAny(stage.having(), restate), restate));
   }
 
   static boolean isGrouping(Expr expr) {
     return expr instanceof Expr.Call call && call.name().equals(GROUPING);
   }
 
-  /** The groups of one set, with the columns of all. */
-  private Select alone(Select groups, int set) {
-    BitSet own = sets.get(set);
-    Select stage =
-        Stages.group(
-            groups.filter(),
-            own.stream().mapToObj(groups.groupBy()::get).toList(),
-            groups.aggregates());
-    Iterator<Expr> columns = stage.outputs().iterator();
-    List<Expr> row = new ArrayList<>();
-    for (Expr key : groups.groupBy()) {
-      row.add(own.get(row.size()) ? columns.next() : new Expr.Literal(Value.nullOf(key.type())));
-    }
-    groups.aggregates().forEach(_ -> row.add(columns.next()));
-    return Stages.withOutputs(stage, row);
-  }
+  
 
   /**
    * GROUPING gives a bit for each of its keys, the first highest, that is 1 if the set lacks it.

@@ -8,8 +8,8 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Arithmetic.Op;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import java.math.BigDecimal;
@@ -81,7 +81,7 @@ record IntervalBinder(ExprBinder exprs) {
   Expr difference(TimeUnits unit, SqlNode fromNode, SqlNode toNode) {
     Coercion coercion = exprs.coercion();
     List<Expr> ends = exprs.bindAll(List.of(fromNode, toNode));
-    boolean dates = isOfDays(unit) && ends.stream().anyMatch(Labels::isDate);
+    boolean dates = isOfDays(unit) && ends.stream().anyMatch(Typed::isDate);
     List<Expr> times =
         Exprs.map(ends, end -> dates ? onCalendar(end) : coercion.cast(end, TIMESTAMP));
     Expr from = times.getFirst();
@@ -94,10 +94,10 @@ record IntervalBinder(ExprBinder exprs) {
   }
 
   private Expr shift(Expr time, Amount amount) {
-    if (!Labels.isDate(time) || !isOfDays(amount.finest())) {
+    if (!Typed.isDate(time) || !isOfDays(amount.finest())) {
       return shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, exprs.coercion().zone());
     }
-    return Labels.date(inZone("$FROM_CALENDAR", shiftTime(onCalendar(time), amount, UTC)));
+    return Typed.date(inZone("$FROM_CALENDAR", shiftTime(onCalendar(time), amount, UTC)));
   }
 
   private static boolean isOfDays(TimeUnits unit) {

@@ -1,7 +1,6 @@
 package io.varve.query.sql.bind;
 
 import io.varve.query.sql.parse.ExprSize;
-import io.varve.query.sql.relation.BoundQuery;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -11,8 +11,8 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare.Op;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.SqlTypes;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Nested;
@@ -35,7 +35,7 @@ record NestedBinder(ExprBinder exprs) {
       case "JSON_QUERY" -> query(operands);
       case "PARSE_JSON" -> json(arguments(name, operands, 1).getFirst(), name);
       case "TRY_PARSE_JSON" ->
-          Labels.nested(
+          Typed.nested(
               Exprs.call(
                   "$NESTED_OR_NULL",
                   STRING,
@@ -113,10 +113,10 @@ record NestedBinder(ExprBinder exprs) {
             Exprs.nullOf(STRING),
             STRING);
     Expr read = operators.cast(text, spec);
-    return Labels.like(
+    return Typed.like(
         read,
         new Expr.Coalesce(
-            List.of(Labels.bare(read), Labels.bare(operators.cast(unread, spec))), read.type()));
+            List.of(Typed.bare(read), Typed.bare(operators.cast(unread, spec))), read.type()));
   }
 
   /** The parser fills in the standard's clauses that were left out. */
@@ -124,7 +124,7 @@ record NestedBinder(ExprBinder exprs) {
     if (operands.size() < 2 || !operands.stream().skip(2).allMatch(NestedBinder::isDefault)) {
       throw SqlErrors.invalid("Expected JSON_QUERY(json, path)");
     }
-    return Labels.nested(atPath("JSON_QUERY", operands), Nested.JSON);
+    return Typed.nested(atPath("JSON_QUERY", operands), Nested.JSON);
   }
 
   private static boolean isDefault(@Nullable SqlNode clause) {
@@ -140,19 +140,19 @@ record NestedBinder(ExprBinder exprs) {
     return Exprs.call(
         "$" + function,
         STRING,
-        Labels.bare(json(exprs.bind(operands.getFirst()), function)),
+        Typed.bare(json(exprs.bind(operands.getFirst()), function)),
         Exprs.of(path));
   }
 
   private Expr json(Expr given, String function) {
-    return Labels.asNested(
-        Labels.nestedOf(given) == null ? text(given, function) : given, Nested.JSON);
+    return Typed.asNested(
+        Typed.nestedOf(given) == null ? text(given, function) : given, Nested.JSON);
   }
 
   private Expr text(Expr given, String function) {
-    if (!Labels.isText(given)) {
+    if (!Typed.isText(given)) {
       throw SqlErrors.invalid(
-          function + " needs JSON or its text, not a " + Labels.typeName(given));
+          function + " needs JSON or its text, not a " + Typed.typeName(given));
     }
     return exprs.coercion().cast(given, STRING);
   }
@@ -161,7 +161,7 @@ record NestedBinder(ExprBinder exprs) {
   Expr array(List<Expr> elements) {
     List<Nested> types =
         elements.stream()
-            .filter(each -> !Labels.isUntyped(each))
+            .filter(each -> !Typed.isUntyped(each))
             .map(NestedBinder::arrayFor)
             .distinct()
             .toList();
@@ -174,31 +174,31 @@ record NestedBinder(ExprBinder exprs) {
   private Expr array(List<Expr> elements, Nested type) {
     List<Expr> arguments = new ArrayList<>(List.of(Exprs.of(type.name())));
     elements.forEach(each -> arguments.add(exprs.coercion().cast(each, STRING)));
-    return Labels.nested(new Expr.Call("$ARRAY", List.copyOf(arguments), STRING), type);
+    return Typed.nested(new Expr.Call("$ARRAY", List.copyOf(arguments), STRING), type);
   }
 
   private static Nested arrayFor(Expr element) {
-    if (Labels.isText(element) && Labels.nestedOf(element) == null) {
+    if (Typed.isText(element) && Typed.nestedOf(element) == null) {
       return Nested.STRINGS;
     }
-    if (element.type() != LONG || Labels.isDecimal(element)) {
+    if (element.type() != LONG || Typed.isDecimal(element)) {
       throw SqlErrors.invalid(
-          "An array holds VARCHARs or BIGINTs, not a " + Labels.typeName(element));
+          "An array holds VARCHARs or BIGINTs, not a " + Typed.typeName(element));
     }
     return Nested.LONGS;
   }
 
   static Nested typeOf(Expr array, String use) {
-    Nested type = Labels.nestedOf(array);
+    Nested type = Typed.nestedOf(array);
     if (type == null || !type.isArray()) {
-      throw SqlErrors.invalid(use + " needs an array, not a " + Labels.typeName(array));
+      throw SqlErrors.invalid(use + " needs an array, not a " + Typed.typeName(array));
     }
     return type;
   }
 
   private static Expr lengthOf(Expr array, String use) {
     var _ = typeOf(array, use);
-    return Exprs.call("$ARRAY_LENGTH", LONG, Labels.bare(array));
+    return Exprs.call("$ARRAY_LENGTH", LONG, Typed.bare(array));
   }
 
   private Expr element(String name, List<Expr> arguments, int first) {
@@ -207,7 +207,7 @@ record NestedBinder(ExprBinder exprs) {
     return Exprs.call(
         "$ELEMENT",
         typeOf(array, name).elementType(),
-        Labels.bare(array),
+        Typed.bare(array),
         new Expr.Arithmetic(Expr.Arithmetic.Op.SUBTRACT, index, Exprs.of(first), LONG));
   }
 
@@ -215,14 +215,14 @@ record NestedBinder(ExprBinder exprs) {
     Nested type = typeOf(arguments.getFirst(), name);
     Expr given = arguments.getLast();
     Expr sought =
-        Labels.isUntyped(given)
+        Typed.isUntyped(given)
             ? array(List.of(given), type)
-            : Labels.nestedOf(given) == null ? array(List.of(given)) : given;
-    if (Labels.nestedOf(sought) != type) {
+            : Typed.nestedOf(given) == null ? array(List.of(given)) : given;
+    if (Typed.nestedOf(sought) != type) {
       throw SqlErrors.invalid(
           "%s cannot look for a %s in a %s: add a CAST"
-              .formatted(name, Labels.typeName(given), type.spelling()));
+              .formatted(name, Typed.typeName(given), type.spelling()));
     }
-    return Exprs.call(function, BOOLEAN, Labels.bare(arguments.getFirst()), Labels.bare(sought));
+    return Exprs.call(function, BOOLEAN, Typed.bare(arguments.getFirst()), Typed.bare(sought));
   }
 }

@@ -10,10 +10,10 @@ import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.SqlTypes;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.Lexer;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
@@ -256,7 +256,7 @@ record OperatorBinder(ExprBinder exprs) {
       throw SqlErrors.invalid("ESCAPE takes one character, not '" + escape + "'");
     }
     Expr text = operand(call, 0);
-    if (Labels.nestedOf(text) != null) {
+    if (Typed.nestedOf(text) != null) {
       throw SqlErrors.invalid(
           "LIKE needs text: use JSON_VALUE or ARRAY_CONTAINS, or CAST to VARCHAR");
     }
@@ -276,7 +276,7 @@ record OperatorBinder(ExprBinder exprs) {
     SqlNode otherwise = call.getElseOperand();
     values.add(otherwise == null ? Exprs.NULL : exprs.bind(otherwise));
     List<Expr> results = exprs.coercion().alternatives(values);
-    return Labels.like(
+    return Typed.like(
         results.getLast(),
         new Expr.Case(
             conditions,
@@ -295,12 +295,12 @@ record OperatorBinder(ExprBinder exprs) {
   private static Expr castToArray(Expr given, SqlCollectionTypeNameSpec array) {
     ColumnType elements =
         SqlTypes.named(String.join(".", array.getElementTypeName().getTypeName().names));
-    if (!Labels.isText(given)
+    if (!Typed.isText(given)
         || !array.getTypeName().names.contains("ARRAY")
         || (elements != STRING && elements != ColumnType.LONG)) {
       throw SqlErrors.unsupported("This form of CAST");
     }
-    return Labels.asNested(given, elements == STRING ? Nested.STRINGS : Nested.LONGS);
+    return Typed.asNested(given, elements == STRING ? Nested.STRINGS : Nested.LONGS);
   }
 
   Expr cast(Expr given, SqlDataTypeSpec spec) {
@@ -315,7 +315,7 @@ record OperatorBinder(ExprBinder exprs) {
         return coercion
             .decimals()
             .cast(
-                Labels.isText(given) && !Labels.isUntyped(given)
+                Typed.isText(given) && !Typed.isUntyped(given)
                     ? coercion.readAsNumber(given)
                     : coercion.number(given, name),
                 decimal(digits));
@@ -325,7 +325,7 @@ record OperatorBinder(ExprBinder exprs) {
         return given;
       }
       if (given.type() == ColumnType.LONG) {
-        return Labels.decimal(given, Decimal.ofScale(0));
+        return Typed.decimal(given, Decimal.ofScale(0));
       }
     }
     Expr value = exprs.coercion().cast(given, type);

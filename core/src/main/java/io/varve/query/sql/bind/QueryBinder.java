@@ -5,21 +5,23 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Operator.Union;
+import io.varve.query.sql.operator.Operator.Unnest;
 import io.varve.query.sql.parse.SqlErrors;
-import io.varve.query.sql.relation.BoundQuery;
-import io.varve.query.sql.relation.BoundQuery.Relation;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
-import io.varve.query.sql.relation.UnionSource;
-import io.varve.query.sql.relation.UnnestSource;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
@@ -41,30 +43,31 @@ import org.jspecify.annotations.Nullable;
  * @param named the WITH queries in sight
  * @param inFrom whether the query around this one may yet exclude its rows
  * @param around the columns of the queries whose expressions hold this one, which it cannot read
+ * @param sharing whether equal literals must give equal expressions, as in a subquery that may be a key of GROUP BY
  */
 public record QueryBinder(
     Binding binding,
     Schemas schemas,
     Map<String, NamedQuery> named,
     boolean inFrom,
-    List<Scope> around) {
+    List<Scope> around, boolean sharing) {
   static final int MAX_STAGES = 32;
 
   private static final String LOOKUP_SCHEMA = "lookup";
   private static final List<String> LOOKUP_COLUMNS = List.of("k", "v");
 
   public QueryBinder(Binding binding, Schemas schemas) {
-    this(binding, schemas, Map.of(), false, List.of());
+    this(binding, schemas, Map.of(), false, List.of(), false);
   }
 
   /** For a subquery in an expression over some columns. */
-  QueryBinder inside(Scope columns) {
+  QueryBinder inside(Scope columns, boolean shares) {
     return new QueryBinder(
         binding,
         schemas,
         named,
         inFrom,
-        Stream.concat(around.stream(), Stream.of(columns)).toList());
+        Stream.concat(around.stream(), Stream.of(columns)).toList(), shares);
   }
 
   public BoundQuery bind(SqlNode query) {
@@ -77,7 +80,7 @@ public record QueryBinder(
     BoundQuery bound =
         switch (query) {
           case SqlSelect select -> {
-            Relation from = from(select.getFrom(), select.getWhere());
+            Relation from = from(select.getFrom());
             yield new SelectBinder(
                     this, from, select.getWindowList(), ConstantKeys.of(select, from.scope()))
                 .bind(select, ending);
@@ -90,18 +93,36 @@ public record QueryBinder(
           default -> throw SqlErrors.unsupported(describe(query));
         };
     binding.size().leave();
-    if (bound.stages().size() > MAX_STAGES) {
+    if (bound.depth() > MAX_STAGES) {
       throw SqlErrors.pastLimit("number of nested queries", MAX_STAGES);
     }
     return bound;
   }
 
   private BoundQuery union(SqlCall union, @Nullable SqlOrderBy ending) {
-    Relation all =
-        UnionSource.of(
-            OperatorBinder.terms(union).stream().map(this::bind).toList(), binding.coercion());
+    Relation all = united(OperatorBinder.terms(union).stream().map(this::bind).toList());
     return new SelectBinder(this, all)
         .bindAll(!((SqlSetOperator) union.getOperator()).isAll(), ending);
+  }
+
+  /** Brings each column of the branches to one type. */
+  private Relation united(List<BoundQuery> queries) {
+    List<String> names = queries.getFirst().names();
+    if (queries.stream().anyMatch(query -> query.names().size() != names.size())) {
+      throw SqlErrors.invalid("The queries of a UNION must have the same number of columns");
+    }
+    List<Relation> given = queries.stream().map(query -> query.asRelation(List.of())).toList();
+    List<List<Expr>> columns =
+        IntStream.range(0, names.size())
+            .mapToObj(i -> given.stream().map(branch -> branch.scope().exprs().get(i)).toList())
+            .map(binding.coercion()::alternatives)
+            .toList();
+    Union all =
+        new Union(
+            IntStream.range(0, given.size())
+                .<Operator>mapToObj(i -> given.get(i).giving(columns.stream().map(column -> column.get(i)).toList()))
+                .toList());
+    return Relation.of(all, new Scope(List.of(), names, Exprs.references(all.columns())));
   }
 
   private static String describe(SqlNode node) {
@@ -128,41 +149,39 @@ public record QueryBinder(
     }
     Map<String, NamedQuery> more = new HashMap<>(named);
     more.put(item.name.getSimple(), new NamedQuery(() -> definition(item), binding.size()));
-    return new QueryBinder(binding, schemas, more, inFrom, around);
+    return new QueryBinder(binding, schemas, more, inFrom, around, sharing);
   }
 
   private BoundQuery definition(SqlWithItem item) {
     BoundQuery query = ofFrom().bind(item.query);
     List<String> names =
         renamed(query.names(), item.columnList == null ? List.of() : item.columnList);
-    return new BoundQuery(query.source(), query.input(), query.stages(), names);
+    return new BoundQuery(query.last(), names);
   }
 
   private QueryBinder ofFrom() {
-    return new QueryBinder(binding, schemas, named, true, around);
+    return new QueryBinder(binding, schemas, named, true, around, sharing);
   }
 
-  /** Joins may use {@code where} to read less. */
-  private Relation from(@Nullable SqlNode from, @Nullable SqlNode where) {
+  private Relation from(@Nullable SqlNode from) {
     if (from == null) {
-      return new Relation(new Source.Nothing(), List.of(), List.of(), null, Scope.EMPTY);
+      return Relation.of(new Scan(new Source.Nothing(), List.of()), Scope.EMPTY);
     }
     return switch (from.getKind()) {
       case IDENTIFIER -> table((SqlIdentifier) from);
       case AS -> aliased(((SqlCall) from).getOperandList());
-      case JOIN -> join((SqlJoin) from, where);
+      case JOIN -> join((SqlJoin) from);
       default -> ofFrom().bind(from).asRelation(List.of());
     };
   }
 
-  private Relation join(SqlJoin join, @Nullable SqlNode where) {
+  private Relation join(SqlJoin join) {
     requireOneMeaning(join);
     binding.size().enter();
     Relation joined =
         withoutAlias(join.getRight()) instanceof SqlCall call && call.getKind() == SqlKind.UNNEST
             ? unnest(join, call)
-            : new JoinBinder(this, join, from(join.getLeft(), where), from(join.getRight(), null))
-                .bind(where);
+            : new JoinBinder(this, join, from(join.getLeft()), from(join.getRight())).bind();
     binding.size().leave();
     return joined;
   }
@@ -181,14 +200,21 @@ public record QueryBinder(
         || alias.size() != 3) {
       throw SqlErrors.invalid("Expected CROSS JOIN UNNEST(array) AS name(column)");
     }
-    Relation rows = from(join.getLeft(), null);
-    List<Expr> columns = rows.scope().reachable();
-    Expr array =
-        ExprBinder.ofRows(this, "UNNEST", rows.scope().with(Exprs.references(columns)))
-            .bind(call.operand(0));
+    Relation rows = from(join.getLeft());
+    Stage input = rows.giving(rows.scope().reachable());
+    Scope columns = rows.scope().with(Exprs.references(input.columns()));
+    Expr array = ExprBinder.ofRows(this, "UNNEST", columns).bind(call.operand(0));
     ColumnType type = NestedBinder.typeOf(array, "UNNEST").elementType();
-    return new UnnestSource(rows, Labels.bare(array), type)
-        .named(((SqlIdentifier) alias.get(1)).names, ((SqlIdentifier) alias.getLast()).getSimple());
+    if (Exprs.isConstant(array)) {
+      throw SqlErrors.unsupported("UNNEST of a constant array");
+    }
+    Unnest unnest = new Unnest(input, Typed.bare(array), type);
+    Scope element =
+        new Scope(
+            ((SqlIdentifier) alias.get(1)).names,
+            List.of(((SqlIdentifier) alias.getLast()).getSimple()),
+            List.of(unnest.columns().getLast()));
+    return Relation.of(unnest, Scope.joined(columns, element, List.of(), List.of()));
   }
 
   /** Refuses what the parser reads otherwise than other databases do. */
@@ -224,8 +250,7 @@ public record QueryBinder(
     Aggregate lastSet =
         new Aggregate(Aggregate.Kind.MAX, time, false, new Expr.Not(new Expr.IsNull(value)), 0);
     Select stage =
-        Stages.group(
-            table.filter(),
+        Stages.group(null,
             List.of(key),
             List.of(latest, lastSet, Aggregate.of(Aggregate.Kind.MAX, time)));
     List<Expr> row = stage.outputs();
@@ -235,21 +260,20 @@ public record QueryBinder(
             List.of(row.get(1)),
             Exprs.nullOf(value.type()),
             value.type());
-    List<Expr> outputs = List.of(row.getFirst(), Labels.like(value, current));
-    return table
-        .then(List.of(Stages.withOutputs(stage, outputs)), LOOKUP_COLUMNS)
+    List<Expr> outputs = List.of(row.getFirst(), Typed.like(value, current));
+    return new BoundQuery(new Stage(table.rows(), Stages.withOutputs(stage, outputs)), LOOKUP_COLUMNS)
         .asRelation(List.of(LOOKUP_SCHEMA, name));
   }
 
   private Relation aliased(List<SqlNode> operands) {
-    Relation inner = from(operands.getFirst(), null);
+    Relation inner = from(operands.getFirst());
     Scope scope =
         new Scope(
             ((SqlIdentifier) operands.get(1)).names,
             renamed(inner.scope().names(), operands.subList(2, operands.size())),
             inner.scope().exprs());
     return new Relation(
-        inner.source(), inner.input(), inner.stages(), inner.filter(), scope, inner.order());
+        inner.rows(), inner.filter(), scope, inner.order());
   }
 
   private static List<String> renamed(List<String> names, List<SqlNode> newNames) {
@@ -275,14 +299,13 @@ public record QueryBinder(
         name.isSimple() ? List.of(Source.Table.SCHEMA, name.getSimple()) : name.names);
   }
 
-  /** Every table that a statement reads is named here first. */
+  /** A hidden table is refused at once, since later errors would tell of its columns. */
   private Relation relation(Source source, List<String> qualifier) {
-    List<Column> columns = binding.rowFilters().hides(source) ? null : schemas.columns(source);
+    List<Column> columns = new RowFilters(binding).hides(source) ? null : schemas.columns(source);
     if (columns == null) {
-      throw SqlErrors.invalid("Table " + source + " not found");
+      throw RowFilters.notFound(source);
     }
-    Expr filter = binding.rowFilters().of(source, Scope.of(List.of(), columns), binding);
-    return new Relation(source, columns, List.of(), filter, Scope.of(qualifier, columns));
+    return Relation.of(new Scan(source, columns), Scope.of(qualifier, columns));
   }
 
   /** JDBC tools may put the catalog, which is also called druid, before the schema. */

@@ -2,19 +2,18 @@ package io.varve.query.sql.bind;
 
 import io.varve.base.Interval;
 import io.varve.query.plan.Expr;
-import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.AssignmentCast;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.Statement;
-import io.varve.query.sql.relation.BoundQuery;
-import io.varve.query.sql.relation.BoundQuery.Relation;
-import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.query.sql.relation.Source;
-import io.varve.query.sql.relation.Template;
+import io.varve.query.sql.run.JobPlan;
+import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
@@ -53,10 +52,10 @@ public final class ReplaceBinder {
     Interval interval =
         overwrite == null ? Interval.ALL : interval(overwrite, schema.segmentGranularity());
     BoundQuery query = queries.bind(statement.query());
-    if (query.source() instanceof Source.Nothing) {
+    if (Operators.belowStages(query.last()) instanceof Scan(Source.Nothing _, _)) {
       throw SqlErrors.unsupported("A REPLACE that reads no table");
     }
-    Template template = binding.template(shapedAs(schema.columns(), query), false);
+    JobPlan rows = binding.jobPlan(shapedAs(schema.columns(), query));
     List<String> leftOut =
         schema.columns().stream()
             .map(Column::name)
@@ -65,9 +64,7 @@ public final class ReplaceBinder {
     return new ReplacePlan(
         target.name(),
         interval,
-        binding.filled(template),
-        null,
-        binding.evaluation().used(),
+        rows, null,
         leftOut);
   }
 
@@ -80,14 +77,11 @@ public final class ReplaceBinder {
             .map(column ->
                 AssignmentCast.of(
                     Objects.requireNonNullElse(rows.scope().find(column.name()), Exprs.NULL),
-                    rows::stores,
+                    rows::storedAt,
                     column,
                     binding.coercion()))
             .toList();
-    Select last =
-        new Select(
-            rows.filter(), List.of(), List.of(), null, outputs, List.of(), 0, Select.NO_LIMIT);
-    return rows.then(List.of(last), names);
+    return new BoundQuery(rows.giving(outputs), names);
   }
 
   private static void checkNames(List<String> given, List<String> known) {

@@ -11,13 +11,15 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Subquery;
 import io.varve.query.sql.parse.ExprSize;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.Parser;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
-import io.varve.query.sql.relation.Evaluation;
 import io.varve.query.sql.relation.Source;
+import java.util.List;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  * Binds a tenant's filters. Their values are slots of the query, so tenants whose filters differ
  * only in values share plans, on routers and on stores.
  */
-record RowFilters(Lexed lexed) {
+record RowFilters(Binding query) {
   private static final int MAX_CACHED_CHARACTERS = 1 << 20;
   private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
 
-  /** A query with several parts is bound each time that it runs. */
+  /** Each new shape of a tenant's queries binds its filters again. */
   private static final Cache<String, SqlNode> PARSED =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_CHARACTERS)
@@ -38,19 +40,29 @@ record RowFilters(Lexed lexed) {
           .build();
 
   boolean hides(Source source) {
+ Lexed lexed = query.statement();
     return lexed.tenant() != null
         && source instanceof Source.Table(String name)
         && !lexed.filters.containsKey(name);
   }
 
+  /** A table that is hidden gives the same error as one that does not exist. */
+  static VarveException notFound(Source table) {
+    return SqlErrors.invalid("Table " + table + " not found");
+  }
+
   /** What a table's rows must meet before anything else reads them, or null for all rows. */
-  @Nullable Expr of(Source source, Scope columns, Binding query) {
-    Lexed filter = source instanceof Source.Table(String name) ? lexed.filters.get(name) : null;
+  @Nullable Expr of(Scan scan) {
+    Source source = scan.source();
+    if (hides(source)) {
+      throw notFound(source);
+    }
+    Lexed filter = source instanceof Source.Table(String name) ? query.statement().filters.get(name) : null;
     if (filter == null) {
       return null;
     }
     try {
-      Expr condition = bind(filter, columns, query.literals());
+      Expr condition = bind(filter, Scope.of(List.of(), scan.definition()), query.literals());
       return condition.equals(TRUE) ? null : condition;
     } catch (VarveException misfit) {
       if (misfit.code() == ErrorCode.TIMEOUT || misfit.code() == ErrorCode.CANCELLED) {
@@ -63,17 +75,12 @@ record RowFilters(Lexed lexed) {
   /** The caller chooses a query's zone and its current time, so neither may bear on a filter. */
   private Expr bind(Lexed filter, Scope columns, Literals literals) {
     Binding own =
-        new Binding(
-            literals,
-            new Coercion(SqlQuery.DEFAULT_ZONE, literals, Coercion.Use.QUERY),
-            new ExprSize(),
-            new Evaluation(literals, null),
-            this);
+        new Binding(query.statement(), literals, new Coercion(SqlQuery.DEFAULT_ZONE, literals, Coercion.Use.QUERY), new ExprSize());
     SqlNode parsed = PARSED.get(filter.shape.text(), _ -> Parser.condition(filter));
     Expr condition =
         TimePredicates.simplify(ExprBinder.ofRows(own, "a filter", columns).condition(parsed));
     Expr now = literals.now();
-    if (own.evaluation().used()
+    if (Subquery.isIn(condition)
         // A filter runs on everyone's rows, so its errors could quote anyone's values.
         || Exprs.mayFail(condition)
         || Exprs.contains(condition, now::equals)) {

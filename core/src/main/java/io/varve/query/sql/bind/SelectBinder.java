@@ -7,14 +7,12 @@ import io.varve.query.plan.SortKey;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.parse.SqlErrors;
-import io.varve.query.sql.relation.BoundQuery;
-import io.varve.query.sql.relation.BoundQuery.Relation;
-import io.varve.query.sql.relation.Evaluation;
-import io.varve.query.sql.relation.Step;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +65,7 @@ final class SelectBinder {
     if (!grouping.isEmpty() || !windowing.isEmpty()) {
       throw SqlErrors.invalid("This ORDER BY can hold no aggregate or window function");
     }
-    return from.then(distinct ? distinct(stage) : List.of(inGivenOrder(stage)), input.names());
+    return new BoundQuery(distinct ? distinct(new Stage(from.rows(), stage)) : new Stage(from.rows(), inGivenOrder(stage)), input.names());
   }
 
   BoundQuery bind(SqlSelect select, @Nullable SqlOrderBy ending) {
@@ -99,23 +97,13 @@ final class SelectBinder {
     if (!stage.grouped() && !select.isDistinct() && windowing.isEmpty() && qualify == null) {
       stage = inGivenOrder(stage);
     }
-    Evaluation evaluation = binding.evaluation();
     boolean plain = sets.sets().size() == 1 && !grouping.asksForSets();
-    Function<Select, Step> withSets =
-        first ->
-            plain ? placed(new Step(from, first)) : sets.apply(new Step(from, first), evaluation);
-    Step last =
+    Function<Select, Stage> withSets = first -> plain ? new Stage(from.rows(), first) : sets.apply(from.rows(), first);
+    Stage last =
         windowing.isEmpty() && qualify == null
             ? withSets.apply(stage)
-            : windowing.apply(
-                stage,
-                qualify,
-                qualify != null || queries.inFrom(),
-                first ->
-                    evaluation.forWindows(withSets.apply(first).query(), windowing.partition()),
-                evaluation.limits());
-    return last.from()
-        .then(select.isDistinct() ? distinct(last.stage()) : List.of(last.stage()), items.names());
+            : windowing.apply(stage, qualify, qualify != null || queries.inFrom(), withSets);
+    return new BoundQuery(select.isDistinct() ? distinct(last) : last, items.names());
   }
 
   /** SQL need not keep a subquery's order, but tools wrap a user's query to add a LIMIT. */
@@ -133,9 +121,7 @@ final class SelectBinder {
             rows.limit());
   }
 
-  private Step placed(Step step) {
-    return binding.evaluation().used() ? new LookupPlacement(queries).apply(step) : step;
-  }
+  
 
   private @Nullable Expr condition(String clause, @Nullable SqlNode node, Scope aliases) {
     return node == null ? null : binder(clause, aliases).condition(node);
@@ -159,7 +145,7 @@ final class SelectBinder {
         names.add(name instanceof SqlIdentifier id ? id.names.getLast() : "EXPR$" + names.size());
         Expr value =
             binder("SELECT", Scope.EMPTY).bind(aliased ? ((SqlCall) item).operand(0) : item);
-        exprs.add(Labels.markedIfQuoted(value));
+        exprs.add(Typed.markedIfQuoted(value));
       }
       if (names.size() > MAX_COLUMNS) {
         throw SqlErrors.pastLimit("number of columns", MAX_COLUMNS);
@@ -181,9 +167,8 @@ final class SelectBinder {
     if (where == null) {
       return inherited;
     }
-    Expr given =
-        TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", from.scope()).condition(where));
-    Expr own = binding.evaluation().used() ? new LookupFilters(binding).reversed(given) : given;
+    Expr own = TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", from.scope()).condition(where));
+    
     return inherited == null ? own : binding.size().checked(Exprs.and(List.of(inherited, own)));
   }
 
@@ -297,7 +282,8 @@ final class SelectBinder {
   }
 
   /** DISTINCT groups by every output: in the same stage, unless that one groups already. */
-  private List<Select> distinct(Select stage) {
+  private Stage distinct(Stage rows) {
+ Select stage = rows.select();
     Grouping outputs = new Grouping(stage.grouped() ? Scope.EMPTY : input, null);
     stage.outputs().forEach(outputs::addKey);
     UnaryOperator<Expr> regroup =
@@ -313,19 +299,6 @@ final class SelectBinder {
             Exprs.mapOrder(stage.order(), regroup),
             stage.offset(),
             stage.limit());
-    if (!stage.grouped()) {
-      return List.of(unique);
-    }
-    return List.of(
-        new Select(
-            stage.filter(),
-            stage.groupBy(),
-            stage.aggregates(),
-            stage.having(),
-            outputs.keys(),
-            List.of(),
-            0,
-            Select.NO_LIMIT),
-        unique);
-  }
+    return new Stage(stage.grouped() ? new Stage(rows.input(), Stages.withOutputs(stage, outputs.keys())) : rows.input(), unique);
+ }
 }

@@ -5,7 +5,7 @@ import io.varve.query.plan.Aggregate.Kind;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Nested;
@@ -26,7 +26,7 @@ record SketchBinder(ExprBinder exprs) {
       }
       case "THETA_SKETCH_ESTIMATE_WITH_ERROR_BOUNDS" -> {
         FunctionBinder.checkArity(name, operands, 2, 2);
-        yield Labels.nested(
+        yield Typed.nested(
             Exprs.call(
                 "$" + name,
                 ColumnType.STRING,
@@ -45,19 +45,19 @@ record SketchBinder(ExprBinder exprs) {
                     : 0,
                 given.size());
         List<Expr> texts = Exprs.map(sketches, each -> sketch(name, each));
-        yield Labels.like(
-            Labels.commonSketch(sketches), new Expr.Call("$" + name, texts, ColumnType.STRING));
+        yield Typed.like(
+            Typed.commonSketch(sketches), new Expr.Call("$" + name, texts, ColumnType.STRING));
       }
       default -> null;
     };
   }
 
   private static Expr sketch(String function, Expr given) {
-    if (!Labels.isSketch(given)) {
+    if (!Typed.isSketch(given)) {
       throw SqlErrors.invalid(
-          function + " needs a sketch from DS_THETA, not a " + Labels.typeName(given));
+          function + " needs a sketch from DS_THETA, not a " + Typed.typeName(given));
     }
-    return Labels.bare(given);
+    return Typed.bare(given);
   }
 
   /** An aggregate's {@link Aggregate#size}. */

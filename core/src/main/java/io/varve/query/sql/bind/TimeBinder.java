@@ -11,9 +11,9 @@ import io.varve.query.plan.TimeBuckets;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Constants;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.expr.Typed;
 import io.varve.schema.ColumnType;
 import java.util.List;
 import java.util.Locale;
@@ -80,14 +80,14 @@ record TimeBinder(ExprBinder exprs) {
   }
 
   Expr day(Expr time) {
-    return Labels.date(floor(time, TimeUnits.DAY));
+    return Typed.date(floor(time, TimeUnits.DAY));
   }
 
   /** A DATE stays a DATE. */
   private Expr toUnit(Expr time, TimeUnits unit, boolean up) {
     Expr.TimeFloor floor = floor(exprs.coercion().cast(time, TIMESTAMP), unit);
     Expr result = up ? ceil(floor) : floor;
-    return Labels.isDate(time) ? Labels.date(result) : result;
+    return Typed.isDate(time) ? Typed.date(result) : result;
   }
 
   private String zone() {
@@ -106,7 +106,7 @@ record TimeBinder(ExprBinder exprs) {
     TimeBuckets.of(floor.period(), floor.origin(), floor.zone()); // Refuses a bad period now.
     Expr result = up ? ceil(floor) : floor;
     return origin.missing() && staysDate(time, floor.period(), floor.zone())
-        ? Labels.date(result)
+        ? Typed.date(result)
         : result;
   }
 
@@ -128,7 +128,7 @@ record TimeBinder(ExprBinder exprs) {
 
   /** Whether this is a DATE, and the period is of whole days in the query's zone. */
   private boolean staysDate(Expr time, String period, String zone) {
-    return Labels.isDate(time)
+    return Typed.isDate(time)
         && !period.toUpperCase(Locale.ROOT).contains("T")
         && zone.equals(zone());
   }

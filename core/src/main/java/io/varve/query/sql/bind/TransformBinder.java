@@ -10,12 +10,13 @@ import io.varve.query.sql.expr.AssignmentCast;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
-import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Subquery;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.Parser;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
-import io.varve.query.sql.relation.BoundQuery;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
@@ -154,11 +155,11 @@ public final class TransformBinder {
     Lexed lexed =
         Lexed.ofJob(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0))
             .within(Limits.within(BINDING_TIME));
-    Binding binding = Binding.of(lexed, null, use);
+    Binding binding = Binding.of(lexed, use);
     Expr value =
         ExprBinder.ofRows(binding, "a table's definition", Scope.of(List.of(), columns))
             .bind(Parser.condition(lexed));
-    if (binding.evaluation().used() || binding.literals().readsNow()) {
+    if (Subquery.isIn(value) || binding.literals().readsNow()) {
       throw SqlErrors.invalid(
           "A row must always give the same value, so it can have no subquery and no current time");
     }
@@ -166,17 +167,10 @@ public final class TransformBinder {
         column == TransformStep.WHERE
             ? Exprs.passes(binding.coercion().condition(value, "It"))
             : AssignmentCast.of(
-                value, Expr.ColumnRef.class::isInstance, columns.get(column), binding.coercion());
+                value, Exprs::columnOf, columns.get(column), binding.coercion());
     binding.literals().requireComputable(fitted);
-    PlannedQuery plan =
-        binding.filled(
-            binding.template(
-                new BoundQuery(
-                    new Source.Nothing(),
-                    columns,
-                    List.of(Stages.project(null, List.of(fitted))),
-                    List.of("")),
-                false));
+    Stage row = Stage.projecting(new Scan(new Source.Nothing(), columns), null, List.of(fitted));
+    PlannedQuery plan = binding.jobPlan(new BoundQuery(row, List.of(""))).query();
     return new TransformStep(column, plan.stages().getFirst().outputs().getFirst(), plan.params());
   }
 }

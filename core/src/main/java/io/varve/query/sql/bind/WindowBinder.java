@@ -15,7 +15,7 @@ import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
@@ -69,7 +69,7 @@ final class WindowBinder {
 
   /** A RANGE over dates counts days of the calendar. */
   private Expr measured(Expr key) {
-    return Labels.isDate(key) ? new IntervalBinder(exprs).onCalendar(key) : key;
+    return Typed.isDate(key) ? new IntervalBinder(exprs).onCalendar(key) : key;
   }
 
   static Expr bind(SqlCall over, ExprBinder exprs) {
@@ -84,7 +84,7 @@ final class WindowBinder {
   /** A decimal is widened if its scale may lack an offset of RANGE. */
   private Expr suitedToOffsets(Expr key, SqlWindow window) {
     boolean finer =
-        Labels.isDecimal(key)
+        Typed.isDecimal(key)
             && Stream.of(window.getLowerBound(), window.getUpperBound())
                 .filter(SqlCall.class::isInstance)
                 .map(bound -> exprs.bind(((SqlCall) bound).operand(0)))
@@ -139,7 +139,7 @@ final class WindowBinder {
     }
     Expr exists = pick(Function.SHIFT, new Expr.Literal(Value.ofBoolean(true)), steps);
     List<Expr> both = exprs.coercion().alternatives(List.of(value, exprs.bind(operands.get(2))));
-    return Labels.like(
+    return Typed.like(
         both.getLast(),
         new Expr.Case(List.of(exists), both.subList(0, 1), both.getLast(), both.getLast().type()));
   }
@@ -165,9 +165,9 @@ final class WindowBinder {
     Expr taken =
         filter == null
             ? value
-            : Labels.like(
+            : Typed.like(
                 value, new Expr.Case(List.of(filter), List.of(value), absent, value.type()));
-    if (kind == Aggregate.Kind.AVG && taken.type() == LONG && !Labels.isDecimal(taken)) {
+    if (kind == Aggregate.Kind.AVG && taken.type() == LONG && !Typed.isDecimal(taken)) {
       return averageOfLongs(taken);
     }
     return AggregateBinder.typed(
@@ -179,7 +179,7 @@ final class WindowBinder {
 
   private Expr sumOfDecimals(Expr value) {
     Expr term = exprs.coercion().decimals().wide() ? Decimals.widened(value) : value;
-    return Labels.decimal(
+    return Typed.decimal(
         add(Function.SUM, windowing.input(term), 0, term.type()),
         Decimal.ofScale(Decimals.scaleOf(term)));
   }
@@ -209,7 +209,7 @@ final class WindowBinder {
   }
 
   private Expr pick(Function function, Expr value, long count) {
-    return Labels.like(value, add(function, windowing.input(value), count, value.type()));
+    return Typed.like(value, add(function, windowing.input(value), count, value.type()));
   }
 
   private Expr add(Function function, int argument, long count, ColumnType type) {
@@ -266,7 +266,7 @@ final class WindowBinder {
   private Value distance(SqlNode node) {
     Expr key = order.size() == 1 ? order.getFirst().expr() : Exprs.NULL;
     boolean time = key.type() == ColumnType.TIMESTAMP;
-    if (Labels.isText(key) || time != IntervalBinder.isInterval(node)) {
+    if (Typed.isText(key) || time != IntervalBinder.isInterval(node)) {
       throw SqlErrors.invalid(
           "An offset of RANGE needs one sort key: a number with a number, or a time with an INTERVAL");
     }

@@ -1,17 +1,15 @@
 package io.varve.query.sql.bind;
 
-import io.varve.query.exec.Limits;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Window;
-import io.varve.query.rows.Windows;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Operator.Windowed;
 import io.varve.query.sql.parse.SqlErrors;
-import io.varve.query.sql.relation.Step;
 import io.varve.schema.ColumnType;
-import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
@@ -34,6 +31,7 @@ final class Windowing {
 
   private final Map<String, SqlWindow> named = new HashMap<>();
   private final List<Window> windows = new ArrayList<>();
+ private final List<ColumnType> results = new ArrayList<>();
 
   /** What the first stage computes: at first, what the windows read. */
   private final List<Expr> inputs = new ArrayList<>();
@@ -65,18 +63,11 @@ final class Windowing {
     return windows.isEmpty();
   }
 
-  /** The inputs by which every window is partitioned. */
-  public List<Integer> partition() {
-    return IntStream.range(0, windows.isEmpty() ? 0 : inputs.size())
-        .boxed()
-        .filter(
-            input -> windows.stream().allMatch(each -> each.ordering().partition().contains(input)))
-        .toList();
-  }
+  
 
   /** The column in which windows will find an expression. */
   int input(Expr expr) {
-    Expr bare = Labels.bare(expr);
+    Expr bare = Typed.bare(expr);
     if (!inputs.contains(bare)) {
       inputs.add(bare);
     }
@@ -86,6 +77,7 @@ final class Windowing {
   Expr add(Window window, ColumnType type) {
     if (!windows.contains(window)) {
       windows.add(window);
+ results.add(type);
     }
     return new Expr.ColumnRef(FIRST_COLUMN + windows.indexOf(window), type);
   }
@@ -95,28 +87,23 @@ final class Windowing {
   }
 
   /**
-   * Runs a stage up to its windows, and gives what is left of it.
+   * Cuts a stage in two, with the windows between.
    *
    * @param qualify a condition on the rows, with their windows
    * @param filtered whether that, or the query around this one, may exclude rows
-   * @param run gives the rows of the first part
+   * @param first makes an operator of the first part
    */
-  Step apply(
-      Select stage,
-      @Nullable Expr qualify,
-      boolean filtered,
-      Function<Select, RowBatch> run,
-      Limits limits) {
+  Stage apply(Select stage, @Nullable Expr qualify, boolean filtered, Function<Select, Stage> first) {
     UnaryOperator<Expr> restate = expr -> overInputs(expr, filtered);
     Select rest = Stages.ending(stage, Exprs.mapIfAny(qualify, restate), restate);
     input(Exprs.of(0)); // A stage needs an output.
-    RowBatch rows = Windows.append(run.apply(Stages.withOutputs(stage, inputs)), windows, limits);
-    return Step.over(rows, Exprs.map(rest, this::placed));
+    Stage rows = first.apply(Stages.withOutputs(stage, inputs));
+    return new Stage(new Windowed(rows, List.copyOf(windows), List.copyOf(results)), Exprs.map(rest, this::placed));
   }
 
   /** A {@code guarded} expression counts only for some rows, which only the windows can tell. */
   private Expr overInputs(Expr expr, boolean guarded) {
-    if (isWindow(expr) || Exprs.isConstant(expr)) {
+    if (isWindow(expr) || !Exprs.readsRow(expr)) {
       return expr;
     }
     boolean guards =
@@ -124,7 +111,7 @@ final class Windowing {
             || expr instanceof Expr.Coalesce
             || expr instanceof Expr.Condition;
     boolean late = guarded && Exprs.mayFail(expr) && !GroupingSets.isGrouping(expr);
-    return isIn(expr) || Labels.isLabelled(expr) || late
+    return isIn(expr) || expr instanceof Typed || late
         ? Exprs.mapChildren(expr, child -> overInputs(child, guarded || guards))
         : new Expr.ColumnRef(input(expr), expr.type());
   }

@@ -6,36 +6,39 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** Fits a query's output to the column that stores it. Only what loses nothing is implicit. */
 public final class AssignmentCast {
   private AssignmentCast() {}
 
-  /** {@code stored} tells a table's own column, whose values were checked on their way in. */
-  public static Expr of(Expr given, Predicate<Expr> stored, Column column, Coercion coercion) {
+  /**
+   * {@code stored} gives the place of a table's own column, whose values were checked on their way
+   * in, or -1 for any other value.
+   */
+  public static Expr of(Expr given, ToIntFunction<Expr> stored, Column column, Coercion coercion) {
     Expr value = Decimals.shown(given);
     ColumnType to = column.type();
     Decimal decimal = column.decimal();
     if (Exprs.isNull(value)) {
       return coercion.cast(value, to);
     }
-    if (Labels.isSketch(value)) {
+    if (Typed.isSketch(value)) {
       throw SqlErrors.invalid(
           "Column "
               + column.name()
               + " cannot keep a sketch: give a projection 'sketches' instead");
     }
-    if (column.nested() != null && Labels.isText(value)) {
-      return Labels.asNested(value, column.nested());
+    if (column.nested() != null && Typed.isText(value)) {
+      return Typed.asNested(value, column.nested());
     }
     if (decimal != null) {
-      if (Labels.typeOf(value) != ColumnType.LONG || Decimals.scaleOf(value) > decimal.scale()) {
+      if (Typed.typeOf(value) != ColumnType.LONG || Decimals.scaleOf(value) > decimal.scale()) {
         throw needsCast(value, column);
       }
       return coercion.decimals().cast(value, decimal);
     }
-    ColumnType from = Labels.typeOf(value);
+    ColumnType from = Typed.typeOf(value);
     if (from == ColumnType.LONG && to == ColumnType.DOUBLE) {
       return Decimals.isComputed(value)
           ? Exprs.call("$FINITE", to, Decimals.toDouble(value), Exprs.of(column.name()))
@@ -50,7 +53,8 @@ public final class AssignmentCast {
     Expr fitted = coercion.cast(value, to);
     boolean isTime = column.name().equals(Column.TIME.name());
     // Other columns of times allow more years than __time, which comes first.
-    if (from == to && stored.test(value) && (!isTime || Exprs.columnsOf(value).get(0))) {
+    int place = stored.applyAsInt(value);
+ if (from == to && (isTime ? place == 0 : place >= 0)) {
       return fitted;
     }
     return switch (to) {
@@ -61,7 +65,7 @@ public final class AssignmentCast {
   }
 
   private static VarveException needsCast(Expr value, Column column) {
-    String scale = Labels.isDecimal(value) ? " of scale " + Decimals.scaleOf(value) : "";
+    String scale = Typed.isDecimal(value) ? " of scale " + Decimals.scaleOf(value) : "";
     return SqlErrors.invalid(
         "Column %s is a %s, but the query gives a %s%s: add a CAST"
             .formatted(
@@ -69,7 +73,7 @@ public final class AssignmentCast {
                 column.decimal() == null && column.nested() == null
                     ? SqlTypes.name(column)
                     : column.spelledType(),
-                Labels.typeName(value),
+                Typed.typeName(value),
                 scale));
   }
 }

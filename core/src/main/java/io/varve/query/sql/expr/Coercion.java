@@ -34,12 +34,12 @@ public record Coercion(String zone, Literals literals, Use use) {
     return literals.decimals();
   }
 
-  /** The result has no label. */
-  public Expr cast(Expr labelled, ColumnType type) {
+  /** The result has a plain type. */
+  public Expr cast(Expr given, ColumnType type) {
     if (type == TIMESTAMP) {
-      new Slips(this).checkAsTime(labelled);
+      new Slips(this).checkAsTime(given);
     }
-    return converted(labelled, type);
+    return converted(given, type);
   }
 
   /** The time of a number that is known to be epoch milliseconds. */
@@ -48,14 +48,14 @@ public record Coercion(String zone, Literals literals, Use use) {
     return converted(cast(millis, LONG), TIMESTAMP);
   }
 
-  private Expr converted(Expr labelled, ColumnType type) {
-    if (Exprs.isNull(labelled)) {
+  private Expr converted(Expr given, ColumnType type) {
+    if (Exprs.isNull(given)) {
       return new Expr.Literal(Value.nullOf(type));
     }
-    if (Decimals.isFractional(labelled)) {
-      return fromFractional(labelled, type);
+    if (Decimals.isFractional(given)) {
+      return fromFractional(given, type);
     }
-    Expr expr = Labels.bare(labelled);
+    Expr expr = Typed.bare(given);
     Expr operand =
         expr.type() != type && Exprs.isLongLike(type) ? Exprs.withoutRelabelling(expr) : expr;
     ColumnType from = operand.type();
@@ -67,7 +67,7 @@ public record Coercion(String zone, Literals literals, Use use) {
       return Exprs.call(function, TIMESTAMP, operand, Exprs.of(zone));
     }
     if (from == TIMESTAMP && type == STRING) {
-      String pattern = Labels.isDate(labelled) ? DATE_PATTERN : "yyyy-MM-dd HH:mm:ss";
+      String pattern = Typed.isDate(given) ? DATE_PATTERN : "yyyy-MM-dd HH:mm:ss";
       return Exprs.call("TIME_FORMAT", STRING, operand, Exprs.of(pattern), Exprs.of(zone));
     }
     return new Expr.Cast(type == LONG || type == DOUBLE ? readAsNumber(operand) : operand, type);
@@ -84,9 +84,9 @@ public record Coercion(String zone, Literals literals, Use use) {
   /** A query takes text that is no number as null or unequal. A write would lose rows that way. */
   void requireNumberInWrite(Expr constant) {
     if (use != Use.QUERY
-        && Labels.isText(constant)
+        && Typed.isText(constant)
         && !literals.isNull(constant)
-        && literals.isNull(new Expr.Cast(Labels.bare(constant), DOUBLE))) {
+        && literals.isNull(new Expr.Cast(Typed.bare(constant), DOUBLE))) {
       throw SqlErrors.invalid(
           "'%s' is not a number: give each number by itself, without separators, or CAST the other side to VARCHAR"
               .formatted(literals.pin(constant).text()));
@@ -97,12 +97,12 @@ public record Coercion(String zone, Literals literals, Use use) {
     return switch (type) {
       case DOUBLE -> Decimals.toDouble(number);
       case STRING ->
-          Labels.isQuotient(number)
+          Typed.isQuotient(number)
               ? cast(Decimals.toDouble(number), type)
               : Exprs.call(
                   "$DECIMAL_TEXT",
                   STRING,
-                  Labels.bare(number),
+                  Typed.bare(number),
                   Decimals.formOf(number),
                   Exprs.of(Decimals.scaleOf(number)));
       case BOOLEAN -> cast(Decimals.toDouble(number), type);
@@ -120,7 +120,7 @@ public record Coercion(String zone, Literals literals, Use use) {
 
   private static boolean mayBeId(Expr expr) {
     boolean amount = Decimals.scaleOf(expr) > 0 || Decimals.isComputed(expr);
-    return !amount && Labels.typeOf(expr) != DOUBLE && !Exprs.isNull(expr);
+    return !amount && Typed.typeOf(expr) != DOUBLE && !Exprs.isNull(expr);
   }
 
   /** The same check for an exact number that becomes a quotient, and so is shown as a double. */
@@ -128,26 +128,26 @@ public record Coercion(String zone, Literals literals, Use use) {
     return mayBeId(exact) ? new Expr.Cast(Decimals.toSameDouble(exact), LONG) : exact;
   }
 
-  /** Brings the values that one expression may yield to one type, and one label. */
+  /** Brings the values that one expression may yield to one type. */
   public List<Expr> alternatives(List<Expr> given) {
-    if (given.stream().allMatch(Labels::isUntyped)) {
+    if (given.stream().allMatch(Typed::isUntyped)) {
       return given;
     }
-    if (given.stream().anyMatch(Labels::isSketch)) {
+    if (given.stream().anyMatch(Typed::isSketch)) {
       Expr model =
-          Labels.commonSketch(given.stream().filter(value -> !Labels.isUntyped(value)).toList());
-      return Exprs.map(given, value -> Labels.like(model, cast(value, STRING)));
+          Typed.commonSketch(given.stream().filter(value -> !Typed.isUntyped(value)).toList());
+      return Exprs.map(given, value -> Typed.like(model, cast(value, STRING)));
     }
     for (Nested type : Nested.values()) {
-      if (all(given, value -> Labels.nestedOf(value) == type)) {
-        return Exprs.map(given, value -> Labels.nested(cast(value, STRING), type));
+      if (all(given, value -> Typed.nestedOf(value) == type)) {
+        return Exprs.map(given, value -> Typed.nested(cast(value, STRING), type));
       }
     }
     Set<ColumnType> types = typesOf(given);
-    if (all(given, Labels::isQuoted)) {
+    if (all(given, Typed::isQuoted)) {
       List<Expr> quotes =
-          given.stream().flatMap(value -> Labels.quotesOf(value).stream()).distinct().toList();
-      return Exprs.map(given, value -> Labels.quoted(value, quotes));
+          given.stream().flatMap(value -> Typed.quotesOf(value).stream()).distinct().toList();
+      return Exprs.map(given, value -> Typed.quoted(value, quotes));
     }
     List<Expr> typed =
         types.contains(STRING) && types.size() > 1
@@ -166,19 +166,19 @@ public record Coercion(String zone, Literals literals, Use use) {
     if (type == DOUBLE) {
       return Exprs.map(typed, this::losslessDouble);
     }
-    boolean dates = all(typed, Labels::isDate);
-    return Exprs.map(typed, value -> dates ? Labels.date(cast(value, type)) : cast(value, type));
+    boolean dates = all(typed, Typed::isDate);
+    return Exprs.map(typed, value -> dates ? Typed.date(cast(value, type)) : cast(value, type));
   }
 
   /** A number for arithmetic: text is read as a double, and a boolean as 0 or 1. */
   public Expr number(Expr expr, String use) {
-    if (Labels.isUntyped(expr)) {
+    if (Typed.isUntyped(expr)) {
       return cast(expr, LONG);
     }
-    if (Labels.isSketch(expr) || Labels.nestedOf(expr) != null) {
-      throw SqlErrors.invalid(use + " needs a number, not a " + Labels.typeName(expr));
+    if (Typed.isSketch(expr) || Typed.nestedOf(expr) != null) {
+      throw SqlErrors.invalid(use + " needs a number, not a " + Typed.typeName(expr));
     }
-    return switch (Labels.typeOf(expr)) {
+    return switch (Typed.typeOf(expr)) {
       case LONG, DOUBLE -> expr;
       case BOOLEAN -> cast(expr, LONG);
       case STRING -> losslessDouble(readAsNumber(expr));
@@ -217,9 +217,9 @@ public record Coercion(String zone, Literals literals, Use use) {
     return Exprs.call(
         function,
         type,
-        Labels.bare(dividend),
+        Typed.bare(dividend),
         Decimals.formOf(dividend),
-        Labels.bare(divisor),
+        Typed.bare(divisor),
         Decimals.formOf(divisor));
   }
 
@@ -229,7 +229,7 @@ public record Coercion(String zone, Literals literals, Use use) {
 
   public Expr condition(Expr expr, String use) {
     if (expr.type() != BOOLEAN && !Exprs.isNull(expr)) {
-      throw SqlErrors.invalid(use + " needs a condition, not a " + Labels.typeName(expr));
+      throw SqlErrors.invalid(use + " needs a condition, not a " + Typed.typeName(expr));
     }
     return cast(expr, BOOLEAN);
   }
@@ -237,14 +237,14 @@ public record Coercion(String zone, Literals literals, Use use) {
   static Set<ColumnType> typesOf(List<Expr> exprs) {
     Set<ColumnType> types = EnumSet.noneOf(ColumnType.class);
     exprs.stream()
-        .filter(expr -> !Labels.isUntyped(expr))
-        .forEach(expr -> types.add(Labels.typeOf(expr)));
+        .filter(expr -> !Typed.isUntyped(expr))
+        .forEach(expr -> types.add(Typed.typeOf(expr)));
     return types;
   }
 
   /** A bare NULL passes any test. */
   private static boolean all(List<Expr> exprs, Predicate<Expr> test) {
-    return exprs.stream().allMatch(test.or(Labels::isUntyped));
+    return exprs.stream().allMatch(test.or(Typed::isUntyped));
   }
 
   private static ColumnType widest(Set<ColumnType> types) {

@@ -32,6 +32,10 @@ public record Comparisons(Coercion coercion) {
   public static final String TIME_LITERAL = "$TIME_LITERAL";
 
   Expr compare(Op op, Expr left, Expr right) {
+    if (PendingComparison.waitsFor(left) || PendingComparison.waitsFor(right)) {
+      Expr _ = compare(op, PendingComparison.unanswered(left), PendingComparison.unanswered(right));
+      return new PendingComparison(op, left, right);
+    }
     requireComparable(op, left, right);
     if (firmness(left) < firmness(right)) {
       return compare(op.mirrored(), /* left= */ right, /* right= */ left);
@@ -47,18 +51,18 @@ public record Comparisons(Coercion coercion) {
     if (isRestatable(right, left) && (op == Op.EQ || op == Op.NE)) {
       return op == Op.EQ ? never(left) : new Expr.Not(never(left));
     }
-    if (Labels.isText(right) && coercion.literals().isNull(coercion.cast(right, DOUBLE))) {
+    if (Typed.isText(right) && coercion.literals().isNull(coercion.cast(right, DOUBLE))) {
       throw SqlErrors.invalid(
           "'%s' is not a number, so it has no order beside a %s"
-              .formatted(coercion.literals().pin(right).text(), Labels.typeName(left)));
+              .formatted(coercion.literals().pin(right).text(), Typed.typeName(left)));
     }
     Expr sign =
         Exprs.call(
             "$COMPARE",
             LONG,
-            Labels.bare(left),
+            Typed.bare(left),
             Decimals.formOf(left),
-            Labels.bare(right),
+            Typed.bare(right),
             Decimals.formOf(right));
     return new Compare(op, sign, Exprs.of(0));
   }
@@ -66,8 +70,8 @@ public record Comparisons(Coercion coercion) {
   /** Compared as text, an array or a JSON string would silently differ from what it holds. */
   private void requireComparable(Op op, Expr one, Expr other) {
     new Slips(coercion).checkCompared(op, one, other);
-    Nested first = Labels.nestedOf(one);
-    Nested second = Labels.nestedOf(other);
+    Nested first = Typed.nestedOf(one);
+    Nested second = Typed.nestedOf(other);
     boolean alike = first == second && (first == null || op == Op.EQ || op == Op.NE);
     if (!alike && !Exprs.isNull(one) && !Exprs.isNull(other)) {
       throw SqlErrors.invalid(
@@ -83,7 +87,7 @@ public record Comparisons(Coercion coercion) {
     List<Expr> terms = new ArrayList<>();
     for (Expr candidate : Exprs.map(candidates, Decimals::shown)) {
       requireComparable(Op.EQ, operand, candidate);
-      if (firmness < firmness(candidate)) {
+      if (firmness < firmness(candidate) || PendingComparison.waitsFor(candidate) || (PendingComparison.waitsFor(operand) && !Exprs.isConstant(candidate))) {
         terms.add(compare(Op.EQ, operand, candidate));
         continue;
       }
@@ -117,16 +121,24 @@ public record Comparisons(Coercion coercion) {
     if (Exprs.isNull(value)) {
       return coercion.cast(value, firm.type());
     }
-    if (Labels.isText(firm) != Labels.isText(value)) {
-      throw textAgainst(Labels.isText(firm) ? value : firm);
+    if (Typed.isText(firm) != Typed.isText(value)) {
+      throw textAgainst(Typed.isText(firm) ? value : firm);
     }
     Expr same = inSameForm(value, firm);
     return same != null ? same : fitted(value, firm, Op.EQ);
   }
 
+  /** Whether two values are equal as keys only if they have the same bits. */
+  public static boolean haveOneForm(Expr one, Expr other) {
+    return one.type() == other.type()
+        && Typed.typeOf(one) == Typed.typeOf(other)
+        && Typed.typeOf(one) != DOUBLE
+        && Decimals.scaleOf(one) == Decimals.scaleOf(other);
+  }
+
   /** Whether several values of a decimal's type may have the same nearest double. */
   private static boolean mayRoundAsDouble(Expr number) {
-    Decimal type = Labels.decimalOf(number);
+    Decimal type = Typed.decimalOf(number);
     return type != null
         && type.precision() > Decimals.DOUBLE_DIGITS
         && (type.scale() > 0 || Decimals.isWide(number));
@@ -147,7 +159,7 @@ public record Comparisons(Coercion coercion) {
 
   /** False, or null if the value is. */
   public static Expr never(Expr value) {
-    return new Compare(Op.NE, Labels.bare(value), Labels.bare(value));
+    return new Compare(Op.NE, Typed.bare(value), Typed.bare(value));
   }
 
   /** The less firm side of a comparison takes the other's type. */
@@ -155,7 +167,7 @@ public record Comparisons(Coercion coercion) {
     if (!Exprs.isConstant(expr) && !Exprs.isNull(expr)) {
       return 3;
     }
-    return Exprs.isNull(expr) ? 0 : Labels.isText(expr) ? 1 : 2;
+    return Exprs.isNull(expr) ? 0 : Typed.isText(expr) ? 1 : 2;
   }
 
   /** The firm side, in the form of what was restated for it. */
@@ -166,7 +178,7 @@ public record Comparisons(Coercion coercion) {
     }
     return firm.type() == BOOLEAN && restated.type() != BOOLEAN
         ? new Expr.Cast(firm, LONG)
-        : Labels.bare(firm);
+        : Typed.bare(firm);
   }
 
   /** A value in the firm side's type that gives the same answers, or null if there is none. */
@@ -187,10 +199,10 @@ public record Comparisons(Coercion coercion) {
       new Slips(coercion).checkBesideNumber(firm, value);
     }
     boolean constant = Exprs.isConstant(value);
-    if (Labels.isText(firm) != Labels.isText(value) && !(constant && Labels.isText(value))) {
-      throw textAgainst(Labels.isText(firm) ? value : firm);
+    if (Typed.isText(firm) != Typed.isText(value) && !(constant && Typed.isText(value))) {
+      throw textAgainst(Typed.isText(firm) ? value : firm);
     }
-    if (Labels.typeOf(firm) == LONG || firm.type() == DOUBLE) {
+    if (Typed.typeOf(firm) == LONG || firm.type() == DOUBLE) {
       coercion.requireNumberInWrite(value);
     }
     Expr same = inSameForm(value, firm);
@@ -212,7 +224,7 @@ public record Comparisons(Coercion coercion) {
   /** The value, if its bits compare with those of the firm side as they are. Otherwise null. */
   private @Nullable Expr inSameForm(Expr value, Expr firm) {
     if (!Decimals.isExact(firm) || !Decimals.isExact(value)) {
-      return Labels.typeOf(firm) == Labels.typeOf(value) ? value : null;
+      return Typed.typeOf(firm) == Typed.typeOf(value) ? value : null;
     }
     if (Decimals.isWide(firm)) {
       return Decimals.text(value);
@@ -221,7 +233,7 @@ public record Comparisons(Coercion coercion) {
       return null;
     }
     boolean asNumber = firm.type() == BOOLEAN && value.type() != BOOLEAN;
-    return coercion.cast(Labels.bare(value), asNumber ? LONG : firm.type());
+    return coercion.cast(Typed.bare(value), asNumber ? LONG : firm.type());
   }
 
   /** Gives null at run time for a value that the firm side's type lacks. */
@@ -232,12 +244,12 @@ public record Comparisons(Coercion coercion) {
           case LT, GE -> RoundingMode.CEILING;
           case LE, GT -> RoundingMode.FLOOR;
         };
-    if (Labels.isText(value) && firm.type() == TIMESTAMP) {
+    if (Typed.isText(value) && firm.type() == TIMESTAMP) {
       int direction = mode == RoundingMode.CEILING ? 1 : mode == RoundingMode.FLOOR ? -1 : 0;
       return Exprs.call(
           "$TIME_BOUND", TIMESTAMP, value, Exprs.of(direction), Exprs.of(coercion.zone()));
     }
-    if (Labels.isText(value) && firm.type() == BOOLEAN) {
+    if (Typed.isText(value) && firm.type() == BOOLEAN) {
       return coercion.cast(value, BOOLEAN);
     }
     if (firm.type() == DOUBLE) {
@@ -247,25 +259,25 @@ public record Comparisons(Coercion coercion) {
       return Decimals.text(value);
     }
     int scale = Decimals.scaleOf(firm);
-    return Labels.isText(value) && scale == 0 && mode == RoundingMode.UNNECESSARY
+    return Typed.isText(value) && scale == 0 && mode == RoundingMode.UNNECESSARY
         ? Exprs.call("$WHOLE", LONG, value)
         : Exprs.call(
             "$FIT",
             LONG,
-            Labels.bare(value),
+            Typed.bare(value),
             Decimals.formOf(value),
             Exprs.of(scale),
             Exprs.of(mode.ordinal()));
   }
 
   private static Expr fittedDouble(Expr number) {
-    return Exprs.call("$FIT_DOUBLE", DOUBLE, Labels.bare(number), Decimals.formOf(number));
+    return Exprs.call("$FIT_DOUBLE", DOUBLE, Typed.bare(number), Decimals.formOf(number));
   }
 
   /** Whether {@code '017'} is 17, and what {@code 'anon'} is, only the user knows. */
   public static VarveException textAgainst(Expr other) {
     return SqlErrors.invalid(
         "Cannot compare a VARCHAR with a %s: put the constant in quotes to compare text, or CAST one side"
-            .formatted(Labels.typeName(other)));
+            .formatted(Typed.typeName(other)));
   }
 }

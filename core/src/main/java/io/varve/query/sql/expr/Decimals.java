@@ -39,12 +39,12 @@ public record Decimals(boolean wide) {
 
   /** Whether this is anything but a double or text. */
   public static boolean isExact(Expr expr) {
-    return expr.type() != DOUBLE && !Labels.isText(expr);
+    return expr.type() != DOUBLE && !Typed.isText(expr);
   }
 
   /** Whether this is a decimal or a quotient. */
   public static boolean isFractional(Expr expr) {
-    return Labels.isDecimal(expr) || Labels.isQuotient(expr);
+    return Typed.isDecimal(expr) || Typed.isQuotient(expr);
   }
 
   public static boolean isWide(Expr expr) {
@@ -52,7 +52,7 @@ public record Decimals(boolean wide) {
   }
 
   public static int scaleOf(Expr exact) {
-    Decimal type = Labels.decimalOf(exact);
+    Decimal type = Typed.decimalOf(exact);
     return type == null ? 0 : type.scale();
   }
 
@@ -70,8 +70,8 @@ public record Decimals(boolean wide) {
   public Expr arithmetic(Arithmetic.Op op, Expr left, Expr right) {
     List<Expr> sides = List.of(left, right);
     Step step = Step.of(Op.valueOf(op.name()));
-    if (op == Arithmetic.Op.DIVIDE || Labels.isQuotient(left) || Labels.isQuotient(right)) {
-      return Labels.quotient(Formulas.of(STRING, sides, step));
+    if (op == Arithmetic.Op.DIVIDE || Typed.isQuotient(left) || Typed.isQuotient(right)) {
+      return Typed.quotient(Formulas.of(STRING, sides, step));
     }
     boolean product = op == Arithmetic.Op.MULTIPLY;
     int scale = product ? scaleOf(left) + scaleOf(right) : Math.max(scaleOf(left), scaleOf(right));
@@ -82,13 +82,13 @@ public record Decimals(boolean wide) {
         !staysNarrow(sides, scale)
             ? Formulas.of(STRING, sides, step)
             : product
-                ? new Arithmetic(op, Labels.bare(left), Labels.bare(right), LONG)
+                ? new Arithmetic(op, Typed.bare(left), Typed.bare(right), LONG)
                 : new Arithmetic(op, units(left, scale), units(right, scale), LONG);
-    return Labels.decimal(value, Decimal.ofScale(scale));
+    return Typed.decimal(value, Decimal.ofScale(scale));
   }
 
   public static Expr quotient(Expr dividend, Expr divisor) {
-    return Labels.quotient(Formulas.of(STRING, List.of(dividend, divisor), Step.of(Op.DIVIDE)));
+    return Typed.quotient(Formulas.of(STRING, List.of(dividend, divisor), Step.of(Op.DIVIDE)));
   }
 
   private boolean staysNarrow(List<Expr> operands, int scale) {
@@ -99,38 +99,38 @@ public record Decimals(boolean wide) {
   private static Expr units(Expr narrow, int scale) {
     int more = scale - scaleOf(narrow);
     return more == 0
-        ? Labels.bare(narrow)
+        ? Typed.bare(narrow)
         : new Arithmetic(
-            Arithmetic.Op.MULTIPLY, Labels.bare(narrow), Exprs.of(Math.powExact(10L, more)), LONG);
+            Arithmetic.Op.MULTIPLY, Typed.bare(narrow), Exprs.of(Math.powExact(10L, more)), LONG);
   }
 
   /** Any number or text as {@link Rational#text}. */
   static Expr text(Expr number) {
-    return isWide(number) ? Labels.bare(number) : Formulas.of(STRING, List.of(number));
+    return isWide(number) ? Typed.bare(number) : Formulas.of(STRING, List.of(number));
   }
 
   /** A value whose bits, if it has a fraction, do not depend on whether it was computed. */
   public Expr inOneForm(Expr value) {
-    return wide && Labels.isDecimal(value) && scaleOf(value) > 0 ? widened(value) : value;
+    return wide && Typed.isDecimal(value) && scaleOf(value) > 0 ? widened(value) : value;
   }
 
   /** The same decimal, wide. */
   public static Expr widened(Expr decimal) {
-    return Labels.like(decimal, text(decimal));
+    return Typed.like(decimal, text(decimal));
   }
 
   /** The same number, narrow if it is a decimal. One that no long holds fails the query. */
   public static Expr narrowed(Expr number) {
-    return isWide(number) && Labels.isDecimal(number)
-        ? Labels.like(
+    return isWide(number) && Typed.isDecimal(number)
+        ? Typed.like(
             number, Formulas.of(LONG, List.of(number), Step.of(Op.SHIFT, scaleOf(number))))
         : number;
   }
 
   /** Brings exact numbers, of which one expression may yield any, to one type. */
   List<Expr> alternatives(List<Expr> values) {
-    if (values.stream().anyMatch(Labels::isQuotient)) {
-      return Exprs.map(values, value -> Labels.quotient(text(value)));
+    if (values.stream().anyMatch(Typed::isQuotient)) {
+      return Exprs.map(values, value -> Typed.quotient(text(value)));
     }
     int scale = values.stream().mapToInt(Decimals::scaleOf).max().orElse(0);
     boolean alike = values.stream().allMatch(value -> !isWide(value) && scaleOf(value) == scale);
@@ -138,54 +138,54 @@ public record Decimals(boolean wide) {
     return Exprs.map(
         values,
         value ->
-            Labels.decimal(narrow ? units(value, scale) : text(value), Decimal.ofScale(scale)));
+            Typed.decimal(narrow ? units(value, scale) : text(value), Decimal.ofScale(scale)));
   }
 
   /** The double that is nearest to an exact number. */
   public static Expr toDouble(Expr exact) {
     return isWide(exact) || scaleOf(exact) > 0
         ? Formulas.of(DOUBLE, List.of(exact))
-        : new Expr.Cast(Labels.bare(exact), DOUBLE);
+        : new Expr.Cast(Typed.bare(exact), DOUBLE);
   }
 
   /** A long or text as a double with the same digits. If there is none, the query fails. */
   static Expr toSameDouble(Expr number) {
-    return Exprs.call("$EXACT_DOUBLE", DOUBLE, Labels.bare(number), formOf(number));
+    return Exprs.call("$EXACT_DOUBLE", DOUBLE, Typed.bare(number), formOf(number));
   }
 
   /** Whether this is a decimal of a type that no table has, such as a literal's or a product's. */
   static boolean isComputed(Expr expr) {
-    Decimal type = Labels.decimalOf(expr);
+    Decimal type = Typed.decimalOf(expr);
     return type != null && type.precision() > Decimal.MAX_PRECISION;
   }
 
   /** A quotient as the double that is shown, compared and sorted. Anything else is unchanged. */
   public static Expr shown(Expr expr) {
-    return Labels.isQuotient(expr) ? toDouble(expr) : expr;
+    return Typed.isQuotient(expr) ? toDouble(expr) : expr;
   }
 
   /** An exact number's whole part. One that no long holds fails the query. */
   static Expr toLong(Expr exact) {
     return isWide(exact) || scaleOf(exact) > 0
         ? Formulas.of(LONG, List.of(exact), Step.of(Op.ROUND, 0, RoundingMode.DOWN))
-        : Labels.bare(exact);
+        : Typed.bare(exact);
   }
 
   /** Any number or text as a decimal. One that doesn't fit fails the query. */
   public Expr cast(Expr number, Decimal type) {
-    Decimal from = Labels.decimalOf(number);
+    Decimal from = Typed.decimalOf(number);
     if (from != null
         && !isWide(number)
         && from.precision() <= Decimal.MAX_PRECISION
         && type.precision() <= Decimal.MAX_PRECISION
         && from.scale() <= type.scale()
         && from.precision() - from.scale() <= type.precision() - type.scale()) {
-      return Labels.decimal(units(number, type.scale()), type);
+      return Typed.decimal(units(number, type.scale()), type);
     }
     boolean narrow =
         type.precision() <= Decimal.MAX_PRECISION || staysNarrow(List.of(), type.scale());
     Step round = Step.of(Op.ROUND, type.scale(), RoundingMode.HALF_UP);
-    return Labels.decimal(
+    return Typed.decimal(
         narrow
             ? Formulas.of(
                 LONG, List.of(number), round, Step.fitting(type), Step.of(Op.SHIFT, type.scale()))
@@ -195,14 +195,14 @@ public record Decimals(boolean wide) {
 
   /** ROUND and its kin, for any number or text. The digits may be negative. */
   public Expr rounded(Expr number, long digits, RoundingMode mode) {
-    int most = Labels.isDecimal(number) ? scaleOf(number) : Formula.MAX_ROUNDING;
-    if (Labels.isDecimal(number) && digits >= most) {
+    int most = Typed.isDecimal(number) ? scaleOf(number) : Formula.MAX_ROUNDING;
+    if (Typed.isDecimal(number) && digits >= most) {
       return number;
     }
     int kept = Math.clamp(digits, -Formula.MAX_ROUNDING, most);
     int scale = Math.max(0, kept);
     Step round = Step.of(Op.ROUND, kept, mode);
-    return Labels.decimal(
+    return Typed.decimal(
         staysNarrow(List.of(), scale)
             ? Formulas.of(LONG, List.of(number), round, Step.of(Op.SHIFT, scale))
             : Formulas.of(STRING, List.of(number), round),
@@ -212,20 +212,20 @@ public record Decimals(boolean wide) {
   /** The same for digits that differ from row to row, which leave the number's type as it is. */
   public static Expr rounded(Expr number, Expr digits, RoundingMode mode) {
     Expr value = Formulas.of(STRING, List.of(number, digits), Step.of(Op.ROUND_TO, 0, mode));
-    return Labels.isQuotient(number)
-        ? Labels.quotient(value)
-        : Labels.decimal(value, Decimal.ofScale(scaleOf(number)));
+    return Typed.isQuotient(number)
+        ? Typed.quotient(value)
+        : Typed.decimal(value, Decimal.ofScale(scaleOf(number)));
   }
 
   /** ABS or SIGN. */
   public Expr signed(Op op, Expr number) {
     Expr value =
         staysNarrow(List.of(number), 0)
-            ? Exprs.call(op.name(), LONG, Labels.bare(number))
+            ? Exprs.call(op.name(), LONG, Typed.bare(number))
             : Formulas.of(STRING, List.of(number), Step.of(op));
-    return op == Op.SIGN && Labels.isDecimal(number)
-        ? Labels.decimal(value, Decimal.ofScale(0))
-        : Labels.like(number, value);
+    return op == Op.SIGN && Typed.isDecimal(number)
+        ? Typed.decimal(value, Decimal.ofScale(0))
+        : Typed.like(number, value);
   }
 
   /** -1, 0 or 1, as one exact number is less than, equal to or greater than another. */
@@ -239,36 +239,36 @@ public record Decimals(boolean wide) {
     int scale = scaleOf(decimal);
     Decimal type = Decimal.ofScale(scale);
     if (staysNarrow(List.of(decimal), 0) || (isWide(decimal) && sum.distinct())) {
-      return Labels.decimal(place.apply(sum), type);
+      return Typed.decimal(place.apply(sum), type);
     }
     if (!isWide(decimal)) {
-      return Labels.decimal(sumOfUnits(sum, Labels.bare(decimal), scale, place), type);
+      return Typed.decimal(sumOfUnits(sum, Typed.bare(decimal), scale, place), type);
     }
     // Most rows fit in a long all the same, and only the others need to become text.
     Expr units = Formulas.of(LONG, List.of(decimal), Step.of(Op.SHIFT, scale), Step.of(Op.OR_NULL));
     Expr isLarge = new Expr.IsNull(units);
     Expr filter = sum.filter() == null ? isLarge : Exprs.and(List.of(sum.filter(), isLarge));
-    Expr small = Labels.decimal(sumOfUnits(sum, units, scale, place), type);
+    Expr small = Typed.decimal(sumOfUnits(sum, units, scale, place), type);
     Expr large =
-        Labels.decimal(
+        Typed.decimal(
             place.apply(new Aggregate(Aggregate.Kind.SUM, decimal, false, filter, 0)), type);
     Expr both = Formulas.of(STRING, List.of(small, large), Step.of(Op.ADD));
-    return Labels.decimal(
-        new Expr.Coalesce(List.of(both, Labels.bare(small), Labels.bare(large)), STRING), type);
+    return Typed.decimal(
+        new Expr.Coalesce(List.of(both, Typed.bare(small), Typed.bare(large)), STRING), type);
   }
 
   /**
    * A SUM or AVG of quotients, which is a DOUBLE. Terms that are short decimals are added exactly,
    * and the others as doubles.
    *
-   * @param total computes a SUM of decimals or doubles, and labels it
+   * @param total computes a SUM of decimals or doubles, with its SQL type
    * @param count of the terms for an AVG, or 1
    */
   public static Expr ofQuotients(Expr term, UnaryOperator<Expr> total, Expr count) {
     Expr units =
         Formulas.of(
             LONG, List.of(term), Step.of(Op.IF_SHORT, SHORT_SCALE), Step.of(Op.SHIFT, SHORT_SCALE));
-    Expr exact = total.apply(Labels.decimal(units, Decimal.ofScale(SHORT_SCALE)));
+    Expr exact = total.apply(Typed.decimal(units, Decimal.ofScale(SHORT_SCALE)));
     Expr rest =
         total.apply(Formulas.of(DOUBLE, List.of(term), Step.of(Op.UNLESS_SHORT, SHORT_SCALE)));
     return new Arithmetic(
@@ -283,6 +283,6 @@ public record Decimals(boolean wide) {
     Expr total =
         place.apply(new Aggregate(Aggregate.Kind.WIDE_SUM, units, sum.distinct(), sum.filter(), 0));
     return Formulas.of(
-        STRING, List.of(Labels.decimal(total, Decimal.ofScale(0))), Step.of(Op.SHIFT, -scale));
+        STRING, List.of(Typed.decimal(total, Decimal.ofScale(0))), Step.of(Op.SHIFT, -scale));
   }
 }

@@ -37,7 +37,7 @@ record EpochCount(Coercion coercion) {
   /** Empty for any other number, such as a remainder or the difference of two times. */
   OptionalDouble unitMillisOf(Expr number) {
     Expr probe = at(number, EARLY);
-    if (probe.equals(number) || !Exprs.isConstant(probe) || Labels.isText(number)) {
+    if (probe.equals(number) || !Exprs.isConstant(probe) || Typed.isText(number)) {
       return OptionalDouble.empty();
     }
     double early = EARLY / valueOf(probe);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Exprs {
   /** SQL's NULL has no type. Coercion gives this one whatever type its place needs. */
   public static final Expr NULL =
-      call(Labels.UNTYPED, ColumnType.STRING, nullOf(ColumnType.STRING));
+      new Typed(nullOf(ColumnType.STRING), new SqlType.Untyped());
 
   public static final Expr FALSE = new Expr.Literal(Value.ofBoolean(false));
 
@@ -60,14 +61,19 @@ public final class Exprs {
         ColumnType.BOOLEAN);
   }
 
+  /** A value where a condition is true, and otherwise null. */
+  public static Expr onlyIf(Expr condition, Expr value) {
+    return new Expr.Case(List.of(condition), List.of(value), nullOf(value.type()), value.type());
+  }
+
   /** A value, or null where {@code tested} is. */
   public static Expr unlessNull(Expr tested, Expr value) {
-    return Labels.like(
+    return Typed.like(
         value,
         new Expr.Case(
             List.of(new Expr.IsNull(tested)),
             List.of(nullOf(value.type())),
-            Labels.bare(value),
+            Typed.bare(value),
             value.type()));
   }
 
@@ -75,10 +81,10 @@ public final class Exprs {
     return terms.isEmpty() ? null : and(terms);
   }
 
-  /** Puts other expressions in the place of columns. A column's own label stays. */
+  /** Puts other expressions in the place of columns. A column's own SQL type stays. */
   public static Expr substitute(Expr expr, IntFunction<Expr> columns) {
     return expr instanceof Expr.ColumnRef column
-        ? Labels.bare(columns.apply(column.index()))
+        ? Typed.bare(columns.apply(column.index()))
         : mapChildren(expr, child -> substitute(child, columns));
   }
 
@@ -99,17 +105,53 @@ public final class Exprs {
   public static List<Expr> references(List<Expr> outputs) {
     List<Expr> references = new ArrayList<>();
     outputs.forEach(output ->
-        references.add(Labels.like(output, new Expr.ColumnRef(references.size(), output.type()))));
+        references.add(Typed.like(output, new Expr.ColumnRef(references.size(), output.type()))));
     return references;
   }
 
   /** Whether this is known to be null, with a type or without. */
   public static boolean isNull(Expr expr) {
-    return Labels.isUntyped(expr) || (expr instanceof Expr.Literal(Value value) && value.missing());
+    return Typed.isUntyped(expr) || (expr instanceof Expr.Literal(Value value) && value.missing());
   }
 
+  /** Whether its value follows from the statement alone. */
   public static boolean isConstant(Expr expr) {
-    return !contains(expr, Expr.ColumnRef.class::isInstance);
+    return !contains(expr, part -> isOfRow(part) || isSubquery(part));
+  }
+
+  /** Whether its value may differ from row to row. */
+  public static boolean readsRow(Expr expr) {
+    return contains(expr, Exprs::isOfRow);
+  }
+
+  private static boolean isOfRow(Expr part) {
+    return part instanceof Expr.ColumnRef || Positions.isOne(part);
+  }
+
+  static boolean isSubquery(Expr part) {
+    return part instanceof Expr.Planned planned && planned.readsRows();
+  }
+
+  /** Whether it reads some of the columns in a range, and no other. */
+  public static boolean readsOnly(Expr expr, int from, int to) {
+    BitSet columns = columnsOf(expr);
+    return columns.nextSetBit(0) >= from && columns.length() <= to;
+  }
+
+  /** The index of the column that an expression is, or -1. */
+  public static int columnOf(Expr expr) {
+    return Typed.bare(expr) instanceof Expr.ColumnRef column ? column.index() : -1;
+  }
+
+  public static Expr renumbered(Expr expr, IntUnaryOperator place) {
+    return expr instanceof Expr.ColumnRef(int column, ColumnType type)
+        ? new Expr.ColumnRef(place.applyAsInt(column), type)
+        : mapChildren(expr, child -> renumbered(child, place));
+  }
+
+  /** The terms that a row must all meet. There are none without a condition. */
+  public static List<Expr> termsOf(@Nullable Expr condition) {
+    return condition == null ? List.of() : conjuncts(condition);
   }
 
   /** Whether the statement itself gives a value. A table of one row gives constants too. */
@@ -138,14 +180,13 @@ public final class Exprs {
         part ->
             switch (part) {
               case Expr.Call _, Expr.Arithmetic _ ->
-                  !Labels.isLabelled(part)
-                      && !Lookup.isCall(part)
+                  !Lookup.isCall(part)
                       && !(part instanceof Expr.Call call && Functions.neverFails(call.name()))
-                      && !isConstant(part);
-              case Expr.Like like -> !isConstant(like.pattern());
+                      && readsRow(part);
+              case Expr.Like like -> readsRow(like.pattern());
               case Expr.Cast(Expr operand, _) ->
                   (operand.type() == ColumnType.STRING || operand.type() == ColumnType.DOUBLE)
-                      && !isConstant(part);
+                      && readsRow(part);
               default -> false;
             });
   }
@@ -183,6 +224,7 @@ public final class Exprs {
       case Expr.TimeFloor e ->
           new Expr.TimeFloor(f.apply(e.time()), e.period(), e.origin(), e.zone());
       case Expr.Call e -> new Expr.Call(e.name(), map(e.arguments(), f), e.type());
+ case Expr.Planned e -> e.withOperands(map(e.operands(), f));
     };
   }
 

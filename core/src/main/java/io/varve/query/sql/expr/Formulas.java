@@ -16,16 +16,16 @@ import org.jspecify.annotations.Nullable;
 public final class Formulas {
   private Formulas() {}
 
-  /** Puts some numbers on the stack, and takes some steps. The result has no label. */
+  /** Puts some numbers on the stack, and takes some steps. The result has a plain type. */
   static Expr of(ColumnType type, List<Expr> numbers, Step... then) {
     List<Step> steps = new ArrayList<>(numbers.stream().map(Formulas::taking).toList());
     steps.addAll(List.of(then));
-    return call(type, steps, Exprs.map(numbers, Labels::bare));
+    return call(type, steps, Exprs.map(numbers, Typed::bare));
   }
 
   private static Step taking(Expr number) {
     return switch (number.type()) {
-      case STRING -> Step.of(Labels.isText(number) ? Op.TEXT : Op.WIDE);
+      case STRING -> Step.of(Typed.isText(number) ? Op.TEXT : Op.WIDE);
       case DOUBLE -> Step.of(Op.REAL);
       default -> Step.of(Op.UNITS, Decimals.scaleOf(number));
     };
@@ -39,7 +39,7 @@ public final class Formulas {
 
   /**
    * The same values, with less text made on the way: a formula takes in those that feed it, and
-   * moves into the branches of a choice. The expression must have no labels.
+   * moves into the branches of a choice. The expression must be {@link Typed#stripped}.
    */
   public static Expr fused(Expr expr) {
     Expr inner = Exprs.mapChildren(expr, Formulas::fused);

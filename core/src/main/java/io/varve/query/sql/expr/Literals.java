@@ -123,7 +123,7 @@ public final class Literals {
     char kind = numberKind(slot);
     return kind == 0
         ? param
-        : Labels.decimal(param, Decimal.ofScale((kind - Lexer.FIRST_DECIMAL) / 2));
+        : Typed.decimal(param, Decimal.ofScale((kind - Lexer.FIRST_DECIMAL) / 2));
   }
 
   /** A slot's kind if that changes what its value means, and otherwise 0. */
@@ -147,7 +147,7 @@ public final class Literals {
   /** The value of a constant expression that the plan's structure depends on. */
   public Value pin(Expr constant) {
     pinSlotsOf(constant);
-    return Constants.compile(Labels.stripped(constant)).apply(computation());
+    return Constants.compile(Typed.stripped(constant)).apply(computation());
   }
 
   /**
@@ -155,7 +155,7 @@ public final class Literals {
    * that cannot be computed is not null, and raises its error only if a row reaches it.
    */
   boolean isNull(Expr constant) {
-    Constants.Recipe recipe = Constants.compile(Labels.stripped(constant));
+    Constants.Recipe recipe = Constants.compile(Typed.stripped(constant));
     return assumeNullness(
         constant,
         run -> {
@@ -175,7 +175,7 @@ public final class Literals {
     if (!Exprs.isConstant(expr)) {
       expr.children().forEach(this::requireComputable);
     } else if (!expr.children().isEmpty()) {
-      assumeNullness(expr, Constants.compile(Labels.stripped(expr)));
+      assumeNullness(expr, Constants.compile(Typed.stripped(expr)));
     }
   }
 

@@ -67,15 +67,22 @@ public final class Lookup {
    * has its own copy of the keys.
    */
   public boolean portable(long maxBytes) {
+    return widestBytes(maxBytes) <= LookupTable.MAX_BYTES;
+  }
+
+  /** The size of the largest column, or the largest int if all do not fit in so many bytes. */
+  public int widestBytes(long maxBytes) {
     long bytes = 0;
+    int widest = 0;
     for (int column = keys.size() - 1; column < rows.width(); column++) {
       int length = encoded(column < keys.size() ? -1 : column).length();
       bytes += length;
-      if (length > LookupTable.MAX_BYTES || bytes > maxBytes) {
-        return false;
+      if (bytes > maxBytes) {
+        return Integer.MAX_VALUE;
       }
+      widest = Math.max(widest, length);
     }
-    return true;
+    return widest;
   }
 
   /** True if the keys find a row, and otherwise false or null. */

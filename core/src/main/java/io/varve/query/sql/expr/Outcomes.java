@@ -13,14 +13,14 @@ final class Outcomes {
 
   /** The numbers of which one is an expression's value. Anything but a choice is its own. */
   static List<Expr> of(Expr value) {
-    ColumnType type = Labels.typeOf(value);
+    ColumnType type = Typed.typeOf(value);
     List<Expr> choices =
         type == ColumnType.LONG || type == ColumnType.DOUBLE
-            ? choicesOf(Labels.bare(value))
+            ? choicesOf(Typed.bare(value))
             : List.of();
     return choices.isEmpty()
         ? List.of(value)
-        : choices.stream().flatMap(choice -> of(Labels.like(value, choice)).stream()).toList();
+        : choices.stream().flatMap(choice -> of(Typed.like(value, choice)).stream()).toList();
   }
 
   private static List<Expr> choicesOf(Expr value) {

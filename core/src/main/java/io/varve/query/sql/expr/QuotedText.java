@@ -18,12 +18,12 @@ import java.util.function.UnaryOperator;
 record QuotedText(Coercion coercion) {
   /** The value as a time, a boolean or some number. It is unchanged if it spells no such thing. */
   Expr as(ColumnType type, Expr value) {
-    if (!Labels.isText(value) || Labels.isUntyped(value)) {
+    if (!Typed.isText(value) || Typed.isUntyped(value)) {
       return value;
     }
-    Expr text = Labels.bare(value);
+    Expr text = Typed.bare(value);
     boolean own = Exprs.isOwnConstant(text);
-    List<Expr> quotes = own ? List.of(text) : Labels.quotesOf(value);
+    List<Expr> quotes = own ? List.of(text) : Typed.quotesOf(value);
     if (quotes.isEmpty()) {
       return value;
     }
@@ -41,7 +41,7 @@ record QuotedText(Coercion coercion) {
 
   private Expr timeOrDate(Expr text, List<Expr> quotes) {
     Expr time = coercion.cast(text, TIMESTAMP);
-    return all(quotes, this::date) ? Labels.date(time) : time;
+    return all(quotes, this::date) ? Typed.date(time) : time;
   }
 
   private Expr number(Expr text, List<Expr> quotes) {
@@ -73,7 +73,7 @@ record QuotedText(Coercion coercion) {
   }
 
   private static Expr real(Expr text) {
-    return new Expr.Cast(Labels.bare(text), DOUBLE);
+    return new Expr.Cast(Typed.bare(text), DOUBLE);
   }
 
   private static Expr whole(Expr text) {

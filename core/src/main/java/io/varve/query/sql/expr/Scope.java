@@ -107,7 +107,7 @@ public record Scope(
     List<Expr> own = new ArrayList<>();
     for (Expr expr : exprs) {
       boolean stays = Exprs.isConstant(expr) && !constants.contains(names.get(own.size()));
-      own.add(stays ? expr : Labels.standIn(expr, first + own.size()));
+      own.add(stays ? expr : Typed.standIn(expr, first + own.size()));
     }
     List<Scope> sides = new ArrayList<>();
     BitSet taken = new BitSet();
@@ -137,7 +137,7 @@ public record Scope(
 
   public static Scope of(List<String> qualifier, List<Column> columns) {
     List<Expr> references = new ArrayList<>();
-    columns.forEach(column -> references.add(Labels.reference(references.size(), column)));
+    columns.forEach(column -> references.add(Typed.reference(references.size(), column)));
     return new Scope(qualifier, columns.stream().map(Column::name).toList(), references);
   }
 

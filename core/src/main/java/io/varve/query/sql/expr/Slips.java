@@ -57,7 +57,7 @@ public record Slips(Coercion coercion) {
 
   private void checkUnit(Expr number, Expr value) {
     Expr given =
-        Labels.isText(value) ? new Expr.Cast(Labels.bare(value), ColumnType.DOUBLE) : value;
+        Typed.isText(value) ? new Expr.Cast(Typed.bare(value), ColumnType.DOUBLE) : value;
     OptionalDouble unit = new EpochCount(coercion).unitMillisOf(number);
     if (unit.isEmpty()) {
       return;
@@ -172,9 +172,9 @@ public record Slips(Coercion coercion) {
       return;
     }
     boolean isWord =
-        Labels.isText(value)
+        Typed.isText(value)
             && Exprs.isConstant(value)
-            && coercion.literals().isNull(new Expr.Cast(Labels.bare(value), ColumnType.DOUBLE));
+            && coercion.literals().isNull(new Expr.Cast(Typed.bare(value), ColumnType.DOUBLE));
     if (!isWord
         && (chained
             || !Exprs.isConstant(value)
@@ -197,7 +197,7 @@ public record Slips(Coercion coercion) {
       return;
     }
     if (right.type() == ColumnType.BOOLEAN
-        || Labels.isText(right)
+        || Typed.isText(right)
         || !isChecked(left)
         || !isChecked(right)) {
       return;
@@ -230,7 +230,7 @@ public record Slips(Coercion coercion) {
   }
 
   private boolean isGivenNumber(Expr value) {
-    ColumnType type = Labels.typeOf(value);
+    ColumnType type = Typed.typeOf(value);
     return (type == ColumnType.LONG || type == ColumnType.DOUBLE)
         && Exprs.isConstant(value)
         && !coercion.literals().isNull(value);

@@ -4,11 +4,13 @@ import io.varve.query.function.Functions;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,6 +102,27 @@ public final class Stages {
         Select.NO_LIMIT);
   }
 
+  /** Each of a stage's expressions. */
+  public static Stream<Expr> exprsOf(Select stage) {
+    return Stream.of(
+            Stream.ofNullable(stage.filter()),
+            stage.groupBy().stream(),
+            stage.aggregates().stream().flatMap(aggregate -> aggregate.exprs().stream()),
+            Stream.ofNullable(stage.having()),
+            stage.outputs().stream(),
+            stage.order().stream().map(SortKey::expr))
+        .flatMap(exprs -> exprs);
+  }
+
+  /** Whether it has no LIMIT and no OFFSET. */
+  public static boolean keepsAll(Select stage) {
+    return stage.offset() == 0 && stage.limit() == Select.NO_LIMIT;
+  }
+
+  public static Select renumbered(Select stage, IntUnaryOperator place) {
+    return mapInput(stage, expr -> Exprs.renumbered(expr, place));
+  }
+
   /** Whether it does nothing but filter rows, compute columns and sort. */
   public static boolean onlyProjects(Select stage) {
     return stage.equals(
@@ -133,8 +156,8 @@ public final class Stages {
               Expr.Case _,
               Expr.Coalesce _,
               Expr.Cast _,
-              Expr.TimeFloor _ ->
-              true;
+              Expr.TimeFloor _ -> true;
+ case Expr.Planned planned -> !planned.readsRows();
         };
     return known && expr.children().stream().allMatch(Stages::isScalar);
   }

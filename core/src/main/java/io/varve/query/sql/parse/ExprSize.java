@@ -2,10 +2,7 @@ package io.varve.query.sql.parse;
 
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Expr;
-import io.varve.query.plan.Select;
-import io.varve.query.plan.SortKey;
 import java.util.IdentityHashMap;
-import java.util.stream.Stream;
 
 /**
  * Bounds a statement's expressions. Short SQL can mean a vast tree, because an alias or a
@@ -54,8 +51,7 @@ public final class ExprSize {
   }
 
   /** For the stages of all that a statement runs. */
-  public static ExprSize ofAllParts() {
-    return new ExprSize(MAX_TERMS_OF_PARTS, QueryMemory.UNCOUNTED);
+  public static ExprSize ofAllParts(QueryMemory memory) { return new ExprSize(MAX_TERMS_OF_PARTS, memory);
   }
 
   /** Called on the way into a syntax node, before the stack can overflow. */
@@ -86,19 +82,6 @@ public final class ExprSize {
   /** The terms that it has counted. */
   public int terms() {
     return work;
-  }
-
-  /** Counts each expression of a stage. */
-  public void check(Select stage) {
-    Stream.of(
-            Stream.ofNullable(stage.filter()),
-            stage.groupBy().stream(),
-            stage.aggregates().stream().flatMap(aggregate -> aggregate.exprs().stream()),
-            Stream.ofNullable(stage.having()),
-            stage.outputs().stream(),
-            stage.order().stream().map(SortKey::expr))
-        .flatMap(exprs -> exprs)
-        .forEach(this::checked);
   }
 
   private Size measure(Expr expr) {

@@ -3,7 +3,8 @@ package io.varve.query.sql.relation;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.function.Functions;
-import io.varve.query.plan.Select;
+import io.varve.query.rows.Window;
+import io.varve.query.rows.Windows;
 import io.varve.segment.column.RowBatch;
 import java.util.List;
 
@@ -23,9 +24,13 @@ public final class LocalStages {
   /** Runs the stages from {@code first} on, given the rows that it reads. */
   public static RowBatch run(PlannedQuery plan, int first, RowBatch input, Limits limits) {
     RowBatch rows = input;
-    for (Select stage : plan.stages().subList(first, plan.stages().size())) {
+    for (int index = first; index < plan.stages().size(); index++) {
+      List<Window> windows = plan.windows().get(index);
+      if (windows != null) {
+        rows = Windows.append(rows, windows, limits);
+      }
       rows =
-          CompiledSelect.compile(stage, rows.types(), Functions.LIBRARY)
+          CompiledSelect.compile(plan.stages().get(index), rows.types(), Functions.LIBRARY)
               .run(plan.params(), limits, rows);
       limits.memory().hold(rows.heapBytes());
     }

@@ -1,15 +1,21 @@
 package io.varve.query.sql.relation;
 
+import io.varve.base.Interval;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.function.Functions;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
+import io.varve.query.rows.Window;
 import io.varve.schema.Column;
 import java.util.List;
+import java.util.Map;
 
 /**
- * A query ready to run. The first stage reads the source, and each later one its predecessor's
+ * A chain of stages that is ready to run. The first stage reads the source, and each later one its predecessor's
  * outputs. Queries that differ only in their literals share the very same {@link Select} objects.
  *
  * @param input the columns of the source
+ * @param windows by the index of a stage, those that are added to the rows which it reads
  * @param params the constants of all the stages
  * @param columns the names and types of the last stage's outputs
  * @param explain whether the user asked how the query runs, and not for its rows
@@ -17,7 +23,14 @@ import java.util.List;
 public record PlannedQuery(
     Source source,
     List<Column> input,
-    List<Select> stages,
-    Params params,
-    List<Column> columns,
-    boolean explain) {}
+    List<Select> stages, Map<Integer, List<Window>> windows, Params params, List<Column> columns, boolean explain) {
+  /** The first stage, compiled for the source. */
+  public CompiledSelect first() {
+    return CompiledSelect.compile(stages.getFirst(), input.stream().map(Column::type).toList(), Functions.LIBRARY);
+  }
+
+  /** The times of the source's rows that it may read. */
+  public Interval timeRange() {
+    return first().timeRange(params);
+  }
+}

@@ -3,8 +3,11 @@ package io.varve.query.sql.relation;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.query.plan.Select;
+import io.varve.query.rows.Window;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Joins a grouping of groups into one stage, so that the inner groups never become a result. */
 public final class Regrouping {
@@ -17,7 +20,7 @@ public final class Regrouping {
   /** The same plan, perhaps with its first two stages as one. */
   public static PlannedQuery of(PlannedQuery plan) {
     List<Select> stages = plan.stages();
-    if (stages.size() < 2 || !stages.get(1).grouped()) {
+    if (stages.size() < 2 || !stages.get(1).grouped() || plan.windows().containsKey(1)) {
       return plan;
     }
     Select inner = stages.getFirst();
@@ -40,7 +43,8 @@ public final class Regrouping {
                     0,
                     Select.NO_LIMIT,
                     outer)));
-    return new PlannedQuery(
-        plan.source(), plan.input(), joined, plan.params(), plan.columns(), plan.explain());
+    Map<Integer, List<Window>> windows = new HashMap<>();
+    plan.windows().forEach((stage, before) -> windows.put(stage - 1, before));
+    return new PlannedQuery(plan.source(), plan.input(), joined, windows, plan.params(), plan.columns(), plan.explain());
   }
 }

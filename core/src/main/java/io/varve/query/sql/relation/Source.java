@@ -3,13 +3,7 @@ package io.varve.query.sql.relation;
 import io.varve.segment.column.RowBatch;
 
 /** Where a query's first stage gets its rows. */
-public sealed interface Source
-    permits Source.Table,
-        Source.SystemTable,
-        Source.Nothing,
-        Source.Rows,
-        Source.Compound,
-        DerivedSource {
+public sealed interface Source {
   /** A table of the timeline. SQL sees these in the schema {@code druid}. */
   record Table(String name) implements Source {
     public static final String SCHEMA = "druid";
@@ -34,9 +28,6 @@ public sealed interface Source
   /** Rows that earlier parts of the query gave. */
   record Rows(RowBatch rows) implements Source {}
 
-  /**
-   * Stands for a query that can be planned only by running its parts: see {@link
-   * SqlPlanner#resolve}.
-   */
+  /** Stands for a compound plan, whose last stages are known only once its parts have run. */
   record Compound() implements Source {}
 }

@@ -1,2 +1,2 @@
-/** Bound queries and their sources: tables, joins and unions, and the templates made of them. */
+/** The tables that a statement may name, and the chains of stages that read them. */
 package io.varve.query.sql.relation;

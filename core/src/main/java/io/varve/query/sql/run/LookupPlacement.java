@@ -1,4 +1,4 @@
-package io.varve.query.sql.bind;
+package io.varve.query.sql.run;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -7,12 +7,13 @@ import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.PartialAggregates;
+import io.varve.query.sql.expr.Positions;
 import io.varve.query.sql.expr.Stages;
-import io.varve.query.sql.relation.BoundQuery.Relation;
-import io.varve.query.sql.relation.Step;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,13 +31,11 @@ import org.jspecify.annotations.Nullable;
  * group once: {@code SUM(spend * rate)} is then each advertiser's {@code SUM(spend)} times its
  * rate.
  */
-record LookupPlacement(QueryBinder queries) {
+record LookupPlacement(Executor executor) {
   /** Grouping by a key of so few values, beside other keys, seldom makes too many groups. */
   private static final int FEW_KEYS = 256;
 
-  Step apply(Step given) {
-    Select stage = narrowed(given.stage());
-    Step step = new Step(given.from(), stage);
+  Stage apply(Scan scan, Select given) { Select stage = narrowed(given); Stage step = new Stage(scan, stage);
     List<Expr> calls = new ArrayList<>();
     Select _ =
         Stages.mapInput(
@@ -55,8 +54,8 @@ record LookupPlacement(QueryBinder queries) {
             || calls.stream().allMatch(call -> Lookup.tableOf(call).size() <= FEW_KEYS);
     if (split == null
         || keys.isEmpty()
-        || !bounded
-        || !keys.stream().allMatch(key -> isDimension(key, given.from()))) {
+        || !bounded || !Positions.of(stage).isEmpty()
+        || !keys.stream().allMatch(key -> isDimension(key, scan))) {
       return step;
     }
     try {
@@ -95,20 +94,17 @@ record LookupPlacement(QueryBinder queries) {
     }
     String table =
         Lookup.tableOf(expr)
-            .restrictedTo(values.stream().map(queries.binding().literals()::pin).toList());
+            .restrictedTo(values.stream().map(executor.coercion().literals()::pin).toList());
     return Exprs.call(Lookups.NAME, expr.type(), Exprs.of(table), keys.getFirst());
   }
 
-  private boolean isDimension(Expr key, Relation from) {
-    return from.stages().isEmpty()
-        && key instanceof Expr.ColumnRef column
-        && queries.schemas().isDimension(from.source(), column.index());
+  private boolean isDimension(Expr key, Scan from) { return key instanceof Expr.ColumnRef column
+        && executor.schemas().isDimension(from.source(), column.index());
   }
 
   /** Null if something reads both a lookup and a column that stores would group away. */
-  private @Nullable Step afterGrouping(
-      Step step, PartialAggregates split, List<Expr> keys, List<Expr> others) {
-    Select stage = step.stage();
+  private @Nullable Stage afterGrouping(Stage step, PartialAggregates split, List<Expr> keys, List<Expr> others) {
+    Select stage = step.select();
     List<Expr> finer = Stream.concat(keys.stream(), others.stream()).distinct().toList();
     List<Expr> terms = stage.filter() == null ? List.of() : Exprs.conjuncts(stage.filter());
     List<Expr> later = terms.stream().filter(LookupPlacement::looksUp).toList();
@@ -131,7 +127,7 @@ record LookupPlacement(QueryBinder queries) {
             Exprs.andIfAny(terms.stream().filter(term -> !looksUp(term)).toList()),
             finer,
             parts.stream().map(Weighted::plain).toList());
-    RowBatch groups = queries.binding().evaluation().rows(new Step(step.from(), first).query());
+    RowBatch groups = executor.rows(new Stage(step.input(), first));
     UnaryOperator<Expr> restate = expr -> restated(expr, finer);
     Function<Aggregate, Expr> column =
         partial -> {
@@ -142,9 +138,7 @@ record LookupPlacement(QueryBinder queries) {
               : new Expr.Arithmetic(
                   Expr.Arithmetic.Op.MULTIPLY, sum, restate.apply(weight), sum.type());
         };
-    return queries
-        .binding()
-        .evaluation()
+    return executor
         .merged(
             groups,
             split.merging(
@@ -158,7 +152,7 @@ record LookupPlacement(QueryBinder queries) {
     static Weighted of(Aggregate aggregate) {
       if (aggregate.kind() == Aggregate.Kind.SUM
           && aggregate.argument() != null
-          && Labels.bare(aggregate.argument())
+          && Typed.bare(aggregate.argument())
               instanceof Expr.Arithmetic(var op, Expr left, Expr right, _)
           && op == Expr.Arithmetic.Op.MULTIPLY
           && looksUp(left) != looksUp(right)) {

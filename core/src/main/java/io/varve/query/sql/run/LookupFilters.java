@@ -1,14 +1,16 @@
-package io.varve.query.sql.bind;
+package io.varve.query.sql.run;
 
 import io.varve.base.VarveException;
 import io.varve.query.function.Lookups;
 import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
 import io.varve.query.rows.LookupTable;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.Stages;
-import io.varve.query.sql.relation.Step;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.segment.column.RowBatch;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -17,9 +19,9 @@ import java.util.function.UnaryOperator;
  * Turns a filter on looked-up values into one on their key: {@code a.name = 'Acme'} becomes {@code
  * advertiser_id IN (42)}. Stores can then skip rows by it, and need no lookup table.
  */
-record LookupFilters(Binding binding) {
-  Expr reversed(Expr filter) {
-    return Exprs.and(Exprs.map(Exprs.conjuncts(filter), this::reversedIfPossible));
+record LookupFilters(Executor executor) {
+  Select reversed(Select stage) {
+    return Stages.withFilter(stage, Exprs.andIfAny(Exprs.map(Exprs.termsOf(stage.filter()), this::reversedIfPossible)));
   }
 
   /**
@@ -50,31 +52,30 @@ record LookupFilters(Binding binding) {
     }
     // Null stands for every key that has no row.
     Value forAbsent =
-        binding.literals().pin(withKey(term, new Expr.Literal(Value.nullOf(column.type()))));
+        executor.coercion().literals().pin(withKey(term, new Expr.Literal(Value.nullOf(column.type()))));
     if (forAbsent.bits() != 0) {
       return term;
     }
-    RowBatch found = binding.evaluation().rows(passing(term, calls, column).query());
-    return binding.evaluation().matching(found, keys).matches();
+    RowBatch found = executor.rows(passing(term, calls, column));
+    return executor.matching(found, keys).matches();
   }
 
   /**
    * A term on one table's values is a filter on its rows, which is far cheaper than looking up
    * each.
    */
-  private static Step passing(Expr term, List<Expr> calls, Expr key) {
+  private static Stage passing(Expr term, List<Expr> calls, Expr key) {
     Expr call = calls.getFirst();
     LookupTable table = Lookup.tableOf(call);
     if (calls.size() == 1 && table.values() != null) {
       Expr filter = replaced(term, _ -> new Expr.ColumnRef(1, call.type()));
-      return Step.over(
-          table.rows(),
+      return new Stage(Scan.of(table.rows()),
           Stages.project(
               Exprs.and(List.of(filter, new Expr.Not(new Expr.IsNull(key)))), List.of(key)));
     }
     RowBatch candidates =
         RowBatch.concat(calls.stream().map(each -> Lookup.tableOf(each).keys()).toList());
-    return Step.over(candidates, Stages.group(withKey(term, key), List.of(key), List.of()));
+    return new Stage(Scan.of(candidates), Stages.group(withKey(term, key), List.of(key), List.of()));
   }
 
   private static Expr withKey(Expr expr, Expr key) {

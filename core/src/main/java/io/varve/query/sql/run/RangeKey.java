@@ -1,4 +1,4 @@
-package io.varve.query.sql.relation;
+package io.varve.query.sql.run;
 
 import io.varve.query.function.RangeStarts;
 import io.varve.query.plan.Expr;
@@ -8,7 +8,7 @@ import io.varve.query.rows.Batches;
 import io.varve.query.rows.KeyIndex;
 import io.varve.query.rows.LookupTable;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Typed;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.RowBatch;
@@ -32,7 +32,11 @@ final class RangeKey {
    * @param open whether a null is no end at all
    */
   private record End(Expr large, Compare.Op op, Expr small, boolean open) {
-    boolean lower() {
+    boolean mayFail() {
+ return Exprs.mayFail(large) || Exprs.mayFail(small);
+ }
+
+ boolean lower() {
       return op == Compare.Op.GE || op == Compare.Op.GT;
     }
   }
@@ -42,26 +46,25 @@ final class RangeKey {
 
   private RangeKey() {}
 
-  /** The join with that key, if some terms that every match must meet give it one. */
-  static JoinSource added(JoinSource join, List<Expr> terms, Evaluation evaluation) {
+  /** The join with that key, if some terms that every match must meet give it one. {@code failing} chooses the ranges by whether they may fail. */
+  static BroadcastJoin added(BroadcastJoin join, List<Expr> terms, boolean failing) {
     List<End> ends = terms.stream().flatMap(term -> Stream.ofNullable(endOf(term, join))).toList();
     for (End lower : ends) {
       for (End upper : ends) {
-        if (lower.lower() && !upper.lower() && lower.large.equals(upper.large)) {
-          return added(join, lower, upper, terms, evaluation);
+        if (lower.lower() && !upper.lower() && lower.large.equals(upper.large) && (lower.mayFail() || upper.mayFail()) == failing) { return added(join, lower, upper);
         }
       }
     }
     return join;
   }
 
-  private static @Nullable End endOf(Expr term, JoinSource join) {
+  private static @Nullable End endOf(Expr term, BroadcastJoin join) {
     if (term instanceof Expr.Or(List<Expr> choices) && choices.size() == 2) {
       for (List<Expr> order : List.of(choices, choices.reversed())) {
         End end = order.getFirst() instanceof Compare ? endOf(order.getFirst(), join) : null;
         if (end != null
             && order.getLast() instanceof Expr.IsNull(Expr tested)
-            && Labels.bare(tested).equals(end.small)) {
+            && Typed.bare(tested).equals(end.small)) {
           return new End(end.large, end.op, end.small, true);
         }
       }
@@ -75,13 +78,13 @@ final class RangeKey {
         : new End(compare.left(), compare.op(), compare.right(), false);
   }
 
-  private static JoinSource added(
-      JoinSource join, End lower, End upper, List<Expr> terms, Evaluation evaluation) {
+  private static BroadcastJoin added(
+      BroadcastJoin join, End lower, End upper) {
     RowBatch small = join.small();
     int keys = join.keys().size();
     List<Range> ranges =
         ranges(
-            join.smallWithKeys(List.of(lower.small, upper.small), evaluation), keys, lower, upper);
+            join.smallWithKeys(List.of(lower.small, upper.small)), keys, lower, upper);
     for (int i = 1; i < ranges.size(); i++) {
       if (ranges.get(i - 1).group == ranges.get(i).group
           && ranges.get(i - 1).last >= ranges.get(i).first) {
@@ -105,7 +108,7 @@ final class RangeKey {
     }
     List<Expr> arguments = new ArrayList<>(List.of(Exprs.of(table)));
     arguments.addAll(join.keys());
-    arguments.add(leastIfNull(join.asKey(lower.large, terms, evaluation)));
+    arguments.add(leastIfNull(lower.large));
     List<Expr> largeKeys = new ArrayList<>(join.keys());
     largeKeys.add(new Expr.Call(RangeStarts.NAME, arguments, ColumnType.LONG));
     return join.with(largeKeys, keyed);

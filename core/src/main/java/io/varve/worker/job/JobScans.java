@@ -3,11 +3,12 @@ package io.varve.worker.job;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
-import io.varve.query.function.Functions;
 import io.varve.query.sql.relation.LocalStages;
-import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.TimelineTables;
+import io.varve.query.sql.run.PlanRunner;
 import io.varve.schema.Slots;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
@@ -21,24 +22,28 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Runs the subqueries and joined tables of a job's statement, on the rows committed at its lock.
+ * Scans tables for the parts of a job's plan. It reads the files that were committed at the job's lock.
  *
  * @param check may refuse a part
- * @param heldBytes the rows of the parts so far, which stay until the statement is bound
+ * @param heldBytes the rows of the parts so far, which stay until the plan has been lowered
  */
-record SubqueryRunner(
+record JobScans(
     WorkerContext context,
     Timeline tables,
     BooleanSupplier cancelled,
     Consumer<PlannedQuery> check,
     AtomicLong heldBytes)
     implements PlanRunner {
-  SubqueryRunner(
+  JobScans(
       WorkerContext context,
       Timeline tables,
       BooleanSupplier cancelled,
       Consumer<PlannedQuery> check) {
     this(context, tables, cancelled, check, new AtomicLong());
+  }
+
+  Schemas schemas() {
+    return new TimelineTables(tables, _ -> null);
   }
 
   @Override
@@ -62,7 +67,7 @@ record SubqueryRunner(
               heldBytes.addAndGet(part.heapBytes());
               return part;
             });
-    // A failure is the binder's to judge: it has another plan for groups that are too many.
+    // A failure is the executor's to judge: it has another plan for groups that are too many.
     rows.handle((_, _) -> true).join();
     return rows;
   }
@@ -78,7 +83,7 @@ record SubqueryRunner(
     }
     TableView table = tables.requireTable(name);
     CompiledSelect first =
-        CompiledSelect.compile(plan.stages().getFirst(), table.schema().types(), Functions.LIBRARY);
+        plan.first();
     Limits left = limits.withMaxBytes(limits.maxBytes() - heldBytes.get());
     Scan scan = first.open(plan.params(), left);
     return new Passes(context, context.jobs(), context.fetches(), -1, false)

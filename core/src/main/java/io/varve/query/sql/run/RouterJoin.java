@@ -1,16 +1,20 @@
-package io.varve.query.sql.relation;
+package io.varve.query.sql.run;
 
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.HashJoin;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.PartialAggregates;
+import io.varve.query.sql.expr.Positions;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,13 +24,30 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins on the router.
+ * Joins in memory, on the router or on the worker of a job.
  *
  * @param eager whether stores compute all that they can, and group by it if the stage above groups.
  *     That may raise errors in rows that the join then drops.
  */
-record RouterJoin(JoinSource join, boolean eager) {
-  Step resolve(Select whole, Evaluation evaluation) {
+record RouterJoin(BroadcastJoin join, boolean eager) {
+  Stage lowered(Select stage) {
+    if (Positions.of(stage).isEmpty()) {
+      return joined(stage);
+    }
+    // The join splits a stage as if each expression had one value in a row, so it comes first.
+    BitSet read = Stages.columnsRead(stage);
+    List<Expr> columns = join.row(column -> new Expr.ColumnRef(join.largeColumns() + column, join.small().type(join.keys().size() + column)));
+    List<Expr> outputs = new ArrayList<>(read.stream().mapToObj(columns::get).toList());
+    outputs.add(Exprs.of(0)); // A stage needs an output.
+    List<Expr> terms =
+        Exprs.termsOf(stage.filter()).stream().filter(term -> !Positions.areIn(term) && !Exprs.mayFail(term)).toList();
+    return new Stage(
+        joined(Stages.project(Exprs.andIfAny(terms), outputs)),
+        Stages.renumbered(stage, column -> read.get(0, column).cardinality()));
+  }
+
+  private Stage joined(Select whole) {
+    Executor executor = join.executor();
     Expr condition = join.condition();
     Map<Boolean, List<Expr>> terms =
         Stream.ofNullable(whole.filter())
@@ -46,7 +67,7 @@ record RouterJoin(JoinSource join, boolean eager) {
             groupsFirst ? Stages.group(stage.filter(), stage.groupBy(), List.of()) : stage,
             expr -> collect(expr, pieces));
     List<Aggregate> partials = groupsFirst && split != null ? split.partials() : List.of();
-    RowBatch rows = evaluation.rows(largeSide(early, pieces, groupsFirst ? partials : null));
+    RowBatch rows = executor.rows(largeSide(early, pieces, groupsFirst ? partials : null));
 
     int largeWidth = rows.width() - join.keys().size();
     UnaryOperator<Expr> restate = expr -> restated(expr, pieces, largeWidth);
@@ -57,49 +78,31 @@ record RouterJoin(JoinSource join, boolean eager) {
                 join.keys().size(),
                 join.keepsLarge(),
                 join.keepsSmall(),
-                evaluation.limits())
+                executor.limits())
             .run(
                 condition == null
                     ? null
-                    : pairs ->
-                        evaluation.rows(
-                            Step.over(
-                                    pairs,
-                                    Stages.project(
-                                        null, List.of(Exprs.passes(restate.apply(condition)))))
-                                .query()));
+                    : pairs -> executor.rows(pairs, Stages.project(null, List.of(Exprs.passes(restate.apply(condition))))));
     return groupsFirst && split != null
-        ? evaluation.merged(
+        ? executor.merged(
             joined,
             split.merging(
                 Exprs.mapIfAny(stage.filter(), restate),
                 Exprs.map(stage.groupBy(), restate),
                 partial -> orUnmatched(partial, split.after(pieces.size()).apply(partial))))
-        : Step.over(joined, Stages.mapInput(stage, restate));
+        : new Stage(Scan.of(joined), Stages.mapInput(stage, restate));
   }
 
   /** Its keys, the pieces, and then the aggregates if it is grouped. */
-  private BoundQuery largeSide(
-      @Nullable Expr filter, List<Expr> pieces, @Nullable List<Aggregate> partials) {
-    Select own =
-        join.large()
-            .over(
-                partials == null
-                    ? Stages.project(filter, pieces)
-                    : new Select(
-                        filter, pieces, partials, null, List.of(), List.of(), 0, Select.NO_LIMIT));
+  private Stage largeSide(@Nullable Expr filter, List<Expr> pieces, @Nullable List<Aggregate> partials) {
     List<Expr> columns = new ArrayList<>(join.keys());
-    columns.addAll(own.grouped() ? own.groupBy() : own.outputs());
-    return new Step(
-            join.large(),
-            partials == null
-                ? Stages.project(own.filter(), columns)
-                : Stages.group(own.filter(), columns, own.aggregates()))
-        .query();
+    columns.addAll(pieces);
+    return new Stage(
+        join.large(), partials == null ? Stages.project(filter, columns) : Stages.group(filter, columns, partials));
   }
 
   private boolean runsEarly(Expr expr) {
-    return join.readsOnlyLarge(expr) && (eager || !Exprs.mayFail(expr));
+    return Exprs.columnsOf(expr).length() <= join.largeColumns() && (eager || !Exprs.mayFail(expr));
   }
 
   /** A row that has no match in the larger side must add nothing to it, unless it counts rows. */
@@ -107,7 +110,7 @@ record RouterJoin(JoinSource join, boolean eager) {
     Expr argument = partial.argument();
     Expr filter = partial.filter();
     boolean plain =
-        filter == null && (argument == null || Labels.bare(argument) instanceof Expr.ColumnRef);
+        filter == null && (argument == null || Typed.bare(argument) instanceof Expr.ColumnRef);
     return (plain || !join.keepsSmall())
         && Stream.of(argument, filter).filter(Objects::nonNull).allMatch(this::runsEarly);
   }
@@ -128,7 +131,7 @@ record RouterJoin(JoinSource join, boolean eager) {
     return !Exprs.isConstant(expr)
         && runsEarly(expr)
         && (nullForNulls || !join.keepsSmall())
-        && !Labels.isLabelled(expr);
+        && !(expr instanceof Typed);
   }
 
   private Expr collect(Expr expr, List<Expr> pieces) {
@@ -140,7 +143,7 @@ record RouterJoin(JoinSource join, boolean eager) {
     return expr;
   }
 
-  /** An expression over this source's columns, as one over the joined rows. */
+  /** An expression over the join's columns, as one over the joined rows. */
   private Expr restated(Expr expr, List<Expr> pieces, int largeWidth) {
     if (isPiece(expr)) {
       return new Expr.ColumnRef(pieces.indexOf(expr), expr.type());

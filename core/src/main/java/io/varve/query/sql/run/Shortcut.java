@@ -1,4 +1,4 @@
-package io.varve.query.sql.relation;
+package io.varve.query.sql.run;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -9,10 +9,10 @@ import java.util.function.Supplier;
  * excluded later, or in a partial sum that overflows though the total fits. Only the plain plan's
  * errors count.
  */
-public final class Shortcut {
+final class Shortcut {
   private Shortcut() {}
 
-  public static <T> T orElse(Supplier<T> shortcut, Supplier<T> plain) {
+  static <T> T orElse(Supplier<T> shortcut, Supplier<T> plain) {
     try {
       return shortcut.get();
     } catch (VarveException early) {

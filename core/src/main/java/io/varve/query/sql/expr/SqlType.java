@@ -1,0 +1,34 @@
+package io.varve.query.sql.expr;
+
+import io.varve.query.plan.Expr;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import io.varve.schema.Nested;
+import java.util.List;
+
+/** A value's type in SQL. The engine holds each of these as one of its {@link ColumnType}s. */
+public sealed interface SqlType {
+  /** BIGINT, DOUBLE, VARCHAR, BOOLEAN or TIMESTAMP. */
+  record Plain(ColumnType type) implements SqlType {}
+
+  /** DECIMAL, held as {@link Decimals a long or a string}. */
+  record Exact(Decimal digits) implements SqlType {}
+
+  /** An exact fraction, held as a string, which users see as a DOUBLE. */
+  record Quotient() implements SqlType {}
+
+  /** DATE, held as a time at midnight. */
+  record Day() implements SqlType {}
+
+  /** JSON or an array, held as the value's only spelling. */
+  record Document(Nested kind) implements SqlType {}
+
+  /** {@code hashed} names the type of its values, since equal ones of two types hash apart. */
+  record Sketch(String hashed) implements SqlType {}
+
+  /** Text that is null or one of some quoted constants, and so takes the type beside it. */
+  record Quoted(List<Expr> quotes) implements SqlType {}
+
+  /** That of a bare NULL, which takes whatever type its place needs. */
+  record Untyped() implements SqlType {}
+}

@@ -1,0 +1,138 @@
+package io.varve.query.sql.operator;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.operator.Operator.Join;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Sets;
+import io.varve.query.sql.operator.Operator.Shared;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Operator.Union;
+import io.varve.query.sql.operator.Operator.Unnest;
+import io.varve.query.sql.operator.Operator.Windowed;
+import io.varve.query.sql.relation.Source;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Walks and rewrites operators. A new kind of operator must be added to each switch here. */
+public final class Operators {
+  private Operators() {}
+
+  public static List<Operator> inputsOf(Operator operator) {
+    return switch (operator) {
+      case Scan _ -> List.of();
+      case Stage it -> List.of(it.input());
+      case Join it -> List.of(it.left(), it.right());
+      case Union it -> it.branches();
+      case Unnest it -> List.of(it.input());
+      case Windowed it -> List.of(it.input());
+      case Sets it -> List.of(it.input());
+      case Shared it -> List.of(it.input());
+    };
+  }
+
+  public static Operator mapInputs(Operator operator, UnaryOperator<Operator> f) {
+    return switch (operator) {
+      case Scan _ -> operator;
+      case Stage it -> new Stage(f.apply(it.input()), it.select());
+      case Join it ->
+          new Join(f.apply(it.left()), f.apply(it.right()), it.keys(), it.condition(), it.keepsLeft(), it.keepsRight());
+      case Union it -> new Union(it.branches().stream().map(f).toList());
+      case Unnest it -> new Unnest(f.apply(it.input()), it.array(), it.element());
+      case Windowed it -> new Windowed(f.apply(it.input()), it.windows(), it.results());
+      case Sets it -> new Sets(f.apply(it.input()), it.groups(), it.sets());
+      case Shared it -> new Shared(f.apply(it.input()));
+    };
+  }
+
+  /** Its own expressions, without those of its inputs. */
+  public static Stream<Expr> exprsOf(Operator operator) {
+    return switch (operator) {
+      case Scan _, Union _, Windowed _, Shared _ -> Stream.empty();
+      case Stage it -> Stages.exprsOf(it.select());
+      case Join it ->
+          Stream.concat(
+              it.keys().stream().flatMap(key -> Stream.of(key.left(), key.right())),
+              Stream.ofNullable(it.condition()));
+      case Unnest it -> Stream.of(it.array());
+      case Sets it -> Stages.exprsOf(it.groups());
+    };
+  }
+
+  public static Operator mapExprs(Operator operator, UnaryOperator<Expr> f) {
+    return switch (operator) {
+      case Scan _, Union _, Windowed _, Shared _ -> operator;
+      case Stage it -> new Stage(it.input(), Exprs.map(it.select(), f));
+      case Join it ->
+          new Join(
+              it.left(),
+              it.right(),
+              it.keys().stream().map(key -> new Join.Key(f.apply(key.left()), f.apply(key.right()))).toList(),
+              Exprs.mapIfAny(it.condition(), f),
+              it.keepsLeft(),
+              it.keepsRight());
+      case Unnest it -> new Unnest(it.input(), f.apply(it.array()), it.element());
+      case Sets it -> new Sets(it.input(), Exprs.map(it.groups(), f), it.sets());
+    };
+  }
+
+  /** The queries in its own expressions, each once. */
+  public static List<Operator> subqueriesOf(Operator operator) {
+    List<Operator> found = new ArrayList<>();
+    exprsOf(operator).forEach(expr -> collect(expr, found));
+    return found;
+  }
+
+  private static void collect(Expr expr, List<Operator> found) {
+    if (expr instanceof Subquery subquery && !found.contains(subquery.rows())) {
+      found.add(subquery.rows());
+    }
+    expr.children().forEach(child -> collect(child, found));
+  }
+
+  static Operator mapSubqueries(Operator operator, UnaryOperator<Operator> f) {
+    Map<Operator, Operator> mapped = new IdentityHashMap<>();
+    return exprsOf(operator).noneMatch(Subquery::isIn)
+        ? operator
+        : mapExprs(operator, expr -> mapSubqueries(expr, rows -> mapped.computeIfAbsent(rows, f)));
+  }
+
+  private static Expr mapSubqueries(Expr expr, UnaryOperator<Operator> f) {
+    Expr inner = Exprs.mapChildren(expr, child -> mapSubqueries(child, f));
+    return inner instanceof Subquery it
+        ? new Subquery(it.kind(), f.apply(it.rows()), it.operands(), it.type())
+        : inner;
+  }
+
+  /** Rewrites both its inputs and its subqueries. */
+  static Operator mapParts(Operator operator, UnaryOperator<Operator> f) {
+    return mapSubqueries(mapInputs(operator, f), f);
+  }
+
+  /** The first operator below a chain of stages. */
+  public static Operator belowStages(Operator operator) {
+    return operator instanceof Stage stage ? belowStages(stage.input()) : operator;
+  }
+
+  /**
+   * The place in its table of a column that an operator hands on as it is stored, or -1. An outer
+   * join has not made it null.
+   */
+  public static int storedAt(Operator operator, int column) {
+    return switch (operator) {
+      case Operator _ when column < 0 -> -1;
+      case Scan it when it.source() instanceof Source.Table -> column;
+      case Stage it when it.fusible() ->
+          storedAt(it.input(), Exprs.columnOf(it.select().outputs().get(column)));
+      case Join it when column < it.split() -> it.keepsRight() ? -1 : storedAt(it.left(), column);
+      case Join it when !it.keepsLeft() -> storedAt(it.right(), column - it.split());
+      case Unnest it when column < it.input().columns().size() -> storedAt(it.input(), column);
+      default -> -1;
+    };
+  }
+}

@@ -1,0 +1,151 @@
+package io.varve.query.sql.operator;
+
+import io.varve.base.VarveException;
+import io.varve.query.exec.QueryMemory;
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator.Join;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Sets;
+import io.varve.query.sql.operator.Operator.Shared;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Operator.Union;
+import io.varve.query.sql.operator.Operator.Unnest;
+import io.varve.query.sql.operator.Operator.Windowed;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.relation.Schemas;
+import io.varve.query.sql.relation.Source;
+import io.varve.schema.Column;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a query does, for any values of its slots. It is made without reading a row.
+ *
+ * @param names those of the root's columns
+ * @param scans every table that it names, wherever it does so
+ * @param compound whether some parts must be run before the others can be. Any other plan is one
+ *     chain of stages and windows
+ * @param explain whether the user asked how the query runs, and not for its rows
+ */
+public record Plan(
+    Stage root, List<String> names, List<Scan> scans, boolean compound, Coercion.Use use, boolean explain) {
+  /** The bound on a statement's scans, joins and subqueries. */
+  public static final int MAX_PARTS = 128;
+
+  /**
+   * Applies the rules to what the binder made.
+   *
+   * @param restriction gives what a table's rows must meet before anything reads them, or null
+   */
+  public static Plan of(
+      Stage bound,
+      List<String> names,
+      Function<Scan, @Nullable Expr> restriction,
+      Coercion.Use use,
+      boolean explain,
+      QueryMemory memory) {
+    Census census = new Census(bound);
+    Map<Scan, Expr> filters = new HashMap<>();
+    for (Scan scan : census.scans) {
+      Optional.ofNullable(restriction.apply(scan)).ifPresent(filter -> filters.put(scan, filter));
+    }
+    Operator root = filters.isEmpty() ? bound : restricted(bound, filters);
+    if (census.compound) {
+      root = Sharing.whereRepeated(root);
+    }
+    if (census.compound || !(root instanceof Stage(Scan _, _))) {
+      root = new Narrowing(memory).of(root);
+    }
+    boolean compound = census.compound && new Census(root).compound;
+    return new Plan((Stage) root, names, List.copyOf(census.scans), compound, use, explain);
+  }
+
+  private static Operator restricted(Operator operator, Map<Scan, Expr> filters) {
+    return operator instanceof Scan scan && filters.containsKey(scan)
+        ? Stage.projecting(scan, filters.get(scan), scan.columns())
+        : Operators.mapParts(operator, part -> restricted(part, filters));
+  }
+
+  public static VarveException tooManyParts() {
+    return SqlErrors.pastLimit("number of subqueries, joins and unions", MAX_PARTS);
+  }
+
+  /** The names and types of the result. */
+  public List<Column> columns() {
+    return IntStream.range(0, names.size())
+        .mapToObj(i -> Typed.column(names.get(i), root.select().outputs().get(i)))
+        .toList();
+  }
+
+  /** The names of the timeline's tables among its {@link #scans}. */
+  public List<String> tables() {
+    return scans.stream()
+        .flatMap(scan -> scan.source() instanceof Source.Table(String name) ? Stream.of(name) : Stream.empty())
+        .toList();
+  }
+
+  /** Whether each table still has the columns that it was planned for. */
+  public boolean fits(Schemas schemas) {
+    for (Scan scan : scans) {
+      if (!scan.definition().equals(schemas.columns(scan.source()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Every operator, those of subqueries included. */
+  public List<Operator> operators() {
+    return new Census(root).operators;
+  }
+
+  /** One walk over a plan. */
+  private static final class Census {
+    final List<Operator> operators = new ArrayList<>();
+    final Set<Scan> scans = new LinkedHashSet<>();
+    boolean compound;
+    private final Set<Operator> subqueries = new HashSet<>();
+    private int leaves;
+
+    Census(Operator root) {
+      visit(root);
+    }
+
+    private void visit(Operator operator) {
+      operators.add(operator);
+      if (operator instanceof Scan scan) {
+        // The last scan is no part.
+        if (leaves++ > MAX_PARTS) {
+          throw tooManyParts();
+        }
+        if (!(scan.source() instanceof Source.Nothing)) {
+          scans.add(scan);
+        }
+      }
+      compound |=
+          switch (operator) {
+            case Scan _, Stage _, Unnest _, Windowed _ -> false;
+            case Join _, Union _, Sets _, Shared _ -> true;
+          };
+      Operators.inputsOf(operator).forEach(this::visit);
+      for (Operator subquery : Operators.subqueriesOf(operator)) {
+        compound = true;
+        if (subqueries.add(subquery)) {
+          visit(subquery);
+        }
+      }
+    }
+  }
+}

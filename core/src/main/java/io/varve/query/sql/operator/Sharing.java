@@ -1,0 +1,69 @@
+package io.varve.query.sql.operator;
+
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Select;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.operator.Operator.Join;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Sets;
+import io.varve.query.sql.operator.Operator.Shared;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Operator.Union;
+import io.varve.query.sql.operator.Operator.Unnest;
+import io.varve.query.sql.operator.Operator.Windowed;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Some operators may give other rows each time that they run: a limit, a window, a sketch or a sum
+ * of doubles. One that is read twice is {@link Shared}, so that both readers see the same rows.
+ */
+public final class Sharing {
+  private final Set<Operator> seen = new HashSet<>();
+  private final Set<Operator> subqueries = new HashSet<>();
+  private final Set<Operator> repeated = new HashSet<>();
+
+  private Sharing() {}
+
+  /** For those that a plan holds twice, as it does a WITH query. */
+  static Operator whereRepeated(Operator root) {
+    Sharing sharing = new Sharing();
+    sharing.visit(root);
+    return sharing.repeated.isEmpty() ? root : sharing.rewritten(root);
+  }
+
+  /** For an operator that is about to be run several times. */
+  public static Operator throughout(Operator operator) {
+    if (operator instanceof Shared) {
+      return operator;
+    }
+    return mayDiffer(operator) ? new Shared(operator) : Operators.mapInputs(operator, Sharing::throughout);
+  }
+
+  private void visit(Operator operator) {
+    if (mayDiffer(operator) && !seen.add(operator)) {
+      repeated.add(operator);
+      return;
+    }
+    Operators.inputsOf(operator).forEach(this::visit);
+    Operators.subqueriesOf(operator).stream().filter(subqueries::add).forEachOrdered(this::visit);
+  }
+
+  private Operator rewritten(Operator operator) {
+    Operator inner = Operators.mapParts(operator, this::rewritten);
+    return mayDiffer(operator) && repeated.contains(operator) ? new Shared(inner) : inner;
+  }
+
+  private static boolean mayDiffer(Operator operator) {
+    return switch (operator) {
+      case Scan _, Join _, Union _, Unnest _, Shared _ -> false;
+      case Stage stage -> !isRepeatable(stage.select());
+      case Sets sets -> !isRepeatable(sets.groups());
+      case Windowed _ -> true;
+    };
+  }
+
+  private static boolean isRepeatable(Select stage) {
+    return Stages.keepsAll(stage) && stage.aggregates().stream().allMatch(Aggregate::isRepeatable);
+  }
+}

@@ -1,0 +1,37 @@
+package io.varve.query.sql.operator;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.schema.ColumnType;
+import java.util.List;
+
+/** A value that another query's rows decide. That query reads nothing of the one around it. */
+public record Subquery(Kind kind, Operator rows, List<Expr> operands, ColumnType type)
+    implements Expr.Planned {
+  public enum Kind {
+    /** The only column of the only row, or null if there is none. */
+    SCALAR,
+    EXISTS,
+    /**
+     * The rows have distinct keys, each with a count of the nulls among its values. The first
+     * operand is in the form of those keys, and the last is null if the tested value is.
+     */
+    IN,
+    /** The value of the row whose key is the operand. */
+    LOOKUP
+  }
+
+  public static boolean isIn(Expr expr) {
+    return Exprs.contains(expr, Subquery.class::isInstance);
+  }
+
+  @Override
+  public Subquery withOperands(List<Expr> others) {
+    return new Subquery(kind, rows, others, type);
+  }
+
+  @Override
+  public boolean readsRows() {
+    return true;
+  }
+}
