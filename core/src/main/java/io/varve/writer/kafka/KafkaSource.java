@@ -3,7 +3,6 @@ package io.varve.writer.kafka;
 import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
-import io.varve.cluster.api.Timeouts;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
@@ -11,6 +10,7 @@ import io.varve.timeline.command.ReadSpan;
 import io.varve.writer.kafka.Fetcher.Pace;
 import io.varve.writer.kafka.ReadMemory.Stage;
 import io.varve.writer.source.RecordSource;
+import io.varve.writer.source.Sighting;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -41,9 +41,9 @@ public final class KafkaSource implements RecordSource {
 
   /**
    * After a read that found nothing, the broker answers with the first record, and seldom before.
-   * News of partitions waits behind it.
+   * Sightings wait behind it, so no setting makes it longer.
    */
-  private static final Duration QUIET_HOLD = Timeouts.STALE_AFTER;
+  private static final Duration QUIET_HOLD = Duration.ofSeconds(1);
 
   /** Kafka 3.6 and 3.7 give up a read from tiered storage that outlasts the fetch's hold. */
   private static final Duration REMOTE_HOLD = Duration.ofSeconds(2);
@@ -56,8 +56,8 @@ public final class KafkaSource implements RecordSource {
   /** How long a small reply waits for those of other brokers. Each chunk costs every store. */
   private static final Duration GATHERING = Duration.ofMillis(10);
 
-  /** New partitions are noticed within this and a hold. They must be marked within 5 s. */
-  private static final Duration REFRESH_PERIOD = QUIET_HOLD.minus(Timeouts.PAUSE);
+  /** New leaders, and brokers that have all gone silent, are looked for this often. */
+  private static final Duration REFRESH_PERIOD = Duration.ofMillis(1_500);
 
   private static final String ALLOWED_URLS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
 
@@ -75,6 +75,7 @@ public final class KafkaSource implements RecordSource {
   private @Nullable Fetcher fetcher;
   private @Nullable UnknownEnds unknown;
   private @Nullable String toldUnserved;
+  private volatile @Nullable Sighting sighting;
   private volatile boolean struggling;
   private boolean quiet;
   private long readAtNanos = System.nanoTime();
@@ -115,6 +116,11 @@ public final class KafkaSource implements RecordSource {
   @Override
   public CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, LogPosition> from) {
     return onThread(() -> read(topic, from));
+  }
+
+  @Override
+  public @Nullable Sighting sighting() {
+    return sighting;
   }
 
   /**
@@ -211,7 +217,8 @@ public final class KafkaSource implements RecordSource {
         System.nanoTime() + (quiet ? QUIET_HOLD : MAX_SILENCE.plus(chunkPeriod)).toNanos();
     while (new TopicWatch(brokers).matches(topic)) {
       if (fetcher == null || unknown == null) {
-        fetcher = new Fetcher(brokers, from, spans);
+        fetcher =
+            new Fetcher(brokers, new Lookout(brokers, topic, seen -> sighting = seen), from, spans);
         unknown = new UnknownEnds(brokers, others);
       }
       if (unknown.anyIsBack()) {
@@ -253,11 +260,12 @@ public final class KafkaSource implements RecordSource {
   private Pace pace(KafkaLink brokers, Fetcher open) {
     Duration rest = chunkPeriod.minusNanos(System.nanoTime() - readAtNanos);
     Duration hold = quiet ? QUIET_HOLD : rest.isPositive() ? rest : chunkPeriod;
-    if (!quiet && open.isKeptWaiting()) {
-      hold = REMOTE_HOLD;
-    }
+    int millis =
+        brokers.chosen(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) Math.max(1, hold.toMillis()));
     return new Pace(
-        brokers.chosen(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) Math.max(1, hold.toMillis())),
+        open.isKeptWaiting()
+            ? Math.max(millis, (int) REMOTE_HOLD.toMillis())
+            : Math.min(millis, (int) QUIET_HOLD.toMillis()),
         brokers.chosen(
             ConsumerConfig.FETCH_MIN_BYTES_CONFIG,
             quiet ? 1 : MIN_FETCH_BYTES * RecordSource.breadth(open.cursors().size())));

@@ -161,6 +161,11 @@ public interface RecordSource extends AutoCloseable {
    */
   CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, LogPosition> from);
 
+  /** The latest, which reading renews at least once a second. Any thread may call it. */
+  default @Nullable Sighting sighting() {
+    return null;
+  }
+
   /**
    * Says how many bytes of the last fetch the task still holds beyond its own share of memory, so
    * that other tasks may read in the rest. The next fetch means that it holds none.
