@@ -95,7 +95,7 @@ class RandomSqlTest {
             segments("in plain segments", Events.schema(Granularity.DAY, List.of(), List.of())),
             segments("in hours by k with projections", byKey),
             new Layout(
-                "in a summary of hours by k", List.of(new Summarized(byKey, write(byKey))::addTo)),
+                "in a summary of hours by k", List.of(new Summarized(byKey, write(byKey, ROWS))::addTo)),
             segments("through time indexes of hours by k", byKey, RandomSqlTest::addThroughIndex),
             segments(
                 "in days by u with projections",
@@ -248,13 +248,11 @@ class RandomSqlTest {
 
   private static Layout segments(String name, TableSchema schema, BiConsumer<Scan, Segment> add) {
     List<BiConsumer<Scan, CompiledSelect>> parts = new ArrayList<>();
-    write(schema).forEach(segment -> parts.add((scan, _) -> add.accept(scan, segment)));
+    write(schema, ROWS).forEach(segment -> parts.add((scan, _) -> add.accept(scan, segment)));
     return new Layout(name, parts);
   }
 
-  private static List<Segment> write(TableSchema schema) {
-    List<Segment> segments = new ArrayList<>();
-    ROWS.stream()
+  static List<Segment> write(TableSchema schema, List<List<Object>> all) { List<Segment> segments = new ArrayList<>(); all.stream()
         .collect(
             groupingBy(
                 row -> schema.segmentGranularity().floor((Long) row.getFirst()),

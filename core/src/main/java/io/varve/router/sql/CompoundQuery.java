@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Lexed;
@@ -70,7 +71,7 @@ final class CompoundQuery implements PlanRunner {
             parts.stream().anyMatch(part -> part.answer().lagging()),
             parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum(),
             parts.stream().mapToLong(part -> part.answer().stats().fetched()).sum());
-    return last.explain() ? Explanation.of(last, result, parts, query, startNanos) : result;
+    return last.explain() ? Explanation.of(planner.operators(query, schemasFor(query)), last, result, parts, query, startNanos) : result;
   }
 
   private Schemas schemasFor(Lexed query) {
@@ -108,7 +109,7 @@ final class CompoundQuery implements PlanRunner {
           parts.add(new Explanation.Part(plan, table.schema(), first, sent, System.nanoTime()));
           return LocalStages.run(Regrouping.of(plan), 1, first.rows(), limits);
         };
-    return plan.stages().size() == 1 ? answer.thenApply(rest) : answer.thenApplyAsync(rest, cores);
+    return plan.stages().size() == 1 ? answer.thenApply(rest) : answer.exceptionallyCompose(failure -> CompletableFuture.failedFuture(plan.failureOfFirst(VarveException.of(failure)))).thenApplyAsync(rest, cores);
   }
 
   @Override

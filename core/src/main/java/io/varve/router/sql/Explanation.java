@@ -1,11 +1,10 @@
 package io.varve.router.sql;
 
 import io.varve.base.Mappers;
-import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.ScanStats;
 import io.varve.query.exec.read.ProjectionVerdict;
-import io.varve.query.function.Functions;
 import io.varve.query.plan.Select;
+import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
@@ -55,8 +54,7 @@ final class Explanation {
    * {@code parts} may include the scan of the {@code last} plan itself. A tenant is not told what
    * stores read, as that depends on other tenants' rows.
    */
-  static SqlResult of(
-      PlannedQuery last, SqlResult result, List<Part> parts, Lexed query, long startNanos) {
+  static SqlResult of(Plan plan, PlannedQuery last, SqlResult result, List<Part> parts, Lexed query, long startNanos) {
     boolean withReads = query.tenant() == null;
     Millis millis = millis(parts, startNanos, System.nanoTime());
     Map<String, Object> facts =
@@ -64,7 +62,8 @@ final class Explanation {
             last,
             parts.stream().filter(part -> part.plan.equals(last)).findAny().orElse(null),
             withReads);
-    facts.put("commit", result.commit());
+    facts.put("operators", OperatorText.linesOf(plan, query));
+ facts.put("commit", result.commit());
     facts.put("resultRows", result.rows().rows());
     facts.put("millis", millis);
     List<Map<String, Object>> others = new ArrayList<>();
@@ -117,8 +116,7 @@ final class Explanation {
   private static Map<String, String> passedOver(Part scan) {
     Select stage = scan.plan.stages().getFirst();
     long start =
-        CompiledSelect.compile(stage, scan.table.types(), Functions.LIBRARY)
-            .timeRange(scan.plan.params())
+        scan.plan.timeRange()
             .start();
     long time =
         start > 0 && start < System.currentTimeMillis() ? start : System.currentTimeMillis();

@@ -33,7 +33,7 @@ record PlanText(IntFunction<String> columns, Params params) {
     return stages;
   }
 
-  private String of(Select stage) {
+  String of(Select stage) {
     PlanText after = stage.grouped() ? overGroups(stage) : this;
     List<String> clauses = new ArrayList<>(List.of("SELECT " + after.of(stage.outputs(), ", ")));
     if (stage.filter() != null) {
@@ -64,7 +64,7 @@ record PlanText(IntFunction<String> columns, Params params) {
         i -> i < keys ? of(stage.groupBy().get(i)) : of(stage.aggregates().get(i - keys)), params);
   }
 
-  private String of(SortKey key) {
+  String of(SortKey key) {
     String nulls =
         key.nullsFirst() != key.descending()
             ? ""
@@ -97,7 +97,7 @@ record PlanText(IntFunction<String> columns, Params params) {
     return Texts.abbreviate(text.toString(), MAX_LENGTH);
   }
 
-  private String of(Expr expr) {
+  String of(Expr expr) {
     return Texts.abbreviate(spelled(expr), MAX_LENGTH);
   }
 
@@ -127,7 +127,7 @@ record PlanText(IntFunction<String> columns, Params params) {
                   e.zone());
       case Expr.Call e when e.name().equals(Lookups.NAME) ->
           "LOOKUP(" + of(e.arguments().subList(1, e.arguments().size()), ", ") + ")";
-      case Expr.Planned e -> of(e.operands(), ", ");
+      case Expr.Planned e -> throw new IllegalArgumentException(e + " was not lowered");
  case Expr.Call e -> e.name() + "(" + of(e.arguments(), ", ") + ")";
     };
   }

@@ -8,6 +8,7 @@ import io.varve.query.exec.Limits;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.LocalStages;
@@ -203,8 +204,12 @@ final class SqlService {
     SqlResult result =
         new SqlResult(plan.columns(), plan.stages(), rows, timeline.commit(), runner.stale());
     return plan.explain()
-        ? Explanation.of(plan, result, List.of(), execution.query, execution.startNanos)
+        ? Explanation.of(operatorsOf(execution, timeline), plan, result, List.of(), execution.query, execution.startNanos)
         : result;
+  }
+
+  private Plan operatorsOf(Execution execution, Timeline timeline) {
+    return planner.operators(execution.query, schemasOf(timeline, execution.query.tenant()));
   }
 
   private CompletableFuture<SqlResult> runCompound(Execution execution) {
@@ -329,7 +334,7 @@ final class SqlService {
 
     private CompletableFuture<Answer> failed(Throwable failure) {
       return CompletableFuture.failedFuture(
-          plan.stages().size() == 1 ? failure : Limits.ofStep(VarveException.of(failure)));
+          plan.failureOfFirst(VarveException.of(failure)));
     }
 
     private TableScan scanAt(Timeline timeline) {
@@ -359,8 +364,7 @@ final class SqlService {
         return result;
       }
       TableSchema table = read.requireTable(plan.source().toString()).schema();
-      return Explanation.of(
-          plan,
+      return Explanation.of(operatorsOf(execution, read), plan,
           result,
           List.of(new Explanation.Part(plan, table, answer, sentNanos, answeredNanos)),
           execution.query,

@@ -224,13 +224,34 @@ class ShortcutsTest {
   }
 
   @Test
-  void aSecondMatchFailsSuchAJoin() {
+  void soIsOneWithSeveralMatches() {
     addLargeJoin();
     limitRows();
 
-    assertThatThrownBy(
-            () -> tables.select("SELECT COUNT(*) FROM many JOIN few ON MOD(n + k, 60) = 0"))
-        .hasMessageContaining("several matches");
+    assertThat(tables.select("SELECT COUNT(*) FROM many JOIN few ON MOD(n + k, 60) = 0")).isEqualTo("2000");
+  }
+
+  @Test
+  void aKeyWithTooManyRowsFailsSuchAJoin() {
+    tables
+        .with("many", "n long", rows(1_100, n -> "" + n))
+        .with("few", "k long", rows(1_001, k -> "" + k));
+    tables.limits = new Limits(Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, 2_000, () -> false, true);
+
+    assertThatThrownBy(() -> tables.select("SELECT COUNT(*) FROM many JOIN few ON n > k"))
+        .hasMessageContaining("A join gives more than 2000 rows");
+  }
+
+  /** The text alone is more than one lookup may hold. */
+  @ParameterizedTest
+  @CsvSource({"JOIN, 200 10000490", "LEFT JOIN, 1000 10000490"})
+  void aWideSideIsSentInSlices(String join, String expected) {
+    addLargeJoin();
+    tables.with("wide", "k long, note string", rows(200, k -> k + " " + k + "x".repeat(50_000)));
+    limitRows();
+
+    assertThat(tables.select("SELECT COUNT(*), SUM(LENGTH(note) + n - k) FROM many " + join + " wide ON n = k"))
+        .isEqualTo(expected);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Rational;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.LocalStages;
@@ -129,6 +130,10 @@ final class SmallTables implements Schemas, PlanRunner {
     return Stream.of(select(sql).split("; ", -1)).sorted().toList();
   }
 
+  Plan operators(String sql) {
+    return planner.operators(Lexed.of(SampleSql.query(sql), tenant), this);
+  }
+
   void forgetScans() {
     scans = 0;
     scanned.clear();
@@ -206,7 +211,13 @@ final class SmallTables implements Schemas, PlanRunner {
       return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits));
     }
     scanned.add(plan.stages().getFirst());
-    Supplier<RowBatch> scan = () -> LocalStages.run(Regrouping.of(plan), 0, scanned(name), limits);
+    Supplier<RowBatch> scan = () -> {
+          try {
+            return LocalStages.run(Regrouping.of(plan), 0, scanned(name), limits);
+          } catch (VarveException failure) {
+            throw plan.failureOfFirst(failure);
+          }
+        };
     return CompletableFuture.completedFuture(
         lookup
             ? lookups.computeIfAbsent(List.of(name, plan.stages(), plan.windows(), plan.params()), _ -> scan.get())

@@ -119,6 +119,15 @@ public final class Stages {
     return stage.offset() == 0 && stage.limit() == Select.NO_LIMIT;
   }
 
+  /** The input's column that an output is, as it is or as a group's key, or -1. */
+  public static int inputAt(Select stage, int output) {
+    int column = Exprs.columnOf(stage.outputs().get(output));
+    if (!stage.grouped() || column < 0) {
+      return column;
+    }
+    return column < stage.groupBy().size() ? Exprs.columnOf(stage.groupBy().get(column)) : -1;
+  }
+
   public static Select renumbered(Select stage, IntUnaryOperator place) {
     return mapInput(stage, expr -> Exprs.renumbered(expr, place));
   }

@@ -4,6 +4,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.operator.Operator.Join;
 import io.varve.query.sql.operator.Operator.Scan;
@@ -43,13 +44,10 @@ final class Facts {
     Select select = stage.select();
     Map<Integer, Integer> places = new HashMap<>();
     for (int place = 0; place < select.outputs().size(); place++) {
-      Expr output = select.outputs().get(place);
-      int column = Exprs.columnOf(output);
-      if (select.grouped()) {
-        boolean isKey = column >= 0 && column < select.groupBy().size() && output.type() != ColumnType.DOUBLE;
-        column = isKey ? Exprs.columnOf(select.groupBy().get(column)) : -1;
+      // A group's key may be the other one of a double's two zeros.
+      if (!select.grouped() || select.outputs().get(place).type() != ColumnType.DOUBLE) {
+        places.putIfAbsent(Stages.inputAt(select, place), place);
       }
-      places.putIfAbsent(column, place);
     }
     return Stream.concat(of(stage.input()).stream(), Exprs.termsOf(select.filter()).stream())
         .filter(term -> Exprs.readsRow(term) && Exprs.columnsOf(term).stream().allMatch(places::containsKey))

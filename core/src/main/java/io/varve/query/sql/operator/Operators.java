@@ -128,7 +128,7 @@ public final class Operators {
       case Operator _ when column < 0 -> -1;
       case Scan it when it.source() instanceof Source.Table -> column;
       case Stage it when it.fusible() ->
-          storedAt(it.input(), Exprs.columnOf(it.select().outputs().get(column)));
+          storedAt(it.input(), Stages.inputAt(it.select(), column));
       case Join it when column < it.split() -> it.keepsRight() ? -1 : storedAt(it.left(), column);
       case Join it when !it.keepsLeft() -> storedAt(it.right(), column - it.split());
       case Unnest it when column < it.input().columns().size() -> storedAt(it.input(), column);

@@ -1,7 +1,9 @@
 package io.varve.query.sql.relation;
 
 import io.varve.base.Interval;
+import io.varve.base.VarveException;
 import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
@@ -27,6 +29,11 @@ public record PlannedQuery(
   /** The first stage, compiled for the source. */
   public CompiledSelect first() {
     return CompiledSelect.compile(stages.getFirst(), input.stream().map(Column::type).toList(), Functions.LIBRARY);
+  }
+
+  /** A failure of the first stage, whose rows are not the result if other stages follow. */
+  public VarveException failureOfFirst(VarveException failure) {
+    return stages.size() == 1 ? failure : Limits.ofStep(failure);
   }
 
   /** The times of the source's rows that it may read. */
