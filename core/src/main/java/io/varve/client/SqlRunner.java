@@ -130,7 +130,7 @@ public final class SqlRunner {
       output.note("PARTIAL: some rows that are not yet acknowledged may be missing.");
     }
     if (reply.lagging()) {
-      output.note("LAGGING: a stream is behind, so events of over 5 s ago may be missing.");
+      output.note("LAGGING: a stream is behind, so some of its events may be missing.");
     }
     marked |= reply.stale() || reply.partial() || reply.lagging();
   }

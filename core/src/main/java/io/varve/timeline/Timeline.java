@@ -151,7 +151,12 @@ public record Timeline(
   public Timeline outline() {
     List<TableView> bare =
         tables.stream()
-            .map(table -> table.withBuckets(List.of()).withCuts(List.of()).with(Inbox.NONE))
+            .map(table ->
+                table
+                    .withBuckets(List.of())
+                    .withCuts(List.of())
+                    .withCommitted(List.of())
+                    .with(Inbox.NONE))
             .toList();
     return new Timeline(commit, nextOrigin, bare, nodes, List.of(), List.of(), placement);
   }
@@ -161,7 +166,7 @@ public record Timeline(
     return delta.applyTo(this);
   }
 
-  Index<String, TableView> tableIndex() {
+  public Index<String, TableView> tableIndex() {
     return Index.of(TableView.ORDER, tables);
   }
 

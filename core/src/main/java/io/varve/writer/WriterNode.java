@@ -27,6 +27,7 @@ import io.varve.writer.stream.TaskRunner;
 import io.varve.writer.stream.TopicProbes;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -72,7 +73,8 @@ public final class WriterNode implements RoleNode {
             meta,
             meta.session()::nextObjectKey,
             node.metrics(),
-            watch.suspects());
+            watch.suspects(),
+            node.identity().protocols()::finalized);
     appender =
         new Appender(
             appendLoop,
@@ -108,7 +110,7 @@ public final class WriterNode implements RoleNode {
     node.rpcServer().serve(LiveApi.READ_PACK, appender::read);
     node.rpcServer().serve(WriterApi.REPLAY, rejects::replay);
     node.rpcServer().serve(WriterApi.PROGRESS, tasks::progress);
-    node.rpcServer().serve(WriterApi.LAGS, _ -> CompletableFuture.completedFuture(tasks.lags()));
+
     node.rpcServer().serve(WriterApi.APPEND, appender::append);
     node.rpcServer().serve(ScatteredPushForwarder.GATHER, appender::gather);
     node.rpcServer().serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
@@ -131,6 +133,9 @@ public final class WriterNode implements RoleNode {
     node.rpcServer().serve(WriterApi.PROBE, topics::probe);
     node.rpcServer()
         .serve(WriterApi.SIGHTINGS, _ -> CompletableFuture.completedFuture(tasks.sightings()));
+    node.rpcServer()
+        .serve(
+            WriterApi.LAGS, _ -> CompletableFuture.completedFuture(new WriterApi.Lags(List.of())));
     node.rpcServer().serve(WriterApi.ENDS, topics::ends);
     meta.stepAsideIfCutOff(() -> tasks.strugglingStream().map(topics::topicOf));
     meta.session().subscribe(tasks::onSession);

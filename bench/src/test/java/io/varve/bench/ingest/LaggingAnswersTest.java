@@ -1,16 +1,17 @@
 package io.varve.bench.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient.Reply;
-import io.varve.known.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
@@ -52,7 +53,13 @@ class LaggingAnswersTest extends OnStreams {
 
     assertThat(catalogOverJdbc("")).isEqualTo("lagging");
     assertThat(catalogOverJdbc(";refuseStale=true")).isEqualTo("lagging");
-    assertThat(catalogOverJdbc(";live=false")).isNull();
+    assertThat(catalogOverJdbc(";live=false;refuseMarked=true")).isNull();
+    assertThatThrownBy(() -> catalogOverJdbc(";refuseMarked=true"))
+        .hasMessageContaining("would be lagging");
+    assertThatThrownBy(() -> catalogOverJdbc(";maxAgeMillis=9000;timeout=400"))
+        .hasMessageContaining("Its age is unknown");
+    assertThat(varve.sql(count, Map.of()).age()).isEqualTo("unknown");
+    assertThat(varve.sql(count, Map.of("refuseMarked", true)).status()).isEqualTo(503);
     assertThat(varve.rows("SELECT query FROM sys.queries WHERE is_lagging = 1").toString())
         .contains(count);
     assertThat(varve.send("GET", "/metrics", "").body())
@@ -85,8 +92,8 @@ class LaggingAnswersTest extends OnStreams {
     assertThat(rows).succeedsWithin(PATIENCE).isEqualTo(20L);
   }
 
+  /** N1720. */
   @Test
-  @KnownBug(id = "N1720", failsWith = "the mark behind a transaction", needs = KnownBug.Needs.LUCK)
   void recordsBehindAnOpenTransactionAreMarkedUntilItEnds() {
     kafka.createTopic(name, 1);
     startStream();
@@ -104,6 +111,27 @@ class LaggingAnswersTest extends OnStreams {
 
     awaitExactRows();
     Processes.await("no mark", PATIENCE, () -> !isLagging());
+  }
+
+  @Test
+  void anAgeOfZeroHasAllThatKafkaHadAcknowledgedInEveryKindOfQuery() {
+    kafka.createTopic(name, 2);
+    startStream();
+    Map<String, Object> now = Map.of("maxAgeMillis", 0);
+    String nested = "SELECT (" + count + ") AS n FROM (" + count + ") WHERE n >= (" + count + ")";
+    long sent = 0;
+    for (String sql : List.of(count, nested)) {
+      for (Map<String, Object> context :
+          List.of(now, Map.<String, Object>of("maxAgeMillis", 0, "live", false))) {
+        produce((int) sent / 10 % 2, 10);
+        sent += 10;
+        Reply answer = varve.sql(sql, context).orThrow();
+        assertThat(answer.json().at("/0/n").asLong()).isEqualTo(sent);
+        assertThat(answer.age()).isEqualTo("0");
+      }
+    }
+    assertThat(varve.sql("SELECT * FROM sys.servers", now).orThrow().age()).isEqualTo("0");
+    assertThat(varve.sql("SELECT 1", Map.of()).orThrow().age()).containsOnlyDigits();
   }
 
   /** N1721. The task has only just looked the topic up. */

@@ -27,6 +27,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Creates, shows, resets and deletes streams. */
 final class StreamEndpoints {
@@ -100,7 +101,7 @@ final class StreamEndpoints {
         timeline -> {
           StreamView current = timeline.requireTable(table).stream(name);
           if (current != null) {
-            given.requireStated(current);
+            LeftOutOfStream.refuse(current, spec, request.json(JsonNode.class));
           }
           return current;
         };

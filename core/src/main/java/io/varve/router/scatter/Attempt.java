@@ -11,6 +11,7 @@ import io.varve.cluster.api.ScanRequest.Want;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.exec.ScanStats;
+import io.varve.router.freshness.Ages;
 import io.varve.segment.column.RowBatch;
 import java.util.Collection;
 import java.util.List;
@@ -226,7 +227,7 @@ final class Attempt implements Round.Requests {
                 plan.commit(),
                 plan.chosen().stale(),
                 partial,
-                plan.lagging(),
+                partial ? Ages.ofPartial(plan.table()) : plan.age(),
                 nodes,
                 stats,
                 newest)));

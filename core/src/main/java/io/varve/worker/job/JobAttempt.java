@@ -10,6 +10,7 @@ import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -63,6 +64,7 @@ final class JobAttempt {
   private final CompletableFuture<Timeline> claimed = new CompletableFuture<>();
 
   private @Nullable ExportFolder exportFolder;
+  private TakenFiles.@Nullable Claim takenFiles;
 
   JobAttempt(
       WorkerContext context,
@@ -118,7 +120,8 @@ final class JobAttempt {
     return countRows()
         .thenCompose(_ ->
             context.settle(
-                new Command.CommitReplace(lock, staging.parts(), carries.found(), round)));
+                new Command.CommitReplace(
+                    lock, staging.parts(), carries.found(), round, takenFiles)));
   }
 
   private CompletableFuture<?> produce(List<Node> helpers) {
@@ -132,7 +135,10 @@ final class JobAttempt {
                   claimed,
                   (files, timeline) ->
                       new BackfillAttempt(context, jobIn(timeline), work, staging, files))
-              .thenComposeAsync(attempt -> attempt.run(peers, helpers), context.loop());
+              .thenComposeAsync(
+                  attempt ->
+                      attempt.run(peers, helpers).thenRun(() -> takenFiles = attempt.claim()),
+                  context.loop());
       case EXPORT -> export(helpers);
     };
   }

@@ -9,6 +9,7 @@ import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;
@@ -106,6 +107,11 @@ public final class MemoryMetadata implements Metadata, TimelineFeed {
   @Override
   public CompletableFuture<StreamProgress> progress(String table, String stream) {
     return answer(image -> image.progress(table, stream));
+  }
+
+  @Override
+  public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
+    return answer(image -> image.takenFiles(search));
   }
 
   @Override

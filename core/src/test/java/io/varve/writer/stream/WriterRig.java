@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.Suspects;
+import io.varve.base.Version;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LiveApi.LivePoll;
@@ -140,7 +141,8 @@ public final class WriterRig {
         meta,
         () -> ObjectKeys.of(own, ++uploads),
         new SimpleMeterRegistry(),
-        suspects);
+        suspects,
+        () -> Version.PROTOCOL);
   }
 
   private void followTimeline() {
