@@ -10,10 +10,10 @@ import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.Column;
 import io.varve.timeline.TableView;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,20 +31,14 @@ import org.jspecify.annotations.Nullable;
 public final class RetentionGuard {
   private final Map<String, Long> retainedFrom = new ConcurrentHashMap<>();
 
-  /** Asks metadata about the tables that a job names beside its own. Until then, all passes. */
-  public CompletableFuture<?> learn(Metadata metadata, String target, List<String> sources) {
-    return Futures.allOf(
-        sources.stream()
-            .filter(name -> !name.equals(target))
+  /** Asks metadata about the tables in a job's plan, other than its own. Until then, all passes. */
+  public CompletableFuture<?> learn(Metadata metadata, ReplacePlan plan) { return Futures.allOf(plan.rows().plan().tables().stream().filter(name -> !name.equals(plan.target()))
             .map(name ->
                 metadata.retainedFrom(name).thenAccept(from -> retainedFrom.put(name, from)))
             .toList());
   }
 
-  /** Lets everything pass, since the user has accepted the loss. */
-  public void waive() {
-    retainedFrom.clear();
-  }
+  
 
   /** Fails with {@code CONFLICT} if a part of a statement may lack rows that were dropped. */
   public void check(PlannedQuery part) {

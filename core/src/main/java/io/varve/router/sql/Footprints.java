@@ -3,6 +3,7 @@ package io.varve.router.sql;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.operator.Operator;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.run.ReplacePlan;
@@ -20,12 +21,10 @@ final class Footprints {
 
   /** Null if what it does to a row may depend on other rows. */
   static @Nullable Footprint of(ReplacePlan plan) {
-    PlannedQuery query = plan.query();
-    if (plan.compound()
-        || query.stages().size() != 1
-        || (plan.edit() == null && !mapsOwnRows(plan))) {
-      return null;
-    }
+    if (!mapsOwnRows(plan)) {
+ return null;
+ }
+ PlannedQuery query = plan.query();
     List<String> names = query.columns().stream().map(Column::name).toList();
     List<Integer> indexes = query.input().stream().map(each -> names.indexOf(each.name())).toList();
     Select rewrite = query.stages().getFirst();
@@ -45,12 +44,12 @@ final class Footprints {
     return new Footprint(List.copyOf(reads), sets);
   }
 
-  /** Such a REPLACE does what a DELETE and an UPDATE would. */
+  /** Only a plan of this one form is known to change each row by itself. */
   private static boolean mapsOwnRows(ReplacePlan plan) {
-    Select stage = plan.query().stages().getFirst();
-    return plan.query().source().equals(new Source.Table(plan.target()))
-        && !plan.readsTargetElsewhere()
-        && Stages.mapsEachRow(stage);
+    return plan.rows().plan().root() instanceof Operator.Stage(Operator.Scan scan, Select stage)
+        && scan.source().equals(new Source.Table(plan.target()))
+        && Stages.mapsEachRow(stage)
+        && !plan.readsTargetElsewhere();
   }
 
   private static void collect(Expr expr, List<Integer> indexes, Set<Integer> columns) {

@@ -99,7 +99,7 @@ record TaskEndpoint(
         .thenApply(job -> submitted(job, queryId));
   }
 
-  /** The scans of a compound statement are known only as it runs, so those are the worker's. */
+  /** A part's rows may narrow another part's scan, so only the worker can judge a compound plan. */
   private CompletableFuture<Planned> guarded(Planned planned) {
     ReplacePlan plan = planned.plan();
     TableView target = planned.timeline().requireTable(plan.target());
@@ -107,7 +107,7 @@ record TaskEndpoint(
     return plan.compound()
         ? CompletableFuture.completedFuture(planned)
         : guard
-            .learn(metadata, plan.target(), planned.sources())
+            .learn(metadata, plan)
             .thenRunAsync(() -> guard.checkLast(plan.query(), target, plan.interval()), pool)
             .thenApply(_ -> planned);
   }

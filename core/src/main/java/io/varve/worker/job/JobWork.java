@@ -17,7 +17,6 @@ import io.varve.input.TimeWindow;
 import io.varve.objects.Lake;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
-import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.TableSchema;
@@ -318,25 +317,21 @@ final class JobWork {
 
   /** A compound plan waits for its parts, which need the pool's threads, so it leaves the pool. */
   private <T> CompletableFuture<T> planned(BiFunction<ReplacePlan, JobScans, T> use) {
-    return pinned
-        .thenCombine(
-            retention.learn(context.metadata(), spec.table(), sources()), (tables, _) -> tables)
-        .thenComposeAsync(
-            tables -> {
-              JobRequest stored = JobRequest.fromJson(requestText());
-              SqlQuery request = stored.query();
-              if (stored.acceptsLoss()) {
-                retention.waive();
-              }
-              ReplacePlan plan = SqlPlanner.planReplace(request, tables, QueryMemory.UNCOUNTED);
-              var runner = new JobScans(context, tables, () -> cancelled, retention::check);
-              return requireNoValueLost(plan, runner)
-                  .thenCompose(_ ->
-                      plan.compound()
-                          ? CompletableFuture.supplyAsync(() -> withParts(plan, runner, use), Thread::startVirtualThread)
-                          : CompletableFuture.completedFuture(use.apply(plan, runner)));
-            },
-            context.jobs().executor());
+    return pinned.thenComposeAsync(
+        tables -> {
+          JobRequest request = JobRequest.fromJson(requestText());
+          ReplacePlan plan = SqlPlanner.planReplace(request.query(), tables, QueryMemory.UNCOUNTED);
+          var runner = new JobScans(context, tables, () -> cancelled, retention::check);
+          CompletableFuture<?> guarded =
+              request.acceptsLoss() ? CompletableFuture.allOf() : retention.learn(context.metadata(), plan);
+          return guarded
+              .thenComposeAsync(_ -> requireNoValueLost(plan, runner), context.jobs().executor())
+              .thenCompose(_ ->
+                  plan.compound()
+                      ? CompletableFuture.supplyAsync(() -> withParts(plan, runner, use), Thread::startVirtualThread)
+                      : CompletableFuture.completedFuture(use.apply(plan, runner)));
+        },
+        context.jobs().executor());
   }
 
   private List<String> sources() {
