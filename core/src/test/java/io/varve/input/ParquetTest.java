@@ -19,6 +19,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -116,6 +117,18 @@ class ParquetTest {
                         || rows.get(1, row) != row
                         || !("n" + row).equals(rows.value(3, row))))
         .containsExactly(7);
+  }
+
+  @Test
+  void veryLongRowsEndASliceEarly() throws SQLException {
+    Path file = write("SELECT i AS ts, repeat('x', 100000) AS name FROM range(1200) r(i)");
+    List<Integer> rows = new ArrayList<>();
+
+    RowFile.slice(
+        file, Inputs.SCHEMA, TimeWindow.ANY, (slice, _) -> rows.add(slice.get().batch().rows()));
+
+    assertThat(rows).allMatch(count -> count < 600);
+    assertThat(rows.stream().mapToInt(count -> count).sum()).isEqualTo(1200);
   }
 
   @Test
