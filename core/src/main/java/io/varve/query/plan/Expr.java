@@ -61,6 +61,11 @@ public sealed interface Expr {
     default boolean readsRows() {
       return false;
     }
+
+    /** The terms that it holds besides its operands. */
+    default int innerTerms() {
+      return 0;
+    }
   }
 
   record ColumnRef(int index, ColumnType type) implements Expr {}

@@ -7,6 +7,7 @@ import io.varve.base.VarveException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,28 @@ class NamedQueriesTest {
     assertThat(tables.select("WITH q AS (SELECT g, SUM(x) AS v FROM t GROUP BY 1) " + use))
         .isEqualTo(expected);
     assertThat(tables.scans).isEqualTo(1);
+  }
+
+  @Test
+  @Timeout(60)
+  void subqueriesThatDoubleEachOtherAreBounded() {
+    String sql = "SELECT MAX(k) FROM t";
+    for (int level = 0; level < 35; level++) {
+      sql = "SELECT MAX(y + y) FROM (SELECT (%s) AS y FROM t)".formatted(sql);
+    }
+    String doubling = sql;
+
+    assertThatThrownBy(() -> tables.select(doubling)).hasMessageContaining("past the limit");
+  }
+
+  @Test
+  void aNameNestsAsDeepAtItsSecondUseAsAtItsFirst() {
+    String nest = "SELECT RANK() OVER (ORDER BY k) AS k FROM (".repeat(50) + "SELECT k FROM %s" + ")".repeat(50);
+    String sql =
+        "WITH a AS (%s), b AS (%s), c AS (%s) SELECT k FROM a UNION ALL SELECT k FROM b UNION ALL SELECT k FROM c"
+            .formatted(nest.formatted("t"), nest.formatted("a"), nest.formatted("b"));
+
+    assertThatThrownBy(() -> tables.select(sql)).hasMessageContaining("past the limit");
   }
 
   @Test

@@ -105,7 +105,7 @@ public final class Operators {
   private static Expr mapSubqueries(Expr expr, UnaryOperator<Operator> f) {
     Expr inner = Exprs.mapChildren(expr, child -> mapSubqueries(child, f));
     return inner instanceof Subquery it
-        ? new Subquery(it.kind(), f.apply(it.rows()), it.operands(), it.type())
+        ? new Subquery(it.kind(), f.apply(it.rows()), it.operands(), it.type(), it.innerTerms())
         : inner;
   }
 

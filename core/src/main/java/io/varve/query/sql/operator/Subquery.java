@@ -2,12 +2,12 @@ package io.varve.query.sql.operator;
 
 import io.varve.query.plan.Expr;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.parse.ExprSize;
 import io.varve.schema.ColumnType;
 import java.util.List;
 
 /** A value that another query's rows decide. That query reads nothing of the one around it. */
-public record Subquery(Kind kind, Operator rows, List<Expr> operands, ColumnType type)
-    implements Expr.Planned {
+public record Subquery(Kind kind, Operator rows, List<Expr> operands, ColumnType type, int innerTerms) implements Expr.Planned {
   public enum Kind {
     /** The only column of the only row, or null if there is none. */
     SCALAR,
@@ -21,13 +21,24 @@ public record Subquery(Kind kind, Operator rows, List<Expr> operands, ColumnType
     LOOKUP
   }
 
+  /** Each copy of it counts with all its terms, since copies of copies stand for a vast tree. */
+  public Subquery(Kind kind, Operator rows, List<Expr> operands, ColumnType type) {
+    this(kind, rows, operands, type, counted(rows, new ExprSize()).terms());
+  }
+
+  private static ExprSize counted(Operator operator, ExprSize size) {
+    Operators.exprsOf(operator).forEach(size::checked);
+    Operators.inputsOf(operator).forEach(input -> counted(input, size));
+    return size;
+  }
+
   public static boolean isIn(Expr expr) {
     return Exprs.contains(expr, Subquery.class::isInstance);
   }
 
   @Override
   public Subquery withOperands(List<Expr> others) {
-    return new Subquery(kind, rows, others, type);
+    return new Subquery(kind, rows, others, type, innerTerms);
   }
 
   @Override

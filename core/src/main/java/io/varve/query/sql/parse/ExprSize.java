@@ -32,6 +32,7 @@ public final class ExprSize {
   private final IdentityHashMap<Expr, Size> measured = new IdentityHashMap<>();
   private int work;
   private int nesting;
+ private int deepest;
   private final int maxWork;
   private final QueryMemory.Charge charge;
 
@@ -56,9 +57,26 @@ public final class ExprSize {
 
   /** Called on the way into a syntax node, before the stack can overflow. */
   public void enter() {
-    if (++nesting > MAX_DEPTH) {
+    nesting++;
+    reach(0);
+  }
+
+  /** Counts something of this height as nested at the present place. */
+  public void reach(int height) {
+    deepest = Math.max(deepest, nesting + height);
+    if (deepest > MAX_DEPTH) {
       throw SqlErrors.pastLimit("nesting of expressions", MAX_DEPTH);
     }
+  }
+
+  /** How far some binding nests below the present place. */
+  public int heightOf(Runnable binding) {
+    int before = deepest;
+    deepest = nesting;
+    binding.run();
+    int height = deepest - nesting;
+    deepest = Math.max(deepest, before);
+    return height;
   }
 
   public void leave() {
@@ -87,9 +105,9 @@ public final class ExprSize {
   private Size measure(Expr expr) {
     Size size = measured.get(expr);
     if (size == null) {
-      int terms = 1;
+      int terms = checkTerms(expr instanceof Expr.Planned planned ? 1 + planned.innerTerms() : 1);
       int depth = 0;
-      boolean constant = !(expr instanceof Expr.ColumnRef);
+      boolean constant = terms == 1 && !(expr instanceof Expr.ColumnRef);
       for (Expr child : expr.children()) {
         Size part = measure(child);
         boolean listed =
