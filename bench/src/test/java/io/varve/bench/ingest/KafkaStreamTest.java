@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -324,9 +325,17 @@ class KafkaStreamTest extends OnStreams {
     produceOld(10, 1_000);
     awaitError("maxRejectedBytes");
     assertThat(varve.status().path("problem").asString()).contains(name, "stalled");
+    String count = "SELECT COUNT(*) FROM " + name;
+    var strict =
+        new ProcessBuilder(
+            LocalCluster.launcher().toString(), "sql", "--strict", "--url=" + varve.base(), count);
+    strict.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    assertThatThrownBy(() -> Processes.run(strict, dir.resolve("strict.log"), PATIENCE))
+        .hasMessageContaining("REJECTED");
     varve.send("DELETE", stream(), "").orThrow();
     assertThat(varve.get(stream() + "/rejected").at("/records/0/reason").asString())
         .contains("retention");
+    assertThat(varve.status().path("problem").asString()).contains("A deleted stream", name);
 
     varve.putTable(name, table.formatted(", \"retention\": null"));
     startStream();
@@ -337,6 +346,7 @@ class KafkaStreamTest extends OnStreams {
         .isZero();
     awaitExactRows();
     assertThat(varve.status().path("problem").asString("")).doesNotContain(name);
+    assertThat(varve.sql(count, Map.of()).headers().firstValue("X-Varve-Rejected")).isEmpty();
   }
 
   private void produceOld(long fromId, long toId) {
