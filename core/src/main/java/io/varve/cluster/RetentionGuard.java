@@ -32,13 +32,14 @@ public final class RetentionGuard {
   private final Map<String, Long> retainedFrom = new ConcurrentHashMap<>();
 
   /** Asks metadata about the tables in a job's plan, other than its own. Until then, all passes. */
-  public CompletableFuture<?> learn(Metadata metadata, ReplacePlan plan) { return Futures.allOf(plan.rows().plan().tables().stream().filter(name -> !name.equals(plan.target()))
+  public CompletableFuture<?> learn(Metadata metadata, ReplacePlan plan) {
+    return Futures.allOf(
+        plan.rows().plan().tables().stream()
+            .filter(name -> !name.equals(plan.target()))
             .map(name ->
                 metadata.retainedFrom(name).thenAccept(from -> retainedFrom.put(name, from)))
             .toList());
   }
-
-  
 
   /** Fails with {@code CONFLICT} if a part of a statement may lack rows that were dropped. */
   public void check(PlannedQuery part) {
@@ -101,6 +102,4 @@ public final class RetentionGuard {
         "Nothing was changed: retention has dropped rows of %s before %s, so the result would lack them. Give each use of that table a later lower bound on __time, and overwrite only such times, or give \"acceptLoss\": true in the context."
             .formatted(source, Instant.ofEpochMilli(keptFrom(source))));
   }
-
-  
 }

@@ -16,7 +16,9 @@ final class RandomJoins {
 
   private static final String COLUMNS = "id, k, n, x, u, b";
 
-  /** $T is a table, $R any of these, $C the columns, $J a kind of join, and $P a term on one row. */
+  /**
+   * $T is a table, $R any of these, $C the columns, $J a kind of join, and $P a term on one row.
+   */
   private static final List<String> RELATIONS =
       List.of(
           "SELECT $C FROM $R WHERE $P",
@@ -35,19 +37,45 @@ final class RandomJoins {
   /** $A and $B are two aliases. */
   private static final List<String> TERMS =
       List.of(
-          "$A.k = $N", "$A.k < $N", "$A.k IN (0, 2, $N)", "$A.k IS NULL", "$A.k IS NOT NULL", "$A.id < 2$N",
-          "$A.n > $N0", "$A.x <= $N0", "$A.u = 'a'", "$A.u <> ''", "LOWER($A.u) LIKE 'a%'", "$A.b", "$A.b IS NOT TRUE",
-          "COALESCE($A.k, 1) = 1", "$A.k + 1 > $N", "($A.k = 1 OR $A.k IS NULL)", "NOT ($A.k > $N AND $A.b)",
+          "$A.k = $N",
+          "$A.k < $N",
+          "$A.k IN (0, 2, $N)",
+          "$A.k IS NULL",
+          "$A.k IS NOT NULL",
+          "$A.id < 2$N",
+          "$A.n > $N0",
+          "$A.x <= $N0",
+          "$A.u = 'a'",
+          "$A.u <> ''",
+          "LOWER($A.u) LIKE 'a%'",
+          "$A.b",
+          "$A.b IS NOT TRUE",
+          "COALESCE($A.k, 1) = 1",
+          "$A.k + 1 > $N",
+          "($A.k = 1 OR $A.k IS NULL)",
+          "NOT ($A.k > $N AND $A.b)",
           "CASE WHEN $A.n IS NULL THEN 1 ELSE $A.k END < $N",
-          "$A.k IN (SELECT k FROM few WHERE n > $N0)", "$A.k NOT IN (SELECT k FROM few WHERE id < $N)",
-          "$A.n >= (SELECT AVG(n) FROM middle)", "($A.k = $N OR $B.k = 1)", "$A.n < $B.n", "$A.k = $B.k",
-          "$A.k IS NOT DISTINCT FROM $B.k", "$A.n + $B.k > $N0");
+          "$A.k IN (SELECT k FROM few WHERE n > $N0)",
+          "$A.k NOT IN (SELECT k FROM few WHERE id < $N)",
+          "$A.n >= (SELECT AVG(n) FROM middle)",
+          "($A.k = $N OR $B.k = 1)",
+          "$A.n < $B.n",
+          "$A.k = $B.k",
+          "$A.k IS NOT DISTINCT FROM $B.k",
+          "$A.n + $B.k > $N0");
 
   private static final List<String> KEYS =
       List.of(
-          "$A.k = $B.k", "$A.k = $B.k", "$A.id = $B.id", "$A.id = $B.k", "$A.k = $B.k AND $A.u = $B.u",
-          "$A.k + 1 = $B.id", "$A.x = $B.k", "LOWER($A.u) = $B.u AND $A.b = $B.b",
-          "$A.id >= $B.id * 5 AND $A.id < $B.id * 5 + $N", "$A.k = $B.k AND $A.n BETWEEN $B.n AND $B.id");
+          "$A.k = $B.k",
+          "$A.k = $B.k",
+          "$A.id = $B.id",
+          "$A.id = $B.k",
+          "$A.k = $B.k AND $A.u = $B.u",
+          "$A.k + 1 = $B.id",
+          "$A.x = $B.k",
+          "LOWER($A.u) = $B.u AND $A.b = $B.b",
+          "$A.id >= $B.id * 5 AND $A.id < $B.id * 5 + $N",
+          "$A.k = $B.k AND $A.n BETWEEN $B.n AND $B.id");
 
   private static final List<String> RESULTS =
       List.of(
@@ -76,25 +104,33 @@ final class RandomJoins {
       String own = "t" + i;
       List<String> on = new ArrayList<>(List.of(between(oneOf(KEYS), earlier, own)));
       while (random.nextInt(3) == 0) {
-        on.add(between(oneOf(TERMS.stream().filter(term -> !term.contains("SELECT")).toList()), earlier, own));
+        on.add(
+            between(
+                oneOf(TERMS.stream().filter(term -> !term.contains("SELECT")).toList()),
+                earlier,
+                own));
       }
       if (random.nextInt(6) == 0) {
         from.append(" CROSS JOIN %s %s".formatted(relation(1), own));
         where.addAll(on);
       } else {
-        from.append(" %s %s %s ON %s".formatted(filled("$J", 0), relation(2), own, String.join(" AND ", on)));
+        from.append(
+            " %s %s %s ON %s"
+                .formatted(filled("$J", 0), relation(2), own, String.join(" AND ", on)));
       }
     }
     while (random.nextInt(5) < 3) {
       where.add(between(oneOf(TERMS), "t" + random.nextInt(count), "t" + random.nextInt(count)));
     }
     from.append(where.isEmpty() ? "" : " WHERE " + String.join(" AND ", where));
-    return "SELECT " + between(oneOf(RESULTS), "t0", "t" + random.nextInt(1, count)).replace("@", from);
+    return "SELECT "
+        + between(oneOf(RESULTS), "t0", "t" + random.nextInt(1, count)).replace("@", from);
   }
 
   private String between(String template, String one, String other) {
     boolean swapped = random.nextBoolean();
-    return filled(template.replace("$A", swapped ? other : one).replace("$B", swapped ? one : other), 0);
+    return filled(
+        template.replace("$A", swapped ? other : one).replace("$B", swapped ? one : other), 0);
   }
 
   private String relation(int depth) {

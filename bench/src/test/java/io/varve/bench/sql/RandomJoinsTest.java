@@ -53,7 +53,9 @@ class RandomJoinsTest implements Schemas {
       duck.execute("PRAGMA disable_optimizer");
       TableSchema schema = Events.schema(Granularity.DAY, List.of("k"), Events.PROJECTIONS);
       for (var table : RandomJoins.TABLES.entrySet()) {
-        duck.execute("CREATE TABLE \"%s\" AS SELECT * FROM events WHERE id < %d".formatted(table.getKey(), table.getValue()));
+        duck.execute(
+            "CREATE TABLE \"%s\" AS SELECT * FROM events WHERE id < %d"
+                .formatted(table.getKey(), table.getValue()));
         segments.put(table.getKey(), RandomSqlTest.write(schema, all.subList(0, table.getValue())));
       }
       for (int seed = first; seed < first + count; seed++) {
@@ -61,7 +63,9 @@ class RandomJoinsTest implements Schemas {
         List<String> expected = sorted(duck.rows(sql).stream());
         assertThat(run(sql, Limits.NONE)).as("seed %d: %s", seed, sql).isEqualTo(expected);
         try {
-          assertThat(run(sql, TIGHT)).as("seed %d, with few rows: %s", seed, sql).isEqualTo(expected);
+          assertThat(run(sql, TIGHT))
+              .as("seed %d, with few rows: %s", seed, sql)
+              .isEqualTo(expected);
         } catch (VarveException refused) {
           assertThat(refused.code()).as("%s in %s", refused, sql).isEqualTo(ErrorCode.TOO_LARGE);
         }
@@ -76,7 +80,9 @@ class RandomJoinsTest implements Schemas {
           @Override
           public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
             return CompletableFuture.completedFuture(
-                plan.source() instanceof Source.Table ? scanned(Regrouping.of(plan), limits) : LocalStages.runAll(plan, limits));
+                plan.source() instanceof Source.Table
+                    ? scanned(Regrouping.of(plan), limits)
+                    : LocalStages.runAll(plan, limits));
           }
 
           @Override
@@ -88,7 +94,10 @@ class RandomJoinsTest implements Schemas {
     RowBatch rows = runner.run(planner.resolve(query, this, runner), false).join();
     return sorted(
         IntStream.range(0, rows.rows())
-            .mapToObj(row -> IntStream.range(0, rows.width()).mapToObj(column -> rows.value(column, row)).toList()));
+            .mapToObj(row ->
+                IntStream.range(0, rows.width())
+                    .mapToObj(column -> rows.value(column, row))
+                    .toList()));
   }
 
   private RowBatch scanned(PlannedQuery plan, Limits limits) {

@@ -95,7 +95,8 @@ class RandomSqlTest {
             segments("in plain segments", Events.schema(Granularity.DAY, List.of(), List.of())),
             segments("in hours by k with projections", byKey),
             new Layout(
-                "in a summary of hours by k", List.of(new Summarized(byKey, write(byKey, ROWS))::addTo)),
+                "in a summary of hours by k",
+                List.of(new Summarized(byKey, write(byKey, ROWS))::addTo)),
             segments("through time indexes of hours by k", byKey, RandomSqlTest::addThroughIndex),
             segments(
                 "in days by u with projections",
@@ -252,7 +253,9 @@ class RandomSqlTest {
     return new Layout(name, parts);
   }
 
-  static List<Segment> write(TableSchema schema, List<List<Object>> all) { List<Segment> segments = new ArrayList<>(); all.stream()
+  static List<Segment> write(TableSchema schema, List<List<Object>> all) {
+    List<Segment> segments = new ArrayList<>();
+    all.stream()
         .collect(
             groupingBy(
                 row -> schema.segmentGranularity().floor((Long) row.getFirst()),

@@ -76,7 +76,7 @@ final class TypeCheck {
           case Expr.Coalesce e -> !operands.isEmpty() && all(operands, e.type());
           case Expr.TimeFloor _ -> all(operands, ColumnType.TIMESTAMP);
           case Expr.Literal _, Expr.Param _, Expr.IsNull _, Expr.Cast _, Expr.Call _ -> true;
- case Expr.Planned _ -> false;
+          case Expr.Planned _ -> false;
         },
         expr);
   }

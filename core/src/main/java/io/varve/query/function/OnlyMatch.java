@@ -7,7 +7,10 @@ import io.varve.query.plan.ScalarFunction.Result;
 import io.varve.schema.ColumnType;
 import java.util.List;
 
-/** {@code $ONLY_MATCH(rows...)}: the one that is not null, if any. Several fail the query. Only routers of protocol 5 send it. */
+/**
+ * {@code $ONLY_MATCH(rows...)}: the one that is not null, if any. Several fail the query. Only
+ * routers of protocol 5 send it.
+ */
 public final class OnlyMatch {
   public static final String NAME = "$ONLY_MATCH";
 

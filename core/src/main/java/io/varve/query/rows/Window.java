@@ -19,13 +19,17 @@ public record Window(Function function, int argument, long count, Ordering order
     return windows.stream()
         .limit(1)
         .flatMap(first -> first.ordering.partition.stream())
-        .filter(column -> windows.stream().allMatch(each -> each.ordering.partition.contains(column)))
+        .filter(
+            column -> windows.stream().allMatch(each -> each.ordering.partition.contains(column)))
         .toList();
   }
 
   /** The columns that it reads. */
   public IntStream columns() {
-    return Stream.of(Stream.of(argument), ordering.partition.stream(), ordering.order.stream().map(Key::column))
+    return Stream.of(
+            Stream.of(argument),
+            ordering.partition.stream(),
+            ordering.order.stream().map(Key::column))
         .flatMapToInt(some -> some.mapToInt(Integer::intValue))
         .filter(column -> column >= 0);
   }

@@ -162,7 +162,8 @@ public final class SqlPlanner {
 
   private static Template bind(Statement.Query statement, Lexed query, Schemas schemas) {
     Binding binding = Binding.of(query, Coercion.Use.QUERY);
-    return new Template(binding.plan(bound(statement, binding, schemas), statement.explain()), binding.literals());
+    return new Template(
+        binding.plan(bound(statement, binding, schemas), statement.explain()), binding.literals());
   }
 
   private static BoundQuery bound(Statement.Query statement, Binding binding, Schemas schemas) {
@@ -189,7 +190,8 @@ public final class SqlPlanner {
       SqlQuery query, Function<String, @Nullable TableSchema> tables, QueryMemory memory) {
     Schemas schemas =
         source -> {
-          TableSchema schema = source instanceof Source.Table(String name) ? tables.apply(name) : null;
+          TableSchema schema =
+              source instanceof Source.Table(String name) ? tables.apply(name) : null;
           return schema == null ? null : schema.columns();
         };
     Lexed lexed = Lexed.ofJob(query).within(Limits.within(CHECKING_TIME).chargedTo(memory));
@@ -217,10 +219,9 @@ public final class SqlPlanner {
     return current -> slips.forEach(slip -> slip.refuseUnlessIn(current));
   }
 
-  
-
   /** As {@link #planReplace}, for a SELECT. It is widened, as a job is not tried twice. */
-  public static JobPlan planExport(SqlQuery query, @Nullable Tenant tenant, Schemas tables, QueryMemory memory) {
+  public static JobPlan planExport(
+      SqlQuery query, @Nullable Tenant tenant, Schemas tables, QueryMemory memory) {
     Limits limits = Limits.within(CHECKING_TIME).chargedTo(memory);
     Lexed lexed = Lexed.of(query, tenant).widened().within(limits);
     if (!(Parser.parse(lexed) instanceof Statement.Query statement) || statement.explain()) {
@@ -249,7 +250,8 @@ public final class SqlPlanner {
           planExport(
               new SqlQuery(sql, nulls, SqlQuery.DEFAULT_ZONE, 0),
               null,
-              tables, QueryMemory.UNCOUNTED);
+              tables,
+              QueryMemory.UNCOUNTED);
     } catch (VarveException _) {
       if (read.contains(own)) {
         return Optional.empty();
@@ -287,8 +289,7 @@ public final class SqlPlanner {
             .formatted(outputs, quoted(table), filter);
     List<Value> ends = List.of(Value.ofLong(interval.start()), Value.ofLong(interval.end()));
     Lexed query = Lexed.of(new SqlQuery(sql, ends, SqlQuery.DEFAULT_ZONE, 0));
-    return bind(parse(query).statement, query, new TimelineTables(timeline, _ -> null))
-        .fill(query);
+    return bind(parse(query).statement, query, new TimelineTables(timeline, _ -> null)).fill(query);
   }
 
   private static String quoted(String name) {

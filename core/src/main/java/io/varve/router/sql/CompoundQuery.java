@@ -72,7 +72,10 @@ final class CompoundQuery implements PlanRunner {
             parts.stream().map(part -> part.answer().age()).reduce(snapshot.age(), Age::and),
             parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum(),
             parts.stream().mapToLong(part -> part.answer().stats().fetched()).sum());
-    return last.explain() ? Explanation.of(planner.operators(query, schemasFor(query)), last, result, parts, query, startNanos) : result;
+    return last.explain()
+        ? Explanation.of(
+            planner.operators(query, schemasFor(query)), last, result, parts, query, startNanos)
+        : result;
   }
 
   private Schemas schemasFor(Lexed query) {
@@ -110,7 +113,12 @@ final class CompoundQuery implements PlanRunner {
           parts.add(new Explanation.Part(plan, table.schema(), first, sent, System.nanoTime()));
           return LocalStages.run(Regrouping.of(plan), 1, first.rows(), limits);
         };
-    return plan.stages().size() == 1 ? answer.thenApply(rest) : answer.exceptionallyCompose(failure -> CompletableFuture.failedFuture(plan.failureOfFirst(VarveException.of(failure)))).thenApplyAsync(rest, cores);
+    return plan.stages().size() == 1
+        ? answer.thenApply(rest)
+        : answer
+            .exceptionallyCompose(failure ->
+                CompletableFuture.failedFuture(plan.failureOfFirst(VarveException.of(failure))))
+            .thenApplyAsync(rest, cores);
   }
 
   @Override

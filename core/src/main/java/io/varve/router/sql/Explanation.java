@@ -54,7 +54,13 @@ final class Explanation {
    * {@code parts} may include the scan of the {@code last} plan itself. A tenant is not told what
    * stores read, as that depends on other tenants' rows.
    */
-  static SqlResult of(Plan plan, PlannedQuery last, SqlResult result, List<Part> parts, Lexed query, long startNanos) {
+  static SqlResult of(
+      Plan plan,
+      PlannedQuery last,
+      SqlResult result,
+      List<Part> parts,
+      Lexed query,
+      long startNanos) {
     boolean withReads = query.tenant() == null;
     Millis millis = millis(parts, startNanos, System.nanoTime());
     Map<String, Object> facts =
@@ -63,7 +69,7 @@ final class Explanation {
             parts.stream().filter(part -> part.plan.equals(last)).findAny().orElse(null),
             withReads);
     facts.put("operators", OperatorText.linesOf(plan, query));
- facts.put("commit", result.commit());
+    facts.put("commit", result.commit());
     facts.put("resultRows", result.rows().rows());
     facts.put("millis", millis);
     List<Map<String, Object>> others = new ArrayList<>();
@@ -115,9 +121,7 @@ final class Explanation {
   /** Why each of the table's projections that was not read was not. */
   private static Map<String, String> passedOver(Part scan) {
     Select stage = scan.plan.stages().getFirst();
-    long start =
-        scan.plan.timeRange()
-            .start();
+    long start = scan.plan.timeRange().start();
     long time =
         start > 0 && start < System.currentTimeMillis() ? start : System.currentTimeMillis();
     ScanStats stats = scan.answer.stats();

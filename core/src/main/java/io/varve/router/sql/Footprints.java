@@ -22,9 +22,9 @@ final class Footprints {
   /** Null if what it does to a row may depend on other rows. */
   static @Nullable Footprint of(ReplacePlan plan) {
     if (!mapsOwnRows(plan)) {
- return null;
- }
- PlannedQuery query = plan.query();
+      return null;
+    }
+    PlannedQuery query = plan.query();
     List<String> names = query.columns().stream().map(Column::name).toList();
     List<Integer> indexes = query.input().stream().map(each -> names.indexOf(each.name())).toList();
     Select rewrite = query.stages().getFirst();

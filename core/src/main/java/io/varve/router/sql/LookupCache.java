@@ -28,7 +28,8 @@ final class LookupCache {
 
   private static final int ENTRY_BYTES = 4096;
 
-  private record Key(long table, List<Select> stages, Map<Integer, List<Window>> windows, Params params) {}
+  private record Key(
+      long table, List<Select> stages, Map<Integer, List<Window>> windows, Params params) {}
 
   private record Kept(List<Bucket> buckets, RowBatch rows) {}
 

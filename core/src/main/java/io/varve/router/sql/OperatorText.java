@@ -67,7 +67,9 @@ final class OperatorText {
       case Union _ -> "UNION ALL";
       case Unnest it -> "UNNEST " + over(it.input()).of(it.array());
       case Windowed it ->
-          it.windows().stream().map(each -> spelled(each, it.input())).collect(Collectors.joining(", ", "WINDOW ", ""));
+          it.windows().stream()
+              .map(each -> spelled(each, it.input()))
+              .collect(Collectors.joining(", ", "WINDOW ", ""));
       case Sets it -> "GROUPING SETS " + it.sets() + " OF " + over(it.input()).of(it.groups());
       case Shared _ -> "SHARED";
     };
@@ -76,11 +78,20 @@ final class OperatorText {
   private String spelled(Join join) {
     int split = join.split();
     PlanText text =
-        new PlanText(i -> (i < split ? "left." + nameOf(join.left(), i) : "right." + nameOf(join.right(), i - split)), new Params(query.slots));
+        new PlanText(
+            i ->
+                (i < split
+                    ? "left." + nameOf(join.left(), i)
+                    : "right." + nameOf(join.right(), i - split)),
+            new Params(query.slots));
     List<Expr> terms = new ArrayList<>();
-    join.keys().forEach(key -> terms.add(new Expr.Compare(Expr.Compare.Op.EQ, key.left(), key.right())));
+    join.keys()
+        .forEach(key -> terms.add(new Expr.Compare(Expr.Compare.Op.EQ, key.left(), key.right())));
     terms.addAll(Exprs.termsOf(join.condition()));
-    String kind = join.keepsLeft() ? (join.keepsRight() ? "FULL " : "LEFT ") : join.keepsRight() ? "RIGHT " : "";
+    String kind =
+        join.keepsLeft()
+            ? (join.keepsRight() ? "FULL " : "LEFT ")
+            : join.keepsRight() ? "RIGHT " : "";
     return kind + "JOIN ON " + (terms.isEmpty() ? "TRUE" : text.of(new Expr.And(terms)));
   }
 

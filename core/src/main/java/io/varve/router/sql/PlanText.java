@@ -128,7 +128,7 @@ record PlanText(IntFunction<String> columns, Params params) {
       case Expr.Call e when e.name().equals(Lookups.NAME) ->
           "LOOKUP(" + of(e.arguments().subList(1, e.arguments().size()), ", ") + ")";
       case Expr.Planned e -> throw new IllegalArgumentException(e + " was not lowered");
- case Expr.Call e -> e.name() + "(" + of(e.arguments(), ", ") + ")";
+      case Expr.Call e -> e.name() + "(" + of(e.arguments(), ", ") + ")";
     };
   }
 

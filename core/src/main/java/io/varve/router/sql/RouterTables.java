@@ -91,7 +91,9 @@ final class RouterTables {
       long from = log.completeFrom(tenant);
       Interval asked = timesOf(plan, STARTED);
       boolean counts =
-          !whole || !plan.windows().isEmpty() || plan.stages().stream().anyMatch(stage -> !stage.aggregates().isEmpty());
+          !whole
+              || !plan.windows().isEmpty()
+              || plan.stages().stream().anyMatch(stage -> !stage.aggregates().isEmpty());
       if (asked.start() < from && (counts || !asked.equals(Interval.ALL))) {
         throw SqlErrors.invalid(
             "sys.queries lacks some queries that started before %s, so this answer could be too low. sys.query_costs counts every query. To list the latest ones, use no aggregate and no bound on 'started'"

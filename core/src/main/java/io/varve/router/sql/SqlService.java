@@ -212,7 +212,13 @@ final class SqlService {
     SqlResult result =
         new SqlResult(plan.columns(), plan.stages(), rows, timeline.commit(), stale, age);
     return plan.explain()
-        ? Explanation.of(operatorsOf(execution, timeline), plan, result, List.of(), execution.query, execution.startNanos)
+        ? Explanation.of(
+            operatorsOf(execution, timeline),
+            plan,
+            result,
+            List.of(),
+            execution.query,
+            execution.startNanos)
         : result;
   }
 
@@ -349,8 +355,7 @@ final class SqlService {
     }
 
     private CompletableFuture<Answer> failed(Throwable failure) {
-      return CompletableFuture.failedFuture(
-          plan.failureOfFirst(VarveException.of(failure)));
+      return CompletableFuture.failedFuture(plan.failureOfFirst(VarveException.of(failure)));
     }
 
     private TableScan scanAt(Timeline timeline) {
@@ -380,7 +385,9 @@ final class SqlService {
         return result;
       }
       TableSchema table = read.requireTable(plan.source().toString()).schema();
-      return Explanation.of(operatorsOf(execution, read), plan,
+      return Explanation.of(
+          operatorsOf(execution, read),
+          plan,
           result,
           List.of(new Explanation.Part(plan, table, answer, sentNanos, answeredNanos)),
           execution.query,

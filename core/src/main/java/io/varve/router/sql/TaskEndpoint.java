@@ -228,7 +228,11 @@ record TaskEndpoint(
 
   /** A column that is added later fails the job only if it has values by then. */
   private static Planned checked(ReplacePlan plan, Timeline timeline) {
-    List<String> sources = Stream.concat(Stream.of(plan.target()), plan.rows().plan().tables().stream()).distinct().sorted().toList();
+    List<String> sources =
+        Stream.concat(Stream.of(plan.target()), plan.rows().plan().tables().stream())
+            .distinct()
+            .sorted()
+            .toList();
     if (!plan.leftOut().isEmpty()) {
       throw VarveException.badInput(
           "The query leaves out the columns %s, whose values would be lost. To empty one, write NULL AS %s"
@@ -241,6 +245,4 @@ record TaskEndpoint(
             .toList();
     return new Planned(timeline, plan, sources, streamed);
   }
-
-  
 }

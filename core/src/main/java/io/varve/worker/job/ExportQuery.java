@@ -28,8 +28,8 @@ import java.util.function.Supplier;
 
 /**
  * An export's query, and the writing of its rows. One that maps rows to rows is run entry by entry,
- * on any worker. One that a {@link PartitionedSource} can divide is run on all threads of the job's own worker. Any
- * other, such as one with an order, must fit in that worker's memory.
+ * on any worker. One that a {@link PartitionedSource} can divide is run on all threads of the job's
+ * own worker. Any other, such as one with an order, must fit in that worker's memory.
  */
 final class ExportQuery {
   private final WorkerContext context;
@@ -37,20 +37,16 @@ final class ExportQuery {
   private final ExportFolder folder;
   private final String mark;
   private final PlannedQuery query;
-  
+
   private final List<Entry> input;
 
-  private ExportQuery(
-      JobScans runner,
-      ExportFolder folder,
-      String mark,
-      PlannedQuery query) {
+  private ExportQuery(JobScans runner, ExportFolder folder, String mark, PlannedQuery query) {
     context = runner.context();
     this.runner = runner;
     this.folder = folder;
     this.mark = Provenance.completed(mark, table -> runner.tables().requireTable(table).schema());
     this.query = query;
-    
+
     input = streams() ? entriesRead() : List.of();
   }
 
@@ -59,8 +55,11 @@ final class ExportQuery {
    */
   static CompletableFuture<ExportQuery> plan(
       ExportRequest request, ExportFolder folder, String mark, JobScans runner) {
-    JobPlan plan = SqlPlanner.planExport(request.query(), request.tenant(), runner.schemas(), QueryMemory.UNCOUNTED);
-    Supplier<ExportQuery> resolved = () -> new ExportQuery(runner, folder, mark, plan.resolve(runner.schemas(), runner));
+    JobPlan plan =
+        SqlPlanner.planExport(
+            request.query(), request.tenant(), runner.schemas(), QueryMemory.UNCOUNTED);
+    Supplier<ExportQuery> resolved =
+        () -> new ExportQuery(runner, folder, mark, plan.resolve(runner.schemas(), runner));
     return plan.plan().compound()
         ? CompletableFuture.supplyAsync(resolved, Thread::startVirtualThread)
         : CompletableFuture.completedFuture(resolved.get());
@@ -93,8 +92,7 @@ final class ExportQuery {
 
   private List<Entry> entriesRead() {
     TableView table = runner.tables().requireTable(query.source().toString());
-    CompiledSelect select =
-        query.first();
+    CompiledSelect select = query.first();
     int key = table.schema().keyColumn();
     long slots = select.keyFilter(query.params(), key).slotsToRead();
     return JobSource.committedIn(table, select.timeRange(query.params())).stream()

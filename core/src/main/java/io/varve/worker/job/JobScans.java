@@ -22,7 +22,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Scans tables for the parts of a job's plan. It reads the files that were committed at the job's lock.
+ * Scans tables for the parts of a job's plan. It reads the files that were committed at the job's
+ * lock.
  *
  * @param check may refuse a part
  * @param heldBytes the rows of the parts so far, which stay until the plan has been lowered
@@ -82,8 +83,7 @@ record JobScans(
       return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits));
     }
     TableView table = tables.requireTable(name);
-    CompiledSelect first =
-        plan.first();
+    CompiledSelect first = plan.first();
     Limits left = limits.withMaxBytes(limits.maxBytes() - heldBytes.get());
     Scan scan = first.open(plan.params(), left);
     return new Passes(context, context.jobs(), context.fetches(), -1, false)

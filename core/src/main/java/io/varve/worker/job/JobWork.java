@@ -142,8 +142,7 @@ final class JobWork {
               tables -> {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 ExportFolder folder = folderOf(request);
-                var runner =
-                    new JobScans(context, tables, () -> cancelled, _ -> ranParts = true);
+                var runner = new JobScans(context, tables, () -> cancelled, _ -> ranParts = true);
                 return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);
               },
               context.jobs().executor());
@@ -210,8 +209,13 @@ final class JobWork {
 
   /** For a DELETE or an UPDATE. */
   CompletableFuture<SegmentEditor> editor(OldCarries carries) {
-    return planned(
-        (plan, scans) -> new SegmentEditor(context, scans.tables().requireTable(spec.table()), plan.resolveEdit(scans.schemas(), scans), carries, () -> cancelled));
+    return planned((plan, scans) ->
+        new SegmentEditor(
+            context,
+            scans.tables().requireTable(spec.table()),
+            plan.resolveEdit(scans.schemas(), scans),
+            carries,
+            () -> cancelled));
   }
 
   /** Stops the work soon. It is for a lock that has ended, so nothing could be committed anyway. */
@@ -323,12 +327,15 @@ final class JobWork {
           ReplacePlan plan = SqlPlanner.planReplace(request.query(), tables, QueryMemory.UNCOUNTED);
           var runner = new JobScans(context, tables, () -> cancelled, retention::check);
           CompletableFuture<?> guarded =
-              request.acceptsLoss() ? CompletableFuture.allOf() : retention.learn(context.metadata(), plan);
+              request.acceptsLoss()
+                  ? CompletableFuture.allOf()
+                  : retention.learn(context.metadata(), plan);
           return guarded
               .thenComposeAsync(_ -> requireNoValueLost(plan, runner), context.jobs().executor())
               .thenCompose(_ ->
                   plan.compound()
-                      ? CompletableFuture.supplyAsync(() -> withParts(plan, runner, use), Thread::startVirtualThread)
+                      ? CompletableFuture.supplyAsync(
+                          () -> withParts(plan, runner, use), Thread::startVirtualThread)
                       : CompletableFuture.completedFuture(use.apply(plan, runner)));
         },
         context.jobs().executor());
@@ -356,7 +363,8 @@ final class JobWork {
   }
 
   /** A query is told to narrow its filter or add a LIMIT, which in a REPLACE would lose rows. */
-  private <T> T withParts(ReplacePlan plan, JobScans runner, BiFunction<ReplacePlan, JobScans, T> use) {
+  private <T> T withParts(
+      ReplacePlan plan, JobScans runner, BiFunction<ReplacePlan, JobScans, T> use) {
     ranParts = true;
     try {
       return use.apply(plan, runner);

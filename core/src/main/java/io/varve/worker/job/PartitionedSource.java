@@ -42,7 +42,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a query on every thread, in bounded memory and disk. Each takes a share of the table's rows, in which those with the same {@link #keysOf keys} stay together.
+ * Runs a query on every thread, in bounded memory and disk. Each takes a share of the table's rows,
+ * in which those with the same {@link #keysOf keys} stay together.
  *
  * <p>As far as the query groups by the table's key or by time, its input is divided into {@link
  * Region regions}, which are grouped where they lie. A region that has too many groups and cannot

@@ -71,8 +71,7 @@ final class SegmentEditor {
     this.table = table;
     schema = table.schema();
     PlannedQuery counting = plan.matches();
-    matches =
-        counting.first();
+    matches = counting.first();
     params = counting.params();
     mapping =
         new RowMapping(plan.rewrite().stages().getFirst(), schema.types(), plan.rewrite().params());

@@ -120,7 +120,9 @@ final class Spill {
             null);
     withKeys =
         new RowMapping(
-            withKeys(grouping, PartitionedSource.keysOf(query), times), source.types(), query.params());
+            withKeys(grouping, PartitionedSource.keysOf(query), times),
+            source.types(),
+            query.params());
     Select after =
         Stages.mapInput(Stages.withFilter(grouping, null), expr -> stored(expr, positions));
     rest = CompiledSelect.compile(after, types, Functions.LIBRARY);

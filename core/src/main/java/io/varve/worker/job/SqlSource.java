@@ -75,9 +75,9 @@ final class SqlSource implements JobSource {
     return query.source() instanceof Source.Table
         && query.stages().size() == 1
         && Stages.onlyProjects(query.stages().getFirst());
- }
+  }
 
- @Override
+  @Override
   public TableSchema schema() {
     return source;
   }

@@ -82,7 +82,10 @@ class NamedQueriesTest {
 
   @Test
   void aNameNestsAsDeepAtItsSecondUseAsAtItsFirst() {
-    String nest = "SELECT RANK() OVER (ORDER BY k) AS k FROM (".repeat(50) + "SELECT k FROM %s" + ")".repeat(50);
+    String nest =
+        "SELECT RANK() OVER (ORDER BY k) AS k FROM (".repeat(50)
+            + "SELECT k FROM %s"
+            + ")".repeat(50);
     String sql =
         "WITH a AS (%s), b AS (%s), c AS (%s) SELECT k FROM a UNION ALL SELECT k FROM b UNION ALL SELECT k FROM c"
             .formatted(nest.formatted("t"), nest.formatted("a"), nest.formatted("b"));

@@ -16,8 +16,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlansTest {
   private final SmallTables tables =
       new SmallTables()
-          .with("clicks", "imp long, adv long, micros long, note string", rows(300, i -> i + " " + i % 30 + " 5 c" + i))
-          .with("views", "imp long, adv long, site long, note string", rows(200, i -> i + " " + i % 30 + " " + i % 7 + " v" + i))
+          .with(
+              "clicks",
+              "imp long, adv long, micros long, note string",
+              rows(300, i -> i + " " + i % 30 + " 5 c" + i))
+          .with(
+              "views",
+              "imp long, adv long, site long, note string",
+              rows(200, i -> i + " " + i % 30 + " " + i % 7 + " v" + i))
           .with("sites", "site long, tier long", rows(7, i -> i + " " + i % 2));
 
   private static String rows(int count, IntFunction<String> row) {
@@ -81,14 +87,17 @@ class PlansTest {
           clicks c LEFT JOIN views v ON c.imp = v.imp WHERE c.imp >= (SELECT MAX(imp) FROM clicks) - 1 => 2
           """)
   void filtersReachEachSide(String from, String count) {
-    tables.limits = new Limits(Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, 20, () -> false, true);
+    tables.limits =
+        new Limits(Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, 20, () -> false, true);
 
     assertThat(tables.select("SELECT COUNT(*) FROM " + from)).isEqualTo(count);
   }
 
   @Test
   void aSideGivesOnlyItsKeyAndTheColumnsThatAreRead() {
-    assertThat(tables.select("SELECT MAX(site) FROM clicks c JOIN (SELECT * FROM views) v ON c.imp = v.imp WHERE v.adv = 7"))
+    assertThat(
+            tables.select(
+                "SELECT MAX(site) FROM clicks c JOIN (SELECT * FROM views) v ON c.imp = v.imp WHERE v.adv = 7"))
         .isEqualTo("6");
 
     assertThat(tables.scanned.getFirst().outputs()).hasSize(2);
@@ -97,9 +106,11 @@ class PlansTest {
   @Test
   void aTenantsFilterIsCarriedLikeAnyOther() {
     tables.tenant = new Tenant("a", Map.of("clicks", "adv = 7", "views", "TRUE"));
-    tables.limits = new Limits(Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, 20, () -> false, true);
+    tables.limits =
+        new Limits(Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, 20, () -> false, true);
 
-    assertThat(tables.select("SELECT COUNT(*) FROM clicks LEFT JOIN views USING (adv, imp)")).isEqualTo("10");
+    assertThat(tables.select("SELECT COUNT(*) FROM clicks LEFT JOIN views USING (adv, imp)"))
+        .isEqualTo("10");
   }
 
   @ParameterizedTest

@@ -87,7 +87,8 @@ class ReplacePlanTest {
         "s = 'a' OR s = 'b' OR x > 1 | s IN ('a', 'b') OR x > 1"
       })
   void equalitiesOfOneColumnArePlannedAsAList(String alternatives, String list) {
-    assertThat(plan("DELETE FROM t WHERE " + alternatives).edit().matches().query()).isEqualTo(plan("DELETE FROM t WHERE " + list).edit().matches().query());
+    assertThat(plan("DELETE FROM t WHERE " + alternatives).edit().matches().query())
+        .isEqualTo(plan("DELETE FROM t WHERE " + list).edit().matches().query());
   }
 
   @Test

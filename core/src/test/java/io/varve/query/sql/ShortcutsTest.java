@@ -228,7 +228,8 @@ class ShortcutsTest {
     addLargeJoin();
     limitRows();
 
-    assertThat(tables.select("SELECT COUNT(*) FROM many JOIN few ON MOD(n + k, 60) = 0")).isEqualTo("2000");
+    assertThat(tables.select("SELECT COUNT(*) FROM many JOIN few ON MOD(n + k, 60) = 0"))
+        .isEqualTo("2000");
   }
 
   @Test
@@ -236,7 +237,8 @@ class ShortcutsTest {
     tables
         .with("many", "n long", rows(1_100, n -> "" + n))
         .with("few", "k long", rows(1_001, k -> "" + k));
-    tables.limits = new Limits(Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, 2_000, () -> false, true);
+    tables.limits =
+        new Limits(Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, 2_000, () -> false, true);
 
     assertThatThrownBy(() -> tables.select("SELECT COUNT(*) FROM many JOIN few ON n > k"))
         .hasMessageContaining("A join gives more than 2000 rows");
@@ -250,7 +252,9 @@ class ShortcutsTest {
     tables.with("wide", "k long, note string", rows(200, k -> k + " " + k + "x".repeat(50_000)));
     limitRows();
 
-    assertThat(tables.select("SELECT COUNT(*), SUM(LENGTH(note) + n - k) FROM many " + join + " wide ON n = k"))
+    assertThat(
+            tables.select(
+                "SELECT COUNT(*), SUM(LENGTH(note) + n - k) FROM many " + join + " wide ON n = k"))
         .isEqualTo(expected);
   }
 

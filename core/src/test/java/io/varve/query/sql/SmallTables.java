@@ -149,8 +149,12 @@ final class SmallTables implements Schemas, PlanRunner {
 
   /** The rows that a REPLACE, a DELETE or an UPDATE leaves, without their times. */
   String write(String sql) {
-    ReplacePlan plan = SqlPlanner.planReplace(SampleSql.query(sql), this::schema, QueryMemory.UNCOUNTED);
-    PlannedQuery rows = plan.edit() == null ? plan.rows().resolve(this, this) : plan.resolveEdit(this, this).rewrite();
+    ReplacePlan plan =
+        SqlPlanner.planReplace(SampleSql.query(sql), this::schema, QueryMemory.UNCOUNTED);
+    PlannedQuery rows =
+        plan.edit() == null
+            ? plan.rows().resolve(this, this)
+            : plan.resolveEdit(this, this).rewrite();
     return spelled(run(rows, false).join(), tables.get(plan.target()).columns(), 1);
   }
 
@@ -211,7 +215,8 @@ final class SmallTables implements Schemas, PlanRunner {
       return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits));
     }
     scanned.add(plan.stages().getFirst());
-    Supplier<RowBatch> scan = () -> {
+    Supplier<RowBatch> scan =
+        () -> {
           try {
             return LocalStages.run(Regrouping.of(plan), 0, scanned(name), limits);
           } catch (VarveException failure) {
@@ -220,7 +225,8 @@ final class SmallTables implements Schemas, PlanRunner {
         };
     return CompletableFuture.completedFuture(
         lookup
-            ? lookups.computeIfAbsent(List.of(name, plan.stages(), plan.windows(), plan.params()), _ -> scan.get())
+            ? lookups.computeIfAbsent(
+                List.of(name, plan.stages(), plan.windows(), plan.params()), _ -> scan.get())
             : scan.get());
   }
 

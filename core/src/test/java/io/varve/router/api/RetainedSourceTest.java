@@ -38,7 +38,7 @@ final class RetainedSourceTest extends ApiSetting {
       strings = {
         "SELECT * FROM RAW WHERE SINCE",
         "SELECT * FROM RAW",
-"SELECT __time, SUM(n) OVER (PARTITION BY s) AS n, s FROM RAW WHERE SINCE",
+        "SELECT __time, SUM(n) OVER (PARTITION BY s) AS n, s FROM RAW WHERE SINCE",
         "SELECT __time, SUM(n) AS n, s FROM RAW WHERE SINCE GROUP BY 1, 3"
       })
   void isRefusedUnlessItAcceptsTheLoss(String select) throws Exception {
@@ -54,7 +54,6 @@ final class RetainedSourceTest extends ApiSetting {
       strings = {
         "SELECT * FROM RAW WHERE SINCE UNION ALL SELECT * FROM RAW WHERE n < 0",
         "SELECT * FROM RAW WHERE SINCE AND n IN (SELECT n FROM OWN)",
-        
         "SELECT * FROM (SELECT * FROM OWN WHERE n < 0 UNION ALL SELECT __time, SUM(n) AS n, s FROM RAW GROUP BY 1, 3) WHERE SINCE",
         "SELECT o.__time, r.n, o.s FROM OWN o JOIN (SELECT __time AS t, SUM(n) AS n FROM RAW GROUP BY 1) r ON o.__time = r.t",
         "SELECT o.__time, r.n, o.s FROM OWN o JOIN RAW r ON o.__time = r.__time",

@@ -15,7 +15,13 @@ final class FootprintsTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"t | true", "t WHERE amount IN (SELECT wide FROM t) | false", "t, (SELECT 1) | false", "t QUALIFY RANK() OVER (ORDER BY wide) = 1 | false", "t CROSS JOIN UNNEST(ARRAY[amount, wide]) u(e) | false"})
+      value = {
+        "t | true",
+        "t WHERE amount IN (SELECT wide FROM t) | false",
+        "t, (SELECT 1) | false",
+        "t QUALIFY RANK() OVER (ORDER BY wide) = 1 | false",
+        "t CROSS JOIN UNNEST(ARRAY[amount, wide]) u(e) | false"
+      })
   void onlyAReplaceThatMapsEachRowByItselfHasOne(String from, boolean hasOne) {
     var query =
         new SqlQuery(

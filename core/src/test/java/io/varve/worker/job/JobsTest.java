@@ -313,7 +313,11 @@ class JobsTest {
     SqlQuery whole =
         new SqlQuery("REPLACE INTO t OVERWRITE ALL " + select, List.of(), SqlQuery.DEFAULT_ZONE, 0);
     RowBatch kept =
-        LocalStages.run(SqlPlanner.planReplace(whole, rig.timeline(), QueryMemory.UNCOUNTED).query(), 0, all, Limits.NONE);
+        LocalStages.run(
+            SqlPlanner.planReplace(whole, rig.timeline(), QueryMemory.UNCOUNTED).query(),
+            0,
+            all,
+            Limits.NONE);
     List<String> expected =
         bag(RowBatch.concat(List.of(kept, all.byBucket(Granularity.HOUR).get(2 * HOUR))));
 
@@ -347,15 +351,16 @@ class JobsTest {
         IntStream.range(0, 100)
             .mapToObj(branch -> select("__time", "amount + " + branch))
             .collect(Collectors.joining(" UNION ALL ", "REPLACE INTO t OVERWRITE ALL ", ""));
-    
-assertThatThrownBy(() -> resolved(sql, runner))
-        .hasMessageContaining("bytes of memory");
+
+    assertThatThrownBy(() -> resolved(sql, runner)).hasMessageContaining("bytes of memory");
     assertThat(runner.heldBytes().get()).isBetween(1L, rig.queryBytes);
   }
 
   private static PlannedQuery resolved(String sql, JobScans scans) {
     var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
-    return SqlPlanner.planReplace(query, scans.tables(), QueryMemory.UNCOUNTED).rows().resolve(scans.schemas(), scans);
+    return SqlPlanner.planReplace(query, scans.tables(), QueryMemory.UNCOUNTED)
+        .rows()
+        .resolve(scans.schemas(), scans);
   }
 
   /** A worker's, with pools that run their work at once. */

@@ -151,7 +151,8 @@ public final class Kernels {
       case Expr.TimeFloor e ->
           new TimeFloorKernel(operands.getFirst(), TimeBuckets.of(e), scratch.cells());
       case Expr.Call e -> call(bindings.functions().bind(e), expr, operands);
-      case Expr.ColumnRef _, Expr.Literal _, Expr.Param _, Expr.Planned _ -> throw new IllegalArgumentException(expr + " is no operation");
+      case Expr.ColumnRef _, Expr.Literal _, Expr.Param _, Expr.Planned _ ->
+          throw new IllegalArgumentException(expr + " is no operation");
     };
   }
 

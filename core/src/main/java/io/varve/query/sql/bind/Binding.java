@@ -26,7 +26,12 @@ public record Binding(Lexed statement, Literals literals, Coercion coercion, Exp
   /** Every plan is made here, so each of its tables gets the tenant's filter. */
   public Plan plan(BoundQuery query, boolean explain) {
     return Plan.of(
-        query.last(), query.names(), new RowFilters(this)::of, coercion.use(), explain, statement.limits().memory());
+        query.last(),
+        query.names(),
+        new RowFilters(this)::of,
+        coercion.use(),
+        explain,
+        statement.limits().memory());
   }
 
   public JobPlan jobPlan(BoundQuery query) {

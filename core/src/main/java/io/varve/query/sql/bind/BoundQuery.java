@@ -34,7 +34,15 @@ public record BoundQuery(Stage last, List<String> names) {
   private BoundQuery endingIn(List<Expr> outputs, long limit) {
     Select own = last.select();
     Select other =
-        new Select(own.filter(), own.groupBy(), own.aggregates(), own.having(), outputs, own.order(), own.offset(), limit);
+        new Select(
+            own.filter(),
+            own.groupBy(),
+            own.aggregates(),
+            own.having(),
+            outputs,
+            own.order(),
+            own.offset(),
+            limit);
     return new BoundQuery(new Stage(last.input(), other), names);
   }
 
@@ -46,12 +54,14 @@ public record BoundQuery(Stage last, List<String> names) {
     Select own = last.select();
     boolean whole = Stages.keepsAll(own);
     if (whole && !own.grouped()) {
-      return new Relation(last.input(), own.filter(), new Scope(qualifier, names, own.outputs()), own.order());
+      return new Relation(
+          last.input(), own.filter(), new Scope(qualifier, names, own.outputs()), own.order());
     }
     if (whole && own.order().isEmpty() && own.outputs().stream().anyMatch(Exprs::mayFail)) {
       Deferred deferred = Deferred.of(own.outputs());
       return Relation.of(
-          new Stage(last.input(), Stages.withOutputs(own, deferred.early())), new Scope(qualifier, names, deferred.late()));
+          new Stage(last.input(), Stages.withOutputs(own, deferred.early())),
+          new Scope(qualifier, names, deferred.late()));
     }
     return Relation.of(last, new Scope(qualifier, names, Exprs.references(own.outputs())));
   }

@@ -82,7 +82,8 @@ public final class EditBinder {
             schema.columns());
     Scan rows = new Scan(target, schema.columns());
     ExprBinder conditions = ExprBinder.ofRows(queries, "WHERE", scope);
-    List<Expr> terms = termsOf(where).stream().map(conditions::condition).map(TimePredicates::simplify).toList();
+    List<Expr> terms =
+        termsOf(where).stream().map(conditions::condition).map(TimePredicates::simplify).toList();
     // The lock is taken before any subquery runs, so only the other terms may narrow it.
     List<Expr> certain = terms.stream().filter(term -> !Subquery.isIn(term)).toList();
     Expr matches = terms.isEmpty() ? TRUE : Exprs.and(terms);
@@ -93,7 +94,11 @@ public final class EditBinder {
     JobPlan counting = counting(rows, matches);
     return new ReplacePlan(
         target.name(),
-        bucketsOf((certain.size() == terms.size() ? counting : counting(rows, Exprs.andIfAny(certain))).query().timeRange(), schema),
+        bucketsOf(
+            (certain.size() == terms.size() ? counting : counting(rows, Exprs.andIfAny(certain)))
+                .query()
+                .timeRange(),
+            schema),
         binding.jobPlan(new BoundQuery(new Stage(rows, rewrite), scope.names())),
         new ReplacePlan.Edit(update == null, counting),
         List.of());
@@ -137,10 +142,7 @@ public final class EditBinder {
           either(
               matches,
               AssignmentCast.of(
-                  value,
-                  Exprs::columnOf,
-                  schema.columns().get(index),
-                  binding.coercion()),
+                  value, Exprs::columnOf, schema.columns().get(index), binding.coercion()),
               old));
     }
     return outputs;

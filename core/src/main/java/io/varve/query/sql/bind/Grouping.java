@@ -245,8 +245,7 @@ final class Grouping {
   /** A call of GROUPING, which makes the query a grouped one. */
   Expr grouping(List<Expr> arguments) {
     asksForSets = true;
-    return new Expr.Call(
-        GroupingSets.GROUPING, Exprs.map(arguments, Typed::bare), ColumnType.LONG);
+    return new Expr.Call(GroupingSets.GROUPING, Exprs.map(arguments, Typed::bare), ColumnType.LONG);
   }
 
   boolean asksForSets() {

@@ -100,17 +100,17 @@ record GroupingSets(List<BitSet> sets) {
     if (sets.size() == 1) {
       return new Stage(input, Exprs.map(stage, expr -> withGrouping(expr, Exprs.of(0))));
     }
-    Sets groups = new Sets(input, Stages.group(stage.filter(), stage.groupBy(), stage.aggregates()), sets);
+    Sets groups =
+        new Sets(input, Stages.group(stage.filter(), stage.groupBy(), stage.aggregates()), sets);
     Expr set = groups.columns().getLast();
     UnaryOperator<Expr> restate = expr -> withGrouping(expr, set);
-    return new Stage(groups, Stages.ending(stage, Exprs.mapIfAny(stage.having(), restate), restate));
+    return new Stage(
+        groups, Stages.ending(stage, Exprs.mapIfAny(stage.having(), restate), restate));
   }
 
   static boolean isGrouping(Expr expr) {
     return expr instanceof Expr.Call call && call.name().equals(GROUPING);
   }
-
-  
 
   /**
    * GROUPING gives a bit for each of its keys, the first highest, that is 1 if the set lacks it.

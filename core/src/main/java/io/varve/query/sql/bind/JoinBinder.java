@@ -48,7 +48,9 @@ final class JoinBinder {
           matched.set(i, given.get(i));
         }
       }
-      Scope names = from.scope().withTime(from.scope().exprs().stream().map(from::storedAt).toList().indexOf(0));
+      Scope names =
+          from.scope()
+              .withTime(from.scope().exprs().stream().map(from::storedAt).toList().indexOf(0));
       return new Side(
           from.giving(padded.early()),
           names.with(matched),
@@ -66,7 +68,13 @@ final class JoinBinder {
     this.join = join;
     JoinType type = join.getJoinType();
     if (join.isNatural()
-        || !EnumSet.of(JoinType.INNER, JoinType.LEFT, JoinType.RIGHT, JoinType.FULL, JoinType.CROSS, JoinType.COMMA)
+        || !EnumSet.of(
+                JoinType.INNER,
+                JoinType.LEFT,
+                JoinType.RIGHT,
+                JoinType.FULL,
+                JoinType.CROSS,
+                JoinType.COMMA)
             .contains(type)) {
       throw SqlErrors.unsupported((join.isNatural() ? "NATURAL" : type.name()) + " JOIN");
     }
@@ -78,7 +86,8 @@ final class JoinBinder {
     SqlNode condition = join.getCondition();
     JoinType type = join.getJoinType();
     if (condition instanceof SqlNodeList) {
-      shared().forEach(name -> addEquality(left.matched.require(name), right.matched.require(name)));
+      shared()
+          .forEach(name -> addEquality(left.matched.require(name), right.matched.require(name)));
     } else if (condition != null) {
       addTerm(condition, ExprBinder.ofRows(queries, "ON", scope(left.matched, right.matched)));
     } else if (type != JoinType.CROSS && type != JoinType.COMMA) {

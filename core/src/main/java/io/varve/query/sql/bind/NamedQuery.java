@@ -11,7 +11,7 @@ final class NamedQuery {
   private final ExprSize size;
   private @Nullable BoundQuery bound;
   private int terms;
- private int height;
+  private int height;
 
   NamedQuery(Supplier<BoundQuery> binder, ExprSize size) {
     this.binder = binder;
@@ -26,7 +26,7 @@ final class NamedQuery {
       terms = size.terms() - before;
     } else {
       size.count(terms);
- size.reach(height);
+      size.reach(height);
     }
     return Objects.requireNonNull(bound);
   }

@@ -151,8 +151,7 @@ record NestedBinder(ExprBinder exprs) {
 
   private Expr text(Expr given, String function) {
     if (!Typed.isText(given)) {
-      throw SqlErrors.invalid(
-          function + " needs JSON or its text, not a " + Typed.typeName(given));
+      throw SqlErrors.invalid(function + " needs JSON or its text, not a " + Typed.typeName(given));
     }
     return exprs.coercion().cast(given, STRING);
   }

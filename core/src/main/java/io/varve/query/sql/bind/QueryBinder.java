@@ -43,14 +43,16 @@ import org.jspecify.annotations.Nullable;
  * @param named the WITH queries in sight
  * @param inFrom whether the query around this one may yet exclude its rows
  * @param around the columns of the queries whose expressions hold this one, which it cannot read
- * @param sharing whether equal literals must give equal expressions, as in a subquery that may be a key of GROUP BY
+ * @param sharing whether equal literals must give equal expressions, as in a subquery that may be a
+ *     key of GROUP BY
  */
 public record QueryBinder(
     Binding binding,
     Schemas schemas,
     Map<String, NamedQuery> named,
     boolean inFrom,
-    List<Scope> around, boolean sharing) {
+    List<Scope> around,
+    boolean sharing) {
   static final int MAX_STAGES = 32;
 
   private static final String LOOKUP_SCHEMA = "lookup";
@@ -67,7 +69,8 @@ public record QueryBinder(
         schemas,
         named,
         inFrom,
-        Stream.concat(around.stream(), Stream.of(columns)).toList(), shares);
+        Stream.concat(around.stream(), Stream.of(columns)).toList(),
+        shares);
   }
 
   public BoundQuery bind(SqlNode query) {
@@ -120,7 +123,8 @@ public record QueryBinder(
     Union all =
         new Union(
             IntStream.range(0, given.size())
-                .<Operator>mapToObj(i -> given.get(i).giving(columns.stream().map(column -> column.get(i)).toList()))
+                .<Operator>mapToObj(i ->
+                    given.get(i).giving(columns.stream().map(column -> column.get(i)).toList()))
                 .toList());
     return Relation.of(all, new Scope(List.of(), names, Exprs.references(all.columns())));
   }
@@ -250,9 +254,8 @@ public record QueryBinder(
     Aggregate lastSet =
         new Aggregate(Aggregate.Kind.MAX, time, false, new Expr.Not(new Expr.IsNull(value)), 0);
     Select stage =
-        Stages.group(null,
-            List.of(key),
-            List.of(latest, lastSet, Aggregate.of(Aggregate.Kind.MAX, time)));
+        Stages.group(
+            null, List.of(key), List.of(latest, lastSet, Aggregate.of(Aggregate.Kind.MAX, time)));
     List<Expr> row = stage.outputs();
     Expr current =
         new Expr.Case(
@@ -261,7 +264,8 @@ public record QueryBinder(
             Exprs.nullOf(value.type()),
             value.type());
     List<Expr> outputs = List.of(row.getFirst(), Typed.like(value, current));
-    return new BoundQuery(new Stage(table.rows(), Stages.withOutputs(stage, outputs)), LOOKUP_COLUMNS)
+    return new BoundQuery(
+            new Stage(table.rows(), Stages.withOutputs(stage, outputs)), LOOKUP_COLUMNS)
         .asRelation(List.of(LOOKUP_SCHEMA, name));
   }
 
@@ -272,8 +276,7 @@ public record QueryBinder(
             ((SqlIdentifier) operands.get(1)).names,
             renamed(inner.scope().names(), operands.subList(2, operands.size())),
             inner.scope().exprs());
-    return new Relation(
-        inner.rows(), inner.filter(), scope, inner.order());
+    return new Relation(inner.rows(), inner.filter(), scope, inner.order());
   }
 
   private static List<String> renamed(List<String> names, List<SqlNode> newNames) {

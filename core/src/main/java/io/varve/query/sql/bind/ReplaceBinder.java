@@ -61,11 +61,7 @@ public final class ReplaceBinder {
             .map(Column::name)
             .filter(column -> !query.names().contains(column))
             .toList();
-    return new ReplacePlan(
-        target.name(),
-        interval,
-        rows, null,
-        leftOut);
+    return new ReplacePlan(target.name(), interval, rows, null, leftOut);
   }
 
   private BoundQuery shapedAs(List<Column> columns, BoundQuery query) {

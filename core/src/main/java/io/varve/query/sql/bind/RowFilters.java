@@ -40,7 +40,7 @@ record RowFilters(Binding query) {
           .build();
 
   boolean hides(Source source) {
- Lexed lexed = query.statement();
+    Lexed lexed = query.statement();
     return lexed.tenant() != null
         && source instanceof Source.Table(String name)
         && !lexed.filters.containsKey(name);
@@ -57,7 +57,8 @@ record RowFilters(Binding query) {
     if (hides(source)) {
       throw notFound(source);
     }
-    Lexed filter = source instanceof Source.Table(String name) ? query.statement().filters.get(name) : null;
+    Lexed filter =
+        source instanceof Source.Table(String name) ? query.statement().filters.get(name) : null;
     if (filter == null) {
       return null;
     }
@@ -75,7 +76,11 @@ record RowFilters(Binding query) {
   /** The caller chooses a query's zone and its current time, so neither may bear on a filter. */
   private Expr bind(Lexed filter, Scope columns, Literals literals) {
     Binding own =
-        new Binding(query.statement(), literals, new Coercion(SqlQuery.DEFAULT_ZONE, literals, Coercion.Use.QUERY), new ExprSize());
+        new Binding(
+            query.statement(),
+            literals,
+            new Coercion(SqlQuery.DEFAULT_ZONE, literals, Coercion.Use.QUERY),
+            new ExprSize());
     SqlNode parsed = PARSED.get(filter.shape.text(), _ -> Parser.condition(filter));
     Expr condition =
         TimePredicates.simplify(ExprBinder.ofRows(own, "a filter", columns).condition(parsed));

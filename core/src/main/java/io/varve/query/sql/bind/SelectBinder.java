@@ -65,7 +65,11 @@ final class SelectBinder {
     if (!grouping.isEmpty() || !windowing.isEmpty()) {
       throw SqlErrors.invalid("This ORDER BY can hold no aggregate or window function");
     }
-    return new BoundQuery(distinct ? distinct(new Stage(from.rows(), stage)) : new Stage(from.rows(), inGivenOrder(stage)), input.names());
+    return new BoundQuery(
+        distinct
+            ? distinct(new Stage(from.rows(), stage))
+            : new Stage(from.rows(), inGivenOrder(stage)),
+        input.names());
   }
 
   BoundQuery bind(SqlSelect select, @Nullable SqlOrderBy ending) {
@@ -98,7 +102,8 @@ final class SelectBinder {
       stage = inGivenOrder(stage);
     }
     boolean plain = sets.sets().size() == 1 && !grouping.asksForSets();
-    Function<Select, Stage> withSets = first -> plain ? new Stage(from.rows(), first) : sets.apply(from.rows(), first);
+    Function<Select, Stage> withSets =
+        first -> plain ? new Stage(from.rows(), first) : sets.apply(from.rows(), first);
     Stage last =
         windowing.isEmpty() && qualify == null
             ? withSets.apply(stage)
@@ -120,8 +125,6 @@ final class SelectBinder {
             rows.offset(),
             rows.limit());
   }
-
-  
 
   private @Nullable Expr condition(String clause, @Nullable SqlNode node, Scope aliases) {
     return node == null ? null : binder(clause, aliases).condition(node);
@@ -167,8 +170,9 @@ final class SelectBinder {
     if (where == null) {
       return inherited;
     }
-    Expr own = TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", from.scope()).condition(where));
-    
+    Expr own =
+        TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", from.scope()).condition(where));
+
     return inherited == null ? own : binding.size().checked(Exprs.and(List.of(inherited, own)));
   }
 
@@ -283,7 +287,7 @@ final class SelectBinder {
 
   /** DISTINCT groups by every output: in the same stage, unless that one groups already. */
   private Stage distinct(Stage rows) {
- Select stage = rows.select();
+    Select stage = rows.select();
     Grouping outputs = new Grouping(stage.grouped() ? Scope.EMPTY : input, null);
     stage.outputs().forEach(outputs::addKey);
     UnaryOperator<Expr> regroup =
@@ -299,6 +303,10 @@ final class SelectBinder {
             Exprs.mapOrder(stage.order(), regroup),
             stage.offset(),
             stage.limit());
-    return new Stage(stage.grouped() ? new Stage(rows.input(), Stages.withOutputs(stage, outputs.keys())) : rows.input(), unique);
- }
+    return new Stage(
+        stage.grouped()
+            ? new Stage(rows.input(), Stages.withOutputs(stage, outputs.keys()))
+            : rows.input(),
+        unique);
+  }
 }

@@ -30,13 +30,18 @@ record SubqueryBinder(ExprBinder exprs) {
         && select.equals(Stages.project(null, select.outputs()))) {
       return output;
     }
-    return Typed.like(output, new Subquery(Subquery.Kind.SCALAR, query.limitedTo(2).last(), List.of(), output.type()));
+    return Typed.like(
+        output,
+        new Subquery(Subquery.Kind.SCALAR, query.limitedTo(2).last(), List.of(), output.type()));
   }
 
   Expr exists(SqlNode node) {
     Stage any = subquery(node).asRelation(List.of()).giving(List.of(Exprs.of(1)));
     return new Subquery(
-        Subquery.Kind.EXISTS, new BoundQuery(any, List.of("")).limitedTo(1).last(), List.of(), ColumnType.BOOLEAN);
+        Subquery.Kind.EXISTS,
+        new BoundQuery(any, List.of("")).limitedTo(1).last(),
+        List.of(),
+        ColumnType.BOOLEAN);
   }
 
   Expr in(SqlNode tested, SqlNode node) {

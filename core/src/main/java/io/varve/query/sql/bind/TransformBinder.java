@@ -166,8 +166,7 @@ public final class TransformBinder {
     Expr fitted =
         column == TransformStep.WHERE
             ? Exprs.passes(binding.coercion().condition(value, "It"))
-            : AssignmentCast.of(
-                value, Exprs::columnOf, columns.get(column), binding.coercion());
+            : AssignmentCast.of(value, Exprs::columnOf, columns.get(column), binding.coercion());
     binding.literals().requireComputable(fitted);
     Stage row = Stage.projecting(new Scan(new Source.Nothing(), columns), null, List.of(fitted));
     PlannedQuery plan = binding.jobPlan(new BoundQuery(row, List.of(""))).query();

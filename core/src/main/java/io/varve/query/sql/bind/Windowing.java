@@ -31,7 +31,7 @@ final class Windowing {
 
   private final Map<String, SqlWindow> named = new HashMap<>();
   private final List<Window> windows = new ArrayList<>();
- private final List<ColumnType> results = new ArrayList<>();
+  private final List<ColumnType> results = new ArrayList<>();
 
   /** What the first stage computes: at first, what the windows read. */
   private final List<Expr> inputs = new ArrayList<>();
@@ -63,8 +63,6 @@ final class Windowing {
     return windows.isEmpty();
   }
 
-  
-
   /** The column in which windows will find an expression. */
   int input(Expr expr) {
     Expr bare = Typed.bare(expr);
@@ -77,7 +75,7 @@ final class Windowing {
   Expr add(Window window, ColumnType type) {
     if (!windows.contains(window)) {
       windows.add(window);
- results.add(type);
+      results.add(type);
     }
     return new Expr.ColumnRef(FIRST_COLUMN + windows.indexOf(window), type);
   }
@@ -93,12 +91,15 @@ final class Windowing {
    * @param filtered whether that, or the query around this one, may exclude rows
    * @param first makes an operator of the first part
    */
-  Stage apply(Select stage, @Nullable Expr qualify, boolean filtered, Function<Select, Stage> first) {
+  Stage apply(
+      Select stage, @Nullable Expr qualify, boolean filtered, Function<Select, Stage> first) {
     UnaryOperator<Expr> restate = expr -> overInputs(expr, filtered);
     Select rest = Stages.ending(stage, Exprs.mapIfAny(qualify, restate), restate);
     input(Exprs.of(0)); // A stage needs an output.
     Stage rows = first.apply(Stages.withOutputs(stage, inputs));
-    return new Stage(new Windowed(rows, List.copyOf(windows), List.copyOf(results)), Exprs.map(rest, this::placed));
+    return new Stage(
+        new Windowed(rows, List.copyOf(windows), List.copyOf(results)),
+        Exprs.map(rest, this::placed));
   }
 
   /** A {@code guarded} expression counts only for some rows, which only the windows can tell. */

@@ -54,7 +54,7 @@ public final class AssignmentCast {
     boolean isTime = column.name().equals(Column.TIME.name());
     // Other columns of times allow more years than __time, which comes first.
     int place = stored.applyAsInt(value);
- if (from == to && (isTime ? place == 0 : place >= 0)) {
+    if (from == to && (isTime ? place == 0 : place >= 0)) {
       return fitted;
     }
     return switch (to) {

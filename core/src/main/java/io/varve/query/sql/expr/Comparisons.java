@@ -87,7 +87,9 @@ public record Comparisons(Coercion coercion) {
     List<Expr> terms = new ArrayList<>();
     for (Expr candidate : Exprs.map(candidates, Decimals::shown)) {
       requireComparable(Op.EQ, operand, candidate);
-      if (firmness < firmness(candidate) || PendingComparison.waitsFor(candidate) || (PendingComparison.waitsFor(operand) && !Exprs.isConstant(candidate))) {
+      if (firmness < firmness(candidate)
+          || PendingComparison.waitsFor(candidate)
+          || (PendingComparison.waitsFor(operand) && !Exprs.isConstant(candidate))) {
         terms.add(compare(Op.EQ, operand, candidate));
         continue;
       }

@@ -122,8 +122,7 @@ public record Decimals(boolean wide) {
   /** The same number, narrow if it is a decimal. One that no long holds fails the query. */
   public static Expr narrowed(Expr number) {
     return isWide(number) && Typed.isDecimal(number)
-        ? Typed.like(
-            number, Formulas.of(LONG, List.of(number), Step.of(Op.SHIFT, scaleOf(number))))
+        ? Typed.like(number, Formulas.of(LONG, List.of(number), Step.of(Op.SHIFT, scaleOf(number))))
         : number;
   }
 
@@ -137,8 +136,7 @@ public record Decimals(boolean wide) {
     boolean narrow = alike || staysNarrow(values, scale);
     return Exprs.map(
         values,
-        value ->
-            Typed.decimal(narrow ? units(value, scale) : text(value), Decimal.ofScale(scale)));
+        value -> Typed.decimal(narrow ? units(value, scale) : text(value), Decimal.ofScale(scale)));
   }
 
   /** The double that is nearest to an exact number. */

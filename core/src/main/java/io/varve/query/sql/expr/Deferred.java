@@ -29,7 +29,8 @@ public record Deferred(List<Expr> early, List<Expr> late) {
     List<Expr> more = new ArrayList<>(early);
     Expr present = added(Exprs.of(1), more);
     return new Deferred(
-        more, Exprs.map(late, each -> Exprs.mayFail(each) ? Exprs.unlessNull(present, each) : each));
+        more,
+        Exprs.map(late, each -> Exprs.mayFail(each) ? Exprs.unlessNull(present, each) : each));
   }
 
   /** The columns, where the early ones are those from {@code first} on. */

@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds, inspects and rewrites expressions. */
 public final class Exprs {
   /** SQL's NULL has no type. Coercion gives this one whatever type its place needs. */
-  public static final Expr NULL =
-      new Typed(nullOf(ColumnType.STRING), new SqlType.Untyped());
+  public static final Expr NULL = new Typed(nullOf(ColumnType.STRING), new SqlType.Untyped());
 
   public static final Expr FALSE = new Expr.Literal(Value.ofBoolean(false));
 
@@ -224,7 +223,7 @@ public final class Exprs {
       case Expr.TimeFloor e ->
           new Expr.TimeFloor(f.apply(e.time()), e.period(), e.origin(), e.zone());
       case Expr.Call e -> new Expr.Call(e.name(), map(e.arguments(), f), e.type());
- case Expr.Planned e -> e.withOperands(map(e.operands(), f));
+      case Expr.Planned e -> e.withOperands(map(e.operands(), f));
     };
   }
 

@@ -56,8 +56,7 @@ public record Slips(Coercion coercion) {
   }
 
   private void checkUnit(Expr number, Expr value) {
-    Expr given =
-        Typed.isText(value) ? new Expr.Cast(Typed.bare(value), ColumnType.DOUBLE) : value;
+    Expr given = Typed.isText(value) ? new Expr.Cast(Typed.bare(value), ColumnType.DOUBLE) : value;
     OptionalDouble unit = new EpochCount(coercion).unitMillisOf(number);
     if (unit.isEmpty()) {
       return;

@@ -165,8 +165,9 @@ public final class Stages {
               Expr.Case _,
               Expr.Coalesce _,
               Expr.Cast _,
-              Expr.TimeFloor _ -> true;
- case Expr.Planned planned -> !planned.readsRows();
+              Expr.TimeFloor _ ->
+              true;
+          case Expr.Planned planned -> !planned.readsRows();
         };
     return known && expr.children().stream().allMatch(Stages::isScalar);
   }

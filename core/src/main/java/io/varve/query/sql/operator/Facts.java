@@ -50,7 +50,8 @@ final class Facts {
       }
     }
     return Stream.concat(of(stage.input()).stream(), Exprs.termsOf(select.filter()).stream())
-        .filter(term -> Exprs.readsRow(term) && Exprs.columnsOf(term).stream().allMatch(places::containsKey))
+        .filter(term ->
+            Exprs.readsRow(term) && Exprs.columnsOf(term).stream().allMatch(places::containsKey))
         .map(term -> Exprs.renumbered(term, column -> Objects.requireNonNull(places.get(column))))
         .toList();
   }
@@ -68,7 +69,10 @@ final class Facts {
       facts.addAll(Exprs.termsOf(join.condition()));
       join.keys().stream()
           .filter(key -> Comparisons.haveOneForm(key.left(), key.right()))
-          .forEach(key -> facts.add(new Expr.Compare(Expr.Compare.Op.EQ, Typed.bare(key.left()), Typed.bare(key.right()))));
+          .forEach(key ->
+              facts.add(
+                  new Expr.Compare(
+                      Expr.Compare.Op.EQ, Typed.bare(key.left()), Typed.bare(key.right()))));
     }
     return facts;
   }

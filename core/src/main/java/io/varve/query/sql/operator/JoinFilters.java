@@ -50,7 +50,8 @@ final class JoinFilters {
 
     /** Whether no row that lacks this side can meet some terms. */
     boolean isNeededBy(List<Expr> terms) {
-      return terms.stream().anyMatch(term -> Nulls.rejects(term, column -> from <= column && column < to));
+      return terms.stream()
+          .anyMatch(term -> Nulls.rejects(term, column -> from <= column && column < to));
     }
 
     List<Expr> ownFilter() {
@@ -83,7 +84,8 @@ final class JoinFilters {
     }
   }
 
-  private void place(Expr term, boolean toLeft, boolean toRight, boolean asKey, List<Expr> otherwise) {
+  private void place(
+      Expr term, boolean toLeft, boolean toRight, boolean asKey, List<Expr> otherwise) {
     Join.Key key = asKey ? keyOf(term) : null;
     if (toLeft && left.decides(term)) {
       left.filter.add(term);
@@ -110,7 +112,10 @@ final class JoinFilters {
       return;
     }
     List<Expr> known =
-        Stream.of(on, source.facts, source.filter).flatMap(Collection::stream).filter(source::decides).toList();
+        Stream.of(on, source.facts, source.filter)
+            .flatMap(Collection::stream)
+            .filter(source::decides)
+            .toList();
     Set<Expr> equal = Facts.equalTo(Typed.bare(key), known);
     known.stream()
         .filter(term -> Exprs.columnsOf(term).cardinality() == 1)
@@ -128,7 +133,12 @@ final class JoinFilters {
   /** The join without its sides' filters. It is no outer join where WHERE drops what that adds. */
   Join join() {
     return new Join(
-        given.left(), given.right(), List.copyOf(keys), Exprs.andIfAny(condition), left.kept, right.kept);
+        given.left(),
+        given.right(),
+        List.copyOf(keys),
+        Exprs.andIfAny(condition),
+        left.kept,
+        right.kept);
   }
 
   /** Over that side's own columns. */

@@ -44,7 +44,8 @@ final class Narrowing {
   }
 
   private Operator withNarrowSubqueries(Operator operator) {
-    return Operators.mapSubqueries(Operators.mapInputs(operator, this::withNarrowSubqueries), this::of);
+    return Operators.mapSubqueries(
+        Operators.mapInputs(operator, this::withNarrowSubqueries), this::of);
   }
 
   /** For an operator of which everything is read. */
@@ -89,10 +90,12 @@ final class Narrowing {
     }
     List<Expr> filter = new ArrayList<>(Exprs.termsOf(groups.filter()));
     for (Expr term : terms.moved) {
-      filter.add(TimePredicates.simplify(size.checked(Exprs.substitute(ofGroup.apply(term), keys::get))));
+      filter.add(
+          TimePredicates.simplify(size.checked(Exprs.substitute(ofGroup.apply(term), keys::get))));
     }
     return new Stage(
-        narrowed(new Stage(inner.input(), Stages.withFilter(groups, Exprs.and(filter)))), terms.rest);
+        narrowed(new Stage(inner.input(), Stages.withFilter(groups, Exprs.and(filter)))),
+        terms.rest);
   }
 
   /** Whether a term has one value for all the rows that are equal in some columns. */
@@ -114,19 +117,29 @@ final class Narrowing {
     Operators.exprsOf(join).map(Exprs::columnsOf).forEach(read::or);
     int split = join.split();
     Part left = part(join.left(), filters.ofLeft(), read.get(0, split));
-    Part right = part(join.right(), filters.ofRight(), read.get(split, Math.max(split, read.length())));
+    Part right =
+        part(join.right(), filters.ofRight(), read.get(split, Math.max(split, read.length())));
     int width = left.width();
-    IntUnaryOperator place = column -> column < split ? left.place(column) : width + right.place(column - split);
+    IntUnaryOperator place =
+        column -> column < split ? left.place(column) : width + right.place(column - split);
     Join joined =
-        new Join(left.rows, right.rows, join.keys(), join.condition(), join.keepsLeft(), join.keepsRight());
+        new Join(
+            left.rows,
+            right.rows,
+            join.keys(),
+            join.condition(),
+            join.keepsLeft(),
+            join.keepsRight());
     return new Stage(
-        Operators.mapExprs(joined, expr -> Exprs.renumbered(expr, place)), Stages.renumbered(rest, place));
+        Operators.mapExprs(joined, expr -> Exprs.renumbered(expr, place)),
+        Stages.renumbered(rest, place));
   }
 
   private Stage overUnion(Union union, Select select) {
     Terms terms = Terms.of(select, _ -> true);
     BitSet read = Stages.columnsRead(terms.rest);
-    List<Part> branches = union.branches().stream().map(each -> part(each, terms.moved, read)).toList();
+    List<Part> branches =
+        union.branches().stream().map(each -> part(each, terms.moved, read)).toList();
     return new Stage(
         new Union(branches.stream().map(Part::rows).toList()),
         Stages.renumbered(terms.rest, branches.getFirst()::place));
@@ -151,8 +164,11 @@ final class Narrowing {
     BitSet read = Stages.columnsRead(terms.rest);
     windowed.windows().stream().flatMapToInt(Window::columns).forEach(read::set);
     Part input = part(windowed.input(), terms.moved, read.get(0, width));
-    List<Window> windows = windowed.windows().stream().map(each -> each.renumbered(input::place)).toList();
-    return new Stage(new Windowed(input.rows, windows, windowed.results()), input.followedFrom(width, terms.rest));
+    List<Window> windows =
+        windowed.windows().stream().map(each -> each.renumbered(input::place)).toList();
+    return new Stage(
+        new Windowed(input.rows, windows, windowed.results()),
+        input.followedFrom(width, terms.rest));
   }
 
   /** A stage's filter in two: the terms that go to its input, and the stage without them. */
@@ -177,17 +193,20 @@ final class Narrowing {
 
     /** For a stage that reads further columns, which followed the operator's former width. */
     Select followedFrom(int former, Select stage) {
-      return Stages.renumbered(stage, column -> column < former ? place(column) : column - former + width());
+      return Stages.renumbered(
+          stage, column -> column < former ? place(column) : column - former + width());
     }
   }
 
   private Part part(Operator input, List<Expr> terms, BitSet kept) {
     List<Expr> all = input.columns();
     // A stage needs an output.
-    List<Expr> outputs = kept.isEmpty() ? List.of(Exprs.of(0)) : kept.stream().mapToObj(all::get).toList();
+    List<Expr> outputs =
+        kept.isEmpty() ? List.of(Exprs.of(0)) : kept.stream().mapToObj(all::get).toList();
     Stage narrow = narrowed(Stage.projecting(input, Exprs.andIfAny(terms), outputs));
     boolean idle =
-        narrow.input() instanceof Stage inner && narrow.select().equals(Stages.project(null, inner.columns()));
+        narrow.input() instanceof Stage inner
+            && narrow.select().equals(Stages.project(null, inner.columns()));
     return new Part(idle ? narrow.input() : narrow, kept);
   }
 }

@@ -27,7 +27,14 @@ final class Nulls {
     return switch (expr) {
       case Expr.ColumnRef it -> nulls.test(it.index());
       case Expr.Literal it -> it.value().missing();
-      case Expr.Arithmetic _, Expr.Compare _, Expr.Not _, Expr.Like _, Expr.Cast _, Expr.TimeFloor _, Typed _, PendingComparison _ ->
+      case Expr.Arithmetic _,
+          Expr.Compare _,
+          Expr.Not _,
+          Expr.Like _,
+          Expr.Cast _,
+          Expr.TimeFloor _,
+          Typed _,
+          PendingComparison _ ->
           expr.children().stream().anyMatch(isNull);
       case Expr.Call it -> Functions.passesNulls(it) && it.arguments().stream().anyMatch(isNull);
       case Expr.And _, Expr.Or _, Expr.Coalesce _ -> expr.children().stream().allMatch(isNull);

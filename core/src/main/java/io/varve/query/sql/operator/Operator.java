@@ -44,13 +44,15 @@ public sealed interface Operator {
   }
 
   /**
-   * A filter, an aggregation, a projection, a sort and a limit, in that order. They are one operator
-   * because the engine runs them in one pass.
+   * A filter, an aggregation, a projection, a sort and a limit, in that order. They are one
+   * operator because the engine runs them in one pass.
    */
   record Stage(Operator input, Select select) implements Operator {
     /** The operator itself if it is a stage, or else one that hands on all its rows. */
     public static Stage of(Operator operator) {
-      return operator instanceof Stage stage ? stage : projecting(operator, null, operator.columns());
+      return operator instanceof Stage stage
+          ? stage
+          : projecting(operator, null, operator.columns());
     }
 
     public static Stage projecting(Operator input, @Nullable Expr filter, List<Expr> outputs) {
@@ -74,10 +76,12 @@ public sealed interface Operator {
     public Stage fusedWith(Select next) {
       Select own = Stages.mapInput(next, expr -> Exprs.substitute(expr, select.outputs()::get));
       Expr both =
-          Exprs.andIfAny(Stream.of(select.filter(), own.filter()).filter(Objects::nonNull).toList());
+          Exprs.andIfAny(
+              Stream.of(select.filter(), own.filter()).filter(Objects::nonNull).toList());
       // Each column was copied to every place that names it.
       Stages.exprsOf(Stages.withFilter(own, both)).forEach(new ExprSize()::checked);
-      return new Stage(input, Stages.withFilter(own, Exprs.mapIfAny(both, TimePredicates::simplify)));
+      return new Stage(
+          input, Stages.withFilter(own, Exprs.mapIfAny(both, TimePredicates::simplify)));
     }
   }
 

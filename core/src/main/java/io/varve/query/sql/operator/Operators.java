@@ -41,7 +41,13 @@ public final class Operators {
       case Scan _ -> operator;
       case Stage it -> new Stage(f.apply(it.input()), it.select());
       case Join it ->
-          new Join(f.apply(it.left()), f.apply(it.right()), it.keys(), it.condition(), it.keepsLeft(), it.keepsRight());
+          new Join(
+              f.apply(it.left()),
+              f.apply(it.right()),
+              it.keys(),
+              it.condition(),
+              it.keepsLeft(),
+              it.keepsRight());
       case Union it -> new Union(it.branches().stream().map(f).toList());
       case Unnest it -> new Unnest(f.apply(it.input()), it.array(), it.element());
       case Windowed it -> new Windowed(f.apply(it.input()), it.windows(), it.results());
@@ -72,7 +78,9 @@ public final class Operators {
           new Join(
               it.left(),
               it.right(),
-              it.keys().stream().map(key -> new Join.Key(f.apply(key.left()), f.apply(key.right()))).toList(),
+              it.keys().stream()
+                  .map(key -> new Join.Key(f.apply(key.left()), f.apply(key.right())))
+                  .toList(),
               Exprs.mapIfAny(it.condition(), f),
               it.keepsLeft(),
               it.keepsRight());
@@ -127,8 +135,7 @@ public final class Operators {
     return switch (operator) {
       case Operator _ when column < 0 -> -1;
       case Scan it when it.source() instanceof Source.Table -> column;
-      case Stage it when it.fusible() ->
-          storedAt(it.input(), Stages.inputAt(it.select(), column));
+      case Stage it when it.fusible() -> storedAt(it.input(), Stages.inputAt(it.select(), column));
       case Join it when column < it.split() -> it.keepsRight() ? -1 : storedAt(it.left(), column);
       case Join it when !it.keepsLeft() -> storedAt(it.right(), column - it.split());
       case Unnest it when column < it.input().columns().size() -> storedAt(it.input(), column);

@@ -40,7 +40,12 @@ import org.jspecify.annotations.Nullable;
  * @param explain whether the user asked how the query runs, and not for its rows
  */
 public record Plan(
-    Stage root, List<String> names, List<Scan> scans, boolean compound, Coercion.Use use, boolean explain) {
+    Stage root,
+    List<String> names,
+    List<Scan> scans,
+    boolean compound,
+    Coercion.Use use,
+    boolean explain) {
   /** The bound on a statement's scans, joins and subqueries. */
   public static final int MAX_PARTS = 128;
 
@@ -92,7 +97,8 @@ public record Plan(
   /** The names of the timeline's tables among its {@link #scans}. */
   public List<String> tables() {
     return scans.stream()
-        .flatMap(scan -> scan.source() instanceof Source.Table(String name) ? Stream.of(name) : Stream.empty())
+        .flatMap(scan ->
+            scan.source() instanceof Source.Table(String name) ? Stream.of(name) : Stream.empty())
         .toList();
   }
 

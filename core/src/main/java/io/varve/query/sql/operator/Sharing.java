@@ -37,7 +37,9 @@ public final class Sharing {
     if (operator instanceof Shared) {
       return operator;
     }
-    return mayDiffer(operator) ? new Shared(operator) : Operators.mapInputs(operator, Sharing::throughout);
+    return mayDiffer(operator)
+        ? new Shared(operator)
+        : Operators.mapInputs(operator, Sharing::throughout);
   }
 
   private void visit(Operator operator) {

@@ -7,7 +7,9 @@ import io.varve.schema.ColumnType;
 import java.util.List;
 
 /** A value that another query's rows decide. That query reads nothing of the one around it. */
-public record Subquery(Kind kind, Operator rows, List<Expr> operands, ColumnType type, int innerTerms) implements Expr.Planned {
+public record Subquery(
+    Kind kind, Operator rows, List<Expr> operands, ColumnType type, int innerTerms)
+    implements Expr.Planned {
   public enum Kind {
     /** The only column of the only row, or null if there is none. */
     SCALAR,

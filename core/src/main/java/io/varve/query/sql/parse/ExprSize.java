@@ -32,7 +32,7 @@ public final class ExprSize {
   private final IdentityHashMap<Expr, Size> measured = new IdentityHashMap<>();
   private int work;
   private int nesting;
- private int deepest;
+  private int deepest;
   private final int maxWork;
   private final QueryMemory.Charge charge;
 
@@ -52,7 +52,8 @@ public final class ExprSize {
   }
 
   /** For the stages of all that a statement runs. */
-  public static ExprSize ofAllParts(QueryMemory memory) { return new ExprSize(MAX_TERMS_OF_PARTS, memory);
+  public static ExprSize ofAllParts(QueryMemory memory) {
+    return new ExprSize(MAX_TERMS_OF_PARTS, memory);
   }
 
   /** Called on the way into a syntax node, before the stack can overflow. */

@@ -13,8 +13,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A chain of stages that is ready to run. The first stage reads the source, and each later one its predecessor's
- * outputs. Queries that differ only in their literals share the very same {@link Select} objects.
+ * A chain of stages that is ready to run. The first stage reads the source, and each later one its
+ * predecessor's outputs. Queries that differ only in their literals share the very same {@link
+ * Select} objects.
  *
  * @param input the columns of the source
  * @param windows by the index of a stage, those that are added to the rows which it reads
@@ -25,10 +26,15 @@ import java.util.Map;
 public record PlannedQuery(
     Source source,
     List<Column> input,
-    List<Select> stages, Map<Integer, List<Window>> windows, Params params, List<Column> columns, boolean explain) {
+    List<Select> stages,
+    Map<Integer, List<Window>> windows,
+    Params params,
+    List<Column> columns,
+    boolean explain) {
   /** The first stage, compiled for the source. */
   public CompiledSelect first() {
-    return CompiledSelect.compile(stages.getFirst(), input.stream().map(Column::type).toList(), Functions.LIBRARY);
+    return CompiledSelect.compile(
+        stages.getFirst(), input.stream().map(Column::type).toList(), Functions.LIBRARY);
   }
 
   /** A failure of the first stage, whose rows are not the result if other stages follow. */

@@ -45,6 +45,13 @@ public final class Regrouping {
                     outer)));
     Map<Integer, List<Window>> windows = new HashMap<>();
     plan.windows().forEach((stage, before) -> windows.put(stage - 1, before));
-    return new PlannedQuery(plan.source(), plan.input(), joined, windows, plan.params(), plan.columns(), plan.explain());
+    return new PlannedQuery(
+        plan.source(),
+        plan.input(),
+        joined,
+        windows,
+        plan.params(),
+        plan.columns(),
+        plan.explain());
   }
 }

@@ -48,7 +48,8 @@ record BroadcastJoin(
     return sent.isLookup()
         ? sent.lookingUp(stage)
         : Shortcut.orElse(
-            () -> eager.run(stage, true, List.of(sent, eager)), () -> safe.run(stage, false, List.of(safe)));
+            () -> eager.run(stage, true, List.of(sent, eager)),
+            () -> safe.run(stage, false, List.of(safe)));
   }
 
   private boolean isLookup() {
@@ -59,12 +60,14 @@ record BroadcastJoin(
   private Stage lookingUp(Select stage) {
     Lookup lookup = executor.matching(small, keys);
     List<Expr> row = row(column -> lookup.value(keys.size() + column));
-    Expr match = Exprs.and(Stream.concat(Stream.of(lookup.matches()), conditionOf(row).stream()).toList());
+    Expr match =
+        Exprs.and(Stream.concat(Stream.of(lookup.matches()), conditionOf(row).stream()).toList());
     List<Expr> columns =
         keepsLarge && condition != null
             ? row(column -> Exprs.onlyIf(match, lookup.value(keys.size() + column)))
             : row;
-    return executor.lowered(Stage.projecting(large, keepsLarge ? null : match, columns).fusedWith(stage));
+    return executor.lowered(
+        Stage.projecting(large, keepsLarge ? null : match, columns).fusedWith(stage));
   }
 
   /** The router needs only groups of the larger side, so it is tried first. */
@@ -107,7 +110,9 @@ record BroadcastJoin(
     return Shortcut.orElse(() -> withKeysFrom(terms, true), () -> this);
   }
 
-  /** Equalities and ranges give further keys. {@code failing} chooses them by whether they may fail. */
+  /**
+   * Equalities and ranges give further keys. {@code failing} chooses them by whether they may fail.
+   */
   private BroadcastJoin withKeysFrom(List<Expr> terms, boolean failing) {
     List<Expr.Compare> equalities =
         terms.stream()
@@ -125,14 +130,16 @@ record BroadcastJoin(
   }
 
   BroadcastJoin with(List<Expr> otherKeys, RowBatch otherSmall) {
-    return new BroadcastJoin(executor, large, otherKeys, otherSmall, condition, keepsLarge, keepsSmall);
+    return new BroadcastJoin(
+        executor, large, otherKeys, otherSmall, condition, keepsLarge, keepsSmall);
   }
 
   /** The smaller side, with expressions over the join's columns after its keys. */
   RowBatch smallWithKeys(List<Expr> more) {
     int shift = keys.size() - largeColumns();
     List<Expr> read = new ArrayList<>(Scan.of(small).columns());
-    read.addAll(keys.size(), Exprs.map(more, expr -> Exprs.renumbered(expr, column -> column + shift)));
+    read.addAll(
+        keys.size(), Exprs.map(more, expr -> Exprs.renumbered(expr, column -> column + shift)));
     return executor.rows(small, Stages.project(null, read));
   }
 
@@ -144,7 +151,8 @@ record BroadcastJoin(
     Join.Key sides = Join.Key.of(one, other, largeColumns());
     return sides == null
         ? null
-        : new Expr.Compare(sides.left().equals(one) ? op : op.mirrored(), sides.left(), sides.right());
+        : new Expr.Compare(
+            sides.left().equals(one) ? op : op.mirrored(), sides.left(), sides.right());
   }
 
   int largeColumns() {

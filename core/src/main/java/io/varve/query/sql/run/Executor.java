@@ -126,15 +126,20 @@ public final class Executor {
       }
     }
     List<RowBatch> results = running.stream().map(this::await).toList();
-    Batches.checkSize(results.stream().mapToLong(RowBatch::rows).sum(), results.getFirst().width(), limits());
+    Batches.checkSize(
+        results.stream().mapToLong(RowBatch::rows).sum(), results.getFirst().width(), limits());
     RowBatch all = RowBatch.concat(results);
     limits().memory().hold(all.heapBytes());
     return all;
   }
 
-  /** Groups some rows at once, so that a {@link Shortcut} sees any error, and gives the stage's rest. */
+  /**
+   * Groups some rows at once, so that a {@link Shortcut} sees any error, and gives the stage's
+   * rest.
+   */
   Stage merged(RowBatch rows, Select stage) {
-    Stage groups = new Stage(Scan.of(rows), Stages.group(stage.filter(), stage.groupBy(), stage.aggregates()));
+    Stage groups =
+        new Stage(Scan.of(rows), Stages.group(stage.filter(), stage.groupBy(), stage.aggregates()));
     return new Stage(
         Scan.of(LocalStages.runAll(part(groups), limits())),
         Stages.ending(stage, stage.having(), UnaryOperator.identity()));
@@ -155,7 +160,10 @@ public final class Executor {
   }
 
   private PlannedQuery part(Stage lowered) {
-    return filled(lowered, lowered.select().outputs().stream().map(output -> Typed.column("", output)).toList(), false);
+    return filled(
+        lowered,
+        lowered.select().outputs().stream().map(output -> Typed.column("", output)).toList(),
+        false);
   }
 
   private PlannedQuery filled(Stage lowered, List<Column> columns, boolean explain) {

@@ -25,7 +25,9 @@ record GroupsOfSets(Executor executor, Sets operator) {
   RowBatch rows() {
     Select groups = operator.groups();
     PartialAggregates split = PartialAggregates.of(groups);
-    return split != null && operator.sets().stream().anyMatch(set -> set.cardinality() == groups.groupBy().size())
+    return split != null
+            && operator.sets().stream()
+                .anyMatch(set -> set.cardinality() == groups.groupBy().size())
         ? Shortcut.orElse(() -> rolledUp(split), this::apart)
         : apart();
   }
@@ -33,9 +35,13 @@ record GroupsOfSets(Executor executor, Sets operator) {
   private RowBatch rolledUp(PartialAggregates split) {
     Select groups = operator.groups();
     RowBatch finest =
-        executor.rows(new Stage(operator.input(), Stages.group(groups.filter(), groups.groupBy(), split.partials())));
+        executor.rows(
+            new Stage(
+                operator.input(),
+                Stages.group(groups.filter(), groups.groupBy(), split.partials())));
     List<Expr> keys = Exprs.references(groups.groupBy());
-    return ofAllSets(Scan.of(finest), set -> split.merging(null, keys, set, split.after(keys.size())));
+    return ofAllSets(
+        Scan.of(finest), set -> split.merging(null, keys, set, split.after(keys.size())));
   }
 
   private RowBatch apart() {
@@ -57,7 +63,10 @@ record GroupsOfSets(Executor executor, Sets operator) {
   private Select alone(BitSet set) {
     Select groups = operator.groups();
     Select stage =
-        Stages.group(groups.filter(), set.stream().mapToObj(groups.groupBy()::get).toList(), groups.aggregates());
+        Stages.group(
+            groups.filter(),
+            set.stream().mapToObj(groups.groupBy()::get).toList(),
+            groups.aggregates());
     Iterator<Expr> columns = stage.outputs().iterator();
     List<Expr> row = new ArrayList<>();
     for (Expr key : groups.groupBy()) {

@@ -22,7 +22,9 @@ public record JobPlan(Plan plan, Lexed statement, PlannedQuery query) {
     Computation run = literals.computation();
     if (plan.compound()) {
       Constants constants = new Constants(run);
-      plan.operators().stream().flatMap(Operators::exprsOf).forEach(expr -> constants.lift(Typed.stripped(expr)));
+      plan.operators().stream()
+          .flatMap(Operators::exprsOf)
+          .forEach(expr -> constants.lift(Typed.stripped(expr)));
       Pipeline.fill(constants.parameters(), run, new HashMap<>());
     }
     return new JobPlan(plan, statement, new Template(plan, literals).fill(run));

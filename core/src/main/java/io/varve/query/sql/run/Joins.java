@@ -25,9 +25,13 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Lowers a join. It reads the smaller side, whose rows then decide how the other is joined to it. */
+/**
+ * Lowers a join. It reads the smaller side, whose rows then decide how the other is joined to it.
+ */
 record Joins(Executor executor) {
-  /** A join whose smaller side has been read, and the stage above it in the new order of columns. */
+  /**
+   * A join whose smaller side has been read, and the stage above it in the new order of columns.
+   */
   private record Begun(BroadcastJoin join, Select stage) {}
 
   Stage lowered(Join join, Select stage) {
@@ -64,7 +68,8 @@ record Joins(Executor executor) {
 
   private Begun withSide(boolean left, Join join, Select stage) {
     if (!left) {
-      return Shortcut.orElse(() -> withRight(join, stage, true), () -> withRight(join, stage, false));
+      return Shortcut.orElse(
+          () -> withRight(join, stage, true), () -> withRight(join, stage, false));
     }
     int split = join.split();
     int others = join.right().columns().size();
@@ -73,12 +78,16 @@ record Joins(Executor executor) {
         new Join(
             /* left= */ join.right(),
             /* right= */ join.left(),
-            join.keys().stream().map(key -> new Join.Key(/* left= */ key.right(), /* right= */ key.left())).toList(),
+            join.keys().stream()
+                .map(key -> new Join.Key(/* left= */ key.right(), /* right= */ key.left()))
+                .toList(),
             join.condition(),
             /* keepsLeft= */ join.keepsRight(),
             /* keepsRight= */ join.keepsLeft());
     return withSide(
-        false, (Join) Operators.mapExprs(mirrored, expr -> Exprs.renumbered(expr, place)), Stages.renumbered(stage, place));
+        false,
+        (Join) Operators.mapExprs(mirrored, expr -> Exprs.renumbered(expr, place)),
+        Stages.renumbered(stage, place));
   }
 
   /** If {@code eager}, the right side also applies the terms on it that may fail. */
@@ -91,8 +100,12 @@ record Joins(Executor executor) {
                 && (eager || !Exprs.mayFail(term))
                 // A lookup would be sent along, and be a part of what these rows are cached by.
                 && !Exprs.contains(term, part -> Positions.isOne(part) || Lookup.isCall(part));
-    Expr condition = join.keepsRight() ? join.condition() : without(join.condition(), runsEarly, early);
-    Select stage = join.keepsLeft() ? given : Stages.withFilter(given, without(given.filter(), runsEarly, early));
+    Expr condition =
+        join.keepsRight() ? join.condition() : without(join.condition(), runsEarly, early);
+    Select stage =
+        join.keepsLeft()
+            ? given
+            : Stages.withFilter(given, without(given.filter(), runsEarly, early));
 
     List<Expr> largeKeys = new ArrayList<>();
     List<Expr> outputs = new ArrayList<>();
@@ -108,7 +121,8 @@ record Joins(Executor executor) {
     if (outputs.isEmpty()) {
       outputs.add(Exprs.of(0)); // A stage needs an output.
     }
-    Select small = Stages.renumbered(Stages.project(Exprs.andIfAny(early), outputs), column -> column - split);
+    Select small =
+        Stages.renumbered(Stages.project(Exprs.andIfAny(early), outputs), column -> column - split);
     IntUnaryOperator place = column -> read.get(0, column).cardinality();
     return new Begun(
         new BroadcastJoin(
@@ -123,7 +137,8 @@ record Joins(Executor executor) {
   }
 
   /** What is left of a condition once some of its terms have been moved to a list. */
-  private static @Nullable Expr without(@Nullable Expr condition, Predicate<Expr> moves, List<Expr> moved) {
+  private static @Nullable Expr without(
+      @Nullable Expr condition, Predicate<Expr> moves, List<Expr> moved) {
     List<Expr> kept = new ArrayList<>();
     Exprs.termsOf(condition).forEach(term -> (moves.test(term) ? moved : kept).add(term));
     return Exprs.andIfAny(kept);

@@ -21,7 +21,8 @@ import java.util.function.UnaryOperator;
  */
 record LookupFilters(Executor executor) {
   Select reversed(Select stage) {
-    return Stages.withFilter(stage, Exprs.andIfAny(Exprs.map(Exprs.termsOf(stage.filter()), this::reversedIfPossible)));
+    return Stages.withFilter(
+        stage, Exprs.andIfAny(Exprs.map(Exprs.termsOf(stage.filter()), this::reversedIfPossible)));
   }
 
   /**
@@ -52,7 +53,10 @@ record LookupFilters(Executor executor) {
     }
     // Null stands for every key that has no row.
     Value forAbsent =
-        executor.coercion().literals().pin(withKey(term, new Expr.Literal(Value.nullOf(column.type()))));
+        executor
+            .coercion()
+            .literals()
+            .pin(withKey(term, new Expr.Literal(Value.nullOf(column.type()))));
     if (forAbsent.bits() != 0) {
       return term;
     }
@@ -69,13 +73,15 @@ record LookupFilters(Executor executor) {
     LookupTable table = Lookup.tableOf(call);
     if (calls.size() == 1 && table.values() != null) {
       Expr filter = replaced(term, _ -> new Expr.ColumnRef(1, call.type()));
-      return new Stage(Scan.of(table.rows()),
+      return new Stage(
+          Scan.of(table.rows()),
           Stages.project(
               Exprs.and(List.of(filter, new Expr.Not(new Expr.IsNull(key)))), List.of(key)));
     }
     RowBatch candidates =
         RowBatch.concat(calls.stream().map(each -> Lookup.tableOf(each).keys()).toList());
-    return new Stage(Scan.of(candidates), Stages.group(withKey(term, key), List.of(key), List.of()));
+    return new Stage(
+        Scan.of(candidates), Stages.group(withKey(term, key), List.of(key), List.of()));
   }
 
   private static Expr withKey(Expr expr, Expr key) {

@@ -35,7 +35,9 @@ record LookupPlacement(Executor executor) {
   /** Grouping by a key of so few values, beside other keys, seldom makes too many groups. */
   private static final int FEW_KEYS = 256;
 
-  Stage apply(Scan scan, Select given) { Select stage = narrowed(given); Stage step = new Stage(scan, stage);
+  Stage apply(Scan scan, Select given) {
+    Select stage = narrowed(given);
+    Stage step = new Stage(scan, stage);
     List<Expr> calls = new ArrayList<>();
     Select _ =
         Stages.mapInput(
@@ -54,7 +56,8 @@ record LookupPlacement(Executor executor) {
             || calls.stream().allMatch(call -> Lookup.tableOf(call).size() <= FEW_KEYS);
     if (split == null
         || keys.isEmpty()
-        || !bounded || !Positions.of(stage).isEmpty()
+        || !bounded
+        || !Positions.of(stage).isEmpty()
         || !keys.stream().allMatch(key -> isDimension(key, scan))) {
       return step;
     }
@@ -98,12 +101,14 @@ record LookupPlacement(Executor executor) {
     return Exprs.call(Lookups.NAME, expr.type(), Exprs.of(table), keys.getFirst());
   }
 
-  private boolean isDimension(Expr key, Scan from) { return key instanceof Expr.ColumnRef column
+  private boolean isDimension(Expr key, Scan from) {
+    return key instanceof Expr.ColumnRef column
         && executor.schemas().isDimension(from.source(), column.index());
   }
 
   /** Null if something reads both a lookup and a column that stores would group away. */
-  private @Nullable Stage afterGrouping(Stage step, PartialAggregates split, List<Expr> keys, List<Expr> others) {
+  private @Nullable Stage afterGrouping(
+      Stage step, PartialAggregates split, List<Expr> keys, List<Expr> others) {
     Select stage = step.select();
     List<Expr> finer = Stream.concat(keys.stream(), others.stream()).distinct().toList();
     List<Expr> terms = stage.filter() == null ? List.of() : Exprs.conjuncts(stage.filter());
@@ -138,13 +143,12 @@ record LookupPlacement(Executor executor) {
               : new Expr.Arithmetic(
                   Expr.Arithmetic.Op.MULTIPLY, sum, restate.apply(weight), sum.type());
         };
-    return executor
-        .merged(
-            groups,
-            split.merging(
-                Exprs.mapIfAny(Exprs.andIfAny(later), restate),
-                Exprs.map(stage.groupBy(), restate),
-                column));
+    return executor.merged(
+        groups,
+        split.merging(
+            Exprs.mapIfAny(Exprs.andIfAny(later), restate),
+            Exprs.map(stage.groupBy(), restate),
+            column));
   }
 
   /** An aggregate, with any looked-up factor taken out of a sum. */

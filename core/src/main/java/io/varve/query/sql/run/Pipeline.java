@@ -54,12 +54,15 @@ record Pipeline(
     Constants constants = new Constants(computation);
     List<Select> stages =
         chain.stream()
-            .map(stage -> Exprs.map(stage, expr -> constants.lift(Formulas.fused(Typed.stripped(expr)))))
+            .map(stage ->
+                Exprs.map(stage, expr -> constants.lift(Formulas.fused(Typed.stripped(expr)))))
             .toList();
-    return new Pipeline(scan, stages, Map.copyOf(windows), constants.parameters(), constants.quick(), bytes);
+    return new Pipeline(
+        scan, stages, Map.copyOf(windows), constants.parameters(), constants.quick(), bytes);
   }
 
-  private static Scan unfold(Operator operator, List<Select> chain, Map<Integer, List<Window>> windows) {
+  private static Scan unfold(
+      Operator operator, List<Select> chain, Map<Integer, List<Window>> windows) {
     if (operator instanceof Scan scan) {
       return scan;
     }
@@ -72,7 +75,9 @@ record Pipeline(
     return scan;
   }
 
-  /** {@code failed} gets a call that raises the error for each parameter that cannot be computed. */
+  /**
+   * {@code failed} gets a call that raises the error for each parameter that cannot be computed.
+   */
   static Params fill(List<Constants.Lifted> parameters, Computation run, Map<Expr, Expr> failed) {
     Value[] values = new Value[parameters.size()];
     for (int i = 0; i < values.length; i++) {
@@ -93,12 +98,15 @@ record Pipeline(
     List<Select> filled =
         failed.isEmpty()
             ? stages
-            : stages.stream().map(stage -> Exprs.map(stage, expr -> replaced(expr, failed))).toList();
-    
+            : stages.stream()
+                .map(stage -> Exprs.map(stage, expr -> replaced(expr, failed)))
+                .toList();
+
     if (scan.source() instanceof Source.Table) {
       run.memory().hold(params.textLength()); // Each scan's request has a copy.
     }
-    return new PlannedQuery(scan.source(), scan.definition(), filled, windows, params, columns, explain);
+    return new PlannedQuery(
+        scan.source(), scan.definition(), filled, windows, params, columns, explain);
   }
 
   private static Expr replaced(Expr expr, Map<Expr, Expr> params) {

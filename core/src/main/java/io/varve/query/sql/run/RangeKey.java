@@ -33,10 +33,10 @@ final class RangeKey {
    */
   private record End(Expr large, Compare.Op op, Expr small, boolean open) {
     boolean mayFail() {
- return Exprs.mayFail(large) || Exprs.mayFail(small);
- }
+      return Exprs.mayFail(large) || Exprs.mayFail(small);
+    }
 
- boolean lower() {
+    boolean lower() {
       return op == Compare.Op.GE || op == Compare.Op.GT;
     }
   }
@@ -46,12 +46,19 @@ final class RangeKey {
 
   private RangeKey() {}
 
-  /** The join with that key, if some terms that every match must meet give it one. {@code failing} chooses the ranges by whether they may fail. */
+  /**
+   * The join with that key, if some terms that every match must meet give it one. {@code failing}
+   * chooses the ranges by whether they may fail.
+   */
   static BroadcastJoin added(BroadcastJoin join, List<Expr> terms, boolean failing) {
     List<End> ends = terms.stream().flatMap(term -> Stream.ofNullable(endOf(term, join))).toList();
     for (End lower : ends) {
       for (End upper : ends) {
-        if (lower.lower() && !upper.lower() && lower.large.equals(upper.large) && (lower.mayFail() || upper.mayFail()) == failing) { return added(join, lower, upper);
+        if (lower.lower()
+            && !upper.lower()
+            && lower.large.equals(upper.large)
+            && (lower.mayFail() || upper.mayFail()) == failing) {
+          return added(join, lower, upper);
         }
       }
     }
@@ -78,13 +85,11 @@ final class RangeKey {
         : new End(compare.left(), compare.op(), compare.right(), false);
   }
 
-  private static BroadcastJoin added(
-      BroadcastJoin join, End lower, End upper) {
+  private static BroadcastJoin added(BroadcastJoin join, End lower, End upper) {
     RowBatch small = join.small();
     int keys = join.keys().size();
     List<Range> ranges =
-        ranges(
-            join.smallWithKeys(List.of(lower.small, upper.small)), keys, lower, upper);
+        ranges(join.smallWithKeys(List.of(lower.small, upper.small)), keys, lower, upper);
     for (int i = 1; i < ranges.size(); i++) {
       if (ranges.get(i - 1).group == ranges.get(i).group
           && ranges.get(i - 1).last >= ranges.get(i).first) {

@@ -52,7 +52,11 @@ final class RepeatingJoin {
   private final List<RowBatch> slices;
 
   private RepeatingJoin(
-      BroadcastJoin join, int[] rowsByNumber, int mostCandidates, Lookup byKey, List<RowBatch> slices) {
+      BroadcastJoin join,
+      int[] rowsByNumber,
+      int mostCandidates,
+      Lookup byKey,
+      List<RowBatch> slices) {
     this.join = join;
     this.executor = join.executor();
     this.rowsByNumber = rowsByNumber;
@@ -89,7 +93,8 @@ final class RepeatingJoin {
     ofKeys.add(Vector.of(ColumnType.LONG, firsts.toLongArray()));
     ofKeys.add(Vector.of(ColumnType.LONG, counts.toLongArray()));
     Lookup byKey = join.executor().matching(RowBatch.of(heads.size(), ofKeys), join.keys());
-    List<RowBatch> slices = byKey.portable(Lookup.MAX_BYTES_A_JOIN / 2) ? slices(join, rows.toIntArray()) : null;
+    List<RowBatch> slices =
+        byKey.portable(Lookup.MAX_BYTES_A_JOIN / 2) ? slices(join, rows.toIntArray()) : null;
     return slices == null ? null : new RepeatingJoin(join, rows.toIntArray(), most, byKey, slices);
   }
 
@@ -100,9 +105,13 @@ final class RepeatingJoin {
     List<Vector> columns = taken(small, rows, keys, small.width());
     columns.addFirst(Vector.of(ColumnType.LONG, LongStream.range(0, rows.length).toArray()));
     RowBatch numbered = RowBatch.of(rows.length, columns);
-    int widest = join.executor().matching(numbered, List.of(Exprs.of(0))).widestBytes(Lookup.MAX_BYTES_A_JOIN / 2);
+    int widest =
+        join.executor()
+            .matching(numbered, List.of(Exprs.of(0)))
+            .widestBytes(Lookup.MAX_BYTES_A_JOIN / 2);
     // Rows differ in size, so each slice is meant to be half full.
-    int count = widest <= LookupTable.MAX_BYTES ? 1 : Math.ceilDiv(widest, LookupTable.MAX_BYTES / 2);
+    int count =
+        widest <= LookupTable.MAX_BYTES ? 1 : Math.ceilDiv(widest, LookupTable.MAX_BYTES / 2);
     if (count > MAX_SLICES) {
       return null;
     }
@@ -110,7 +119,8 @@ final class RepeatingJoin {
     return count == 1
         ? List.of(numbered)
         : IntStream.range(0, count)
-            .mapToObj(i -> IntStream.range(i * size, Math.min(rows.length, (i + 1) * size)).toArray())
+            .mapToObj(
+                i -> IntStream.range(i * size, Math.min(rows.length, (i + 1) * size)).toArray())
             .map(part -> RowBatch.of(part.length, taken(numbered, part, 0, numbered.width())))
             .toList();
   }
@@ -128,7 +138,8 @@ final class RepeatingJoin {
     }
     Operator large = Sharing.throughout(join.large());
     return executor.lowered(
-        new Stage(new Union(List.of(withLarge(large, stage), unmatchedSmall(large, stage))), stage));
+        new Stage(
+            new Union(List.of(withLarge(large, stage), unmatchedSmall(large, stage))), stage));
   }
 
   /** The pairs that match, and any other rows of the larger side that the join keeps. */
@@ -153,27 +164,38 @@ final class RepeatingJoin {
             List.of(Exprs.passes(matches(position))),
             new Expr.Not(Exprs.passes(new Expr.Or(others))),
             ColumnType.BOOLEAN);
-    return Stage.projecting(large, passes, row(Exprs.onlyIf(exists(position), candidate(position))));
+    return Stage.projecting(
+        large, passes, row(Exprs.onlyIf(exists(position), candidate(position))));
   }
 
   /** It takes a scan of its own to learn which rows have a match. */
   private Stage unmatchedSmall(Operator large, Select above) {
     Expr position = Positions.below(above, count());
     RowBatch numbers =
-        executor.rows(new Stage(large, Stages.group(pairs(position), List.of(candidate(position)), List.of())));
+        executor.rows(
+            new Stage(
+                large, Stages.group(pairs(position), List.of(candidate(position)), List.of())));
     RowBatch small = join.small();
     BitSet unmatched = new BitSet();
     unmatched.set(0, small.rows());
-    IntStream.range(0, numbers.rows()).forEach(row -> unmatched.clear(rowsByNumber[(int) numbers.get(0, row)]));
-    Scan rest = Scan.of(RowBatch.of(unmatched.cardinality(), taken(small, unmatched.stream().toArray(), 0, small.width())));
-    List<Expr> row = new ArrayList<>(Exprs.map(large.columns(), column -> Exprs.nullOf(column.type())));
+    IntStream.range(0, numbers.rows())
+        .forEach(row -> unmatched.clear(rowsByNumber[(int) numbers.get(0, row)]));
+    Scan rest =
+        Scan.of(
+            RowBatch.of(
+                unmatched.cardinality(),
+                taken(small, unmatched.stream().toArray(), 0, small.width())));
+    List<Expr> row =
+        new ArrayList<>(Exprs.map(large.columns(), column -> Exprs.nullOf(column.type())));
     row.addAll(rest.columns().subList(join.keys().size(), small.width()));
     return Stage.projecting(rest, null, row);
   }
 
   private Expr pairs(Expr position) {
     return Exprs.and(
-        Stream.concat(Stream.of(Positions.repeating(position)), join.conditionOf(row(candidate(position))).stream())
+        Stream.concat(
+                Stream.of(Positions.repeating(position)),
+                join.conditionOf(row(candidate(position))).stream())
             .toList());
   }
 
@@ -195,9 +217,13 @@ final class RepeatingJoin {
   }
 
   private List<Expr> row(Expr number) {
-    List<Lookup> lookups = slices.stream().map(slice -> executor.matching(slice, List.of(number))).toList();
+    List<Lookup> lookups =
+        slices.stream().map(slice -> executor.matching(slice, List.of(number))).toList();
     return join.row(column ->
-        lookups.stream().map(slice -> slice.value(1 + column)).reduce(RepeatingJoin::orElse).orElseThrow());
+        lookups.stream()
+            .map(slice -> slice.value(1 + column))
+            .reduce(RepeatingJoin::orElse)
+            .orElseThrow());
   }
 
   private static Expr orElse(Expr value, Expr otherwise) {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param edit null for a REPLACE
  * @param leftOut the columns that a REPLACE does not give, and makes null
  */
-public record ReplacePlan(String target, Interval interval, JobPlan rows, @Nullable Edit edit, List<String> leftOut) {
+public record ReplacePlan(
+    String target, Interval interval, JobPlan rows, @Nullable Edit edit, List<String> leftOut) {
   /**
    * Which rows a DELETE or an UPDATE changes.
    *
@@ -41,7 +42,9 @@ public record ReplacePlan(String target, Interval interval, JobPlan rows, @Nulla
     Edit own = Objects.requireNonNull(edit);
     Executor executor = rows.executor(schemas, runner);
     return new EditStages(
-        own.deletes, executor.withSubqueriesOf(own.matches.plan()), executor.withSubqueriesOf(rows.plan()));
+        own.deletes,
+        executor.withSubqueriesOf(own.matches.plan()),
+        executor.withSubqueriesOf(rows.plan()));
   }
 
   /** Whether it may read rows of its target outside the interval that it changes. */

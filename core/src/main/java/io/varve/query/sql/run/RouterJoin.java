@@ -36,11 +36,16 @@ record RouterJoin(BroadcastJoin join, boolean eager) {
     }
     // The join splits a stage as if each expression had one value in a row, so it comes first.
     BitSet read = Stages.columnsRead(stage);
-    List<Expr> columns = join.row(column -> new Expr.ColumnRef(join.largeColumns() + column, join.small().type(join.keys().size() + column)));
+    List<Expr> columns =
+        join.row(column ->
+            new Expr.ColumnRef(
+                join.largeColumns() + column, join.small().type(join.keys().size() + column)));
     List<Expr> outputs = new ArrayList<>(read.stream().mapToObj(columns::get).toList());
     outputs.add(Exprs.of(0)); // A stage needs an output.
     List<Expr> terms =
-        Exprs.termsOf(stage.filter()).stream().filter(term -> !Positions.areIn(term) && !Exprs.mayFail(term)).toList();
+        Exprs.termsOf(stage.filter()).stream()
+            .filter(term -> !Positions.areIn(term) && !Exprs.mayFail(term))
+            .toList();
     return new Stage(
         joined(Stages.project(Exprs.andIfAny(terms), outputs)),
         Stages.renumbered(stage, column -> read.get(0, column).cardinality()));
@@ -82,7 +87,10 @@ record RouterJoin(BroadcastJoin join, boolean eager) {
             .run(
                 condition == null
                     ? null
-                    : pairs -> executor.rows(pairs, Stages.project(null, List.of(Exprs.passes(restate.apply(condition))))));
+                    : pairs ->
+                        executor.rows(
+                            pairs,
+                            Stages.project(null, List.of(Exprs.passes(restate.apply(condition))))));
     return groupsFirst && split != null
         ? executor.merged(
             joined,
@@ -94,11 +102,15 @@ record RouterJoin(BroadcastJoin join, boolean eager) {
   }
 
   /** Its keys, the pieces, and then the aggregates if it is grouped. */
-  private Stage largeSide(@Nullable Expr filter, List<Expr> pieces, @Nullable List<Aggregate> partials) {
+  private Stage largeSide(
+      @Nullable Expr filter, List<Expr> pieces, @Nullable List<Aggregate> partials) {
     List<Expr> columns = new ArrayList<>(join.keys());
     columns.addAll(pieces);
     return new Stage(
-        join.large(), partials == null ? Stages.project(filter, columns) : Stages.group(filter, columns, partials));
+        join.large(),
+        partials == null
+            ? Stages.project(filter, columns)
+            : Stages.group(filter, columns, partials));
   }
 
   private boolean runsEarly(Expr expr) {

@@ -64,7 +64,9 @@ public final class Template {
     return assumptions.holdFor(query) && plan.fits(schemas);
   }
 
-  /** For a compound plan, the result has only columns, and {@link Source.Compound} as its source. */
+  /**
+   * For a compound plan, the result has only columns, and {@link Source.Compound} as its source.
+   */
   public PlannedQuery fill(Lexed query) {
     return fill(new Computation(query));
   }
@@ -73,6 +75,12 @@ public final class Template {
     return pipeline != null
         ? pipeline.fill(run, columns, plan.explain())
         : new PlannedQuery(
-            new Source.Compound(), List.of(), List.of(), Map.of(), Params.NONE, columns, plan.explain());
+            new Source.Compound(),
+            List.of(),
+            List.of(),
+            Map.of(),
+            Params.NONE,
+            columns,
+            plan.explain());
   }
 }

@@ -30,7 +30,8 @@ record Unions(Executor executor) {
   private Stage ofGroups(Union union, Select stage, PartialAggregates split) {
     Select partial = Stages.group(stage.filter(), stage.groupBy(), split.partials());
     List<Expr> keys = Exprs.references(stage.groupBy());
-    return executor.merged(inEachBranch(union, partial), split.merging(null, keys, split.after(keys.size())));
+    return executor.merged(
+        inEachBranch(union, partial), split.merging(null, keys, split.after(keys.size())));
   }
 
   private Stage ofRows(Union union, Select stage) {
@@ -67,10 +68,18 @@ record Unions(Executor executor) {
       stage.outputs().forEach(output -> order.add(SortKey.of(output, false)));
     }
     return new Select(
-        stage.filter(), List.of(), List.of(), null, List.copyOf(needed), order, 0, stage.offset() + stage.limit());
+        stage.filter(),
+        List.of(),
+        List.of(),
+        null,
+        List.copyOf(needed),
+        order,
+        0,
+        stage.offset() + stage.limit());
   }
 
   private RowBatch inEachBranch(Union union, Select stage) {
-    return executor.union(union.branches().stream().map(branch -> new Stage(branch, stage)).toList());
+    return executor.union(
+        union.branches().stream().map(branch -> new Stage(branch, stage)).toList());
   }
 }
