@@ -15,7 +15,6 @@ import io.varve.query.sql.relation.Source;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -104,7 +103,7 @@ public final class Operators {
   }
 
   static Operator mapSubqueries(Operator operator, UnaryOperator<Operator> f) {
-    Map<Operator, Operator> mapped = new IdentityHashMap<>();
+    var mapped = new IdentityHashMap<Operator, Operator>();
     return exprsOf(operator).noneMatch(Subquery::isIn)
         ? operator
         : mapExprs(operator, expr -> mapSubqueries(expr, rows -> mapped.computeIfAbsent(rows, f)));
