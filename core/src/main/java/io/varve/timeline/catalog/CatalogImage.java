@@ -255,7 +255,16 @@ public final class CatalogImage {
       read = read.with(erasedSince);
     }
     List<TableView> tables = read.stream().map(table -> committedPart(table, lock)).toList();
-    return Timeline.ofTables(lockId, pinned.nextOrigin(), tables);
+    Job job = state.jobs.find(lock.job());
+    return Timeline.ofTables(
+        lockId,
+        pinned.nextOrigin(),
+        job != null && job.spec().kind().hasStatement() ? namedAsAt(job.id(), tables) : tables);
+  }
+
+  /** A statement means the columns that had its names when it was submitted. */
+  private static List<TableView> namedAsAt(long commit, List<TableView> tables) {
+    return tables.stream().map(each -> each.withSchema(each.schema().namedAsAt(commit))).toList();
   }
 
   private static TableView committedPart(TableView table, @Nullable ReplaceLock lock) {

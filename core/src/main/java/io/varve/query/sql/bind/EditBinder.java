@@ -89,7 +89,7 @@ public final class EditBinder {
     Expr matches = terms.isEmpty() ? TRUE : Exprs.and(terms);
     Select rewrite =
         update == null
-            ? Stages.project(either(matches, Exprs.FALSE, TRUE), scope.exprs())
+            ? Stages.project(either(matches, Exprs.FALSE, TRUE), unchanged(schema, scope))
             : Stages.project(null, updated(update, matches, scope, schema));
     JobPlan counting = counting(rows, matches);
     return new ReplacePlan(
@@ -99,9 +99,18 @@ public final class EditBinder {
                 .query()
                 .timeRange(),
             schema),
-        binding.jobPlan(new BoundQuery(new Stage(rows, rewrite), scope.names())),
+        binding.jobPlan(new BoundQuery(new Stage(rows, rewrite), schema.columns().stream().map(Column::name).toList())),
         new ReplacePlan.Edit(update == null, counting),
         List.of());
+  }
+
+  /** One for each id, so null for a dropped column. */
+  private static List<Expr> unchanged(TableSchema schema, Scope scope) {
+    List<Expr> all = new ArrayList<>(scope.exprs());
+    for (int id : schema.droppedIds()) {
+      all.add(id, Exprs.nullOf(schema.columns().get(id).type()));
+    }
+    return all;
   }
 
   private static List<SqlNode> termsOf(@Nullable SqlNode where) {
@@ -116,7 +125,7 @@ public final class EditBinder {
   }
 
   private List<Expr> updated(SqlUpdate update, Expr matches, Scope scope, TableSchema schema) {
-    List<Expr> outputs = new ArrayList<>(scope.exprs());
+    List<Expr> outputs = unchanged(schema, scope);
     Set<String> seen = new HashSet<>();
     for (int i = 0; i < update.getTargetColumnList().size(); i++) {
       List<String> parts = ((SqlIdentifier) update.getTargetColumnList().get(i)).names;

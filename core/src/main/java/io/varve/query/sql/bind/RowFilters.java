@@ -19,7 +19,14 @@ import io.varve.query.sql.parse.Parser;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.Source;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnPast;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +70,7 @@ record RowFilters(Binding query) {
       return null;
     }
     try {
-      Expr condition = bind(filter, Scope.of(List.of(), scan.definition()), query.literals());
+      Expr condition = bind(filter, scopeOf(scan.definition()), query.literals());
       return condition.equals(TRUE) ? null : condition;
     } catch (VarveException misfit) {
       if (misfit.code() == ErrorCode.TIMEOUT || misfit.code() == ErrorCode.CANCELLED) {
@@ -71,6 +78,29 @@ record RowFilters(Binding query) {
       }
       throw SqlErrors.unusableFilter(source.toString(), misfit);
     }
+  }
+
+  /**
+   * Nothing says when a filter was written. So a name means the only column that ever had it, and
+   * one that several have had needs its generation.
+   */
+  private static Scope scopeOf(List<Column> columns) {
+    Iterator<Expr> live = Scope.of(List.of(), columns).exprs().iterator();
+    Map<String, Expr> meanings = new LinkedHashMap<>();
+    Set<String> unusable = new HashSet<>();
+    for (Column column : columns) {
+      Expr reference = column.dropped() ? Exprs.NULL : live.next();
+      for (ColumnPast.Name name : column.names()) {
+        for (String spelling : List.of(name.text(), name.numbered())) {
+          Expr other = meanings.put(spelling, reference);
+          if (column.dropped() || (other != null && !other.equals(reference))) {
+            unusable.add(spelling);
+          }
+        }
+      }
+    }
+    meanings.keySet().removeAll(unusable);
+    return new Scope(List.of(), List.copyOf(meanings.keySet()), List.copyOf(meanings.values()));
   }
 
   /** The caller chooses a query's zone and its current time, so neither may bear on a filter. */
