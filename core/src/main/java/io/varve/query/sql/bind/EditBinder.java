@@ -99,7 +99,9 @@ public final class EditBinder {
                 .query()
                 .timeRange(),
             schema),
-        binding.jobPlan(new BoundQuery(new Stage(rows, rewrite), schema.columns().stream().map(Column::name).toList())),
+        binding.jobPlan(
+            new BoundQuery(
+                new Stage(rows, rewrite), schema.columns().stream().map(Column::name).toList())),
         new ReplacePlan.Edit(update == null, counting),
         List.of());
   }
