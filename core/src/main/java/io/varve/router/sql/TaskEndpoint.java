@@ -31,6 +31,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.transport.Protocols;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +49,8 @@ record TaskEndpoint(
     ObjectStore objects,
     Executor pool,
     MemoryPool memory,
-    UnreadRecords unread) {
+    UnreadRecords unread,
+    Protocols protocols) {
 
   /** Druid's clients read {@code taskId}. */
   private record Submitted(long job, String taskId) {}
@@ -207,7 +209,11 @@ record TaskEndpoint(
                 ? JobSpec.Kind.REPLACE
                 : edit.deletes() ? JobSpec.Kind.DELETE : JobSpec.Kind.UPDATE,
             mode,
-            upload(new JobRequest(query, context.isOn("acceptLoss"))),
+            upload(
+                new JobRequest(
+                    query,
+                    context.isOn("acceptLoss"),
+                    mode == JobSpec.Mode.FINAL && protocols.finalized() >= 6)),
             Texts.abbreviate(
                 erases ? Lexed.withoutValues(query) : query.sql(), JobSpec.MAX_STATEMENT_CHARS),
             askedBy,

@@ -12,6 +12,7 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Run;
@@ -65,6 +66,7 @@ final class JobAttempt {
 
   private @Nullable ExportFolder exportFolder;
   private TakenFiles.@Nullable Claim takenFiles;
+  private Tombstones.@Nullable Left tombstones;
 
   JobAttempt(
       WorkerContext context,
@@ -121,7 +123,7 @@ final class JobAttempt {
         .thenCompose(_ ->
             context.settle(
                 new Command.CommitReplace(
-                    lock, staging.parts(), carries.found(), round, takenFiles)));
+                    lock, staging.parts(), carries.found(), round, takenFiles, tombstones)));
   }
 
   private CompletableFuture<?> produce(List<Node> helpers) {
@@ -226,12 +228,14 @@ final class JobAttempt {
         .thenComposeAsync(
             editor -> {
               staging.expectRows(editor.rowsToSearch());
-              return editor.run(
-                  job.spec().mode() == JobSpec.Mode.FINAL,
-                  edit ->
-                      staging.stage(
-                          edit.outputs(),
-                          part -> new Command.StageEdits(lock, part, List.of(edit))));
+              return editor
+                  .run(
+                      job.spec().mode() == JobSpec.Mode.FINAL,
+                      edit ->
+                          staging.stage(
+                              edit.outputs(),
+                              part -> new Command.StageEdits(lock, part, List.of(edit))))
+                  .thenRun(() -> tombstones = editor.tombstones());
             },
             context.loop());
   }

@@ -72,6 +72,7 @@ final class JobWork {
   private final RetentionGuard retention = new RetentionGuard();
   private volatile boolean cancelled;
   private volatile boolean ranParts;
+  private volatile boolean leavesTombstones;
 
   /** {@code watched} counts what the context's threads for jobs allocate. */
   JobWork(
@@ -126,12 +127,13 @@ final class JobWork {
 
   private FileReader fileReader(Timeline tables) {
     BackfillRequest request = Mappers.JSON.readValue(requestText(), BackfillRequest.class);
-    TableSchema schema = tables.requireTable(spec.table()).schema();
+    TableView table = tables.requireTable(spec.table());
+    TableSchema schema = table.schema();
     TimeWindow window =
         spec.kind() == JobSpec.Kind.LOAD
             ? TimeWindow.retained(schema, request.millis())
             : TimeWindow.replacing(spec.interval());
-    return new FileReader(context, lake, request, spec.table(), schema, window, this::checkLock);
+    return new FileReader(context, lake, request, table, window, this::checkLock);
   }
 
   /** For an export. Call it on the loop. */
@@ -213,8 +215,7 @@ final class JobWork {
         new SegmentEditor(
             context,
             scans.tables().requireTable(spec.table()),
-            plan.resolveEdit(scans.schemas(), scans),
-            carries,
+            plan.resolveEdit(scans.schemas(), scans), carries, leavesTombstones,
             () -> cancelled));
   }
 
@@ -324,6 +325,7 @@ final class JobWork {
     return pinned.thenComposeAsync(
         tables -> {
           JobRequest request = JobRequest.fromJson(requestText());
+ leavesTombstones = request.leavesTombstones();
           ReplacePlan plan = SqlPlanner.planReplace(request.query(), tables, QueryMemory.UNCOUNTED);
           var runner = new JobScans(context, tables, () -> cancelled, retention::check);
           CompletableFuture<?> guarded =

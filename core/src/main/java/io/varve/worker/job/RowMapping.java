@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query that filters and maps rows, without copying the columns that it leaves as they are.
@@ -58,18 +59,20 @@ final class RowMapping {
     List<ColumnType> numbered = new ArrayList<>(input);
     numbered.add(ColumnType.LONG);
     changes =
-        CompiledSelect.compile(
-            new Select(
-                select.filter(),
-                List.of(),
-                List.of(),
-                null,
-                outputs,
-                List.of(),
-                0,
-                Select.NO_LIMIT),
-            numbered,
-            Functions.LIBRARY);
+        CompiledSelect.compile(selecting(select.filter(), outputs), numbered, Functions.LIBRARY);
+  }
+
+  /** Gives the rows that pass a filter, as they are. */
+  static RowMapping filtering(@Nullable Expr filter, List<ColumnType> input, Params params) {
+    List<Expr> all =
+        IntStream.range(0, input.size())
+            .<Expr>mapToObj(i -> new Expr.ColumnRef(i, input.get(i)))
+            .toList();
+    return new RowMapping(selecting(filter, all), input, params);
+  }
+
+  private static Select selecting(@Nullable Expr filter, List<Expr> outputs) {
+    return new Select(filter, List.of(), List.of(), null, outputs, List.of(), 0, Select.NO_LIMIT);
   }
 
   /** About what a row of the result takes on the heap, apart from its strings. */

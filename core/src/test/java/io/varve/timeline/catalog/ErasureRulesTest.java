@@ -14,11 +14,13 @@ import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.Task;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,31 @@ final class ErasureRulesTest {
     world.done(new Command.PutSnapshot(world.request(), "nightly"));
     world.commit(lock);
     assertThat(erase().erasure().snapshots()).containsExactly("nightly");
+  }
+
+  @Test
+  void theOldestTombstonesGiveWayAndTheRestOutliveADrop() {
+    world.done(
+        new Command.PutTable(world.request(), TABLE, World.SCHEMA.undoableFor(Duration.ofDays(1))));
+    int most = Tombstones.MAX_OF_AN_ERASURE;
+    for (long[] range : new long[][] {{0, most}, {most, 2L * most}, {-3, 0}}) {
+      var some =
+          new Tombstones(
+              List.of(0), false, THE_HOUR, LongStream.range(range[0], range[1]).toArray());
+      long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
+      world.done(
+          new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(some, 9)));
+    }
+    assertThat(world.follower.jobs().getLast().erasure().withoutTombstone()).isEqualTo(9);
+    long drop = world.done(new Command.DropTable(world.request(), TABLE));
+    world.restart();
+    world.done(new Command.Undo(world.request(), TABLE, drop, "test", true));
+
+    long[] kept = world.follower.requireTable(TABLE).tombstones().getFirst().digests();
+    assertThat(kept.length).isEqualTo(TombstoneRules.MAX_TOMBSTONES);
+    assertThat(List.of(kept[0], kept[kept.length - 1])).containsExactly(3L, -1L);
+    world.done(new Command.DropTombstones(world.request(), TABLE));
+    assertThat(world.follower.requireTable(TABLE).tombstones()).isEmpty();
   }
 
   @Test

@@ -6,25 +6,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
+import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.cluster.node.StreamKeys;
 import io.varve.cluster.streams.StreamProblems;
+import io.varve.input.RecordReader;
 import io.varve.meta.Verify;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Transform;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
 import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.catalog.NeededFile;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.WriterEnv;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +124,60 @@ class RejectedRecordsTest {
 
     assertThat(files()).extracting(RejectFile::records).containsExactly(2L, 1L);
     assertThat(files().getFirst().at()).isEqualTo(first);
+  }
+
+  @Test
+  void neitherTheStreamNorItsSuccessorNorAReplayStoresAnErasedRow() {
+    rig.loop.run(2_000);
+    erase(-5, 7);
+    rig.loop.run(500);
+    for (long id : List.of(7L, 8L)) {
+      rig.topic.add(0, WriterRig.row(-5, id));
+    }
+    rig.loop.run(2_000);
+    rig.restartWriter();
+    rig.topic.add(0, WriterRig.row(-5, 7));
+    rig.loop.run(3_000);
+    assertThat(rig.committed()).containsExactly(8L);
+
+    rig.retention = Duration.ofHours(1);
+    rig.putTable();
+    rig.loop.run(2_000);
+    rig.topic.add(0, WriterRig.row(-5, 7));
+    rig.loop.run(2_000);
+    rig.retention = null;
+    rig.putTable();
+    assertThat(rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0).rows())
+        .isZero();
+    assertThat(rig.progress().filtered()).isEqualTo(3);
+  }
+
+  /** Leaves a row's tombstone, as a worker would. */
+  private void erase(long hour, long id) {
+    var reader = new RecordReader(rig.table().schema());
+    assertThat(reader.add(WriterRig.row(hour, id).getBytes(StandardCharsets.UTF_8), null)).isNull();
+    List<Integer> columns = List.of(0, WriterRig.ID);
+    var tombstones =
+        new Tombstones(columns, false, Interval.ALL, ErasedRows.digests(reader.finish(), columns));
+    var spec =
+        new JobSpec(
+            TABLE,
+            Interval.ALL,
+            "",
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.FINAL,
+            null,
+            null,
+            null,
+            List.of());
+    long worker =
+        rig.meta.done(new Command.OpenSession(rig.request(), "worker", Node.WORKER, "h:1", "h:2"));
+    long job = rig.meta.done(new Command.SubmitJob(rig.request(), spec));
+    rig.loop.run(500);
+    long lock = rig.meta.done(new Command.ClaimJob(rig.request(), job, worker));
+    rig.meta.done(
+        new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(tombstones, 0)));
   }
 
   @Test
