@@ -215,7 +215,9 @@ final class JobWork {
         new SegmentEditor(
             context,
             scans.tables().requireTable(spec.table()),
-            plan.resolveEdit(scans.schemas(), scans), carries, leavesTombstones,
+            plan.resolveEdit(scans.schemas(), scans),
+            carries,
+            leavesTombstones,
             () -> cancelled));
   }
 
@@ -325,7 +327,7 @@ final class JobWork {
     return pinned.thenComposeAsync(
         tables -> {
           JobRequest request = JobRequest.fromJson(requestText());
- leavesTombstones = request.leavesTombstones();
+          leavesTombstones = request.leavesTombstones();
           ReplacePlan plan = SqlPlanner.planReplace(request.query(), tables, QueryMemory.UNCOUNTED);
           var runner = new JobScans(context, tables, () -> cancelled, retention::check);
           CompletableFuture<?> guarded =

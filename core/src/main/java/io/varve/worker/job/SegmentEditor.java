@@ -81,10 +81,7 @@ final class SegmentEditor {
     mapping =
         new RowMapping(plan.rewrite().stages().getFirst(), schema.types(), plan.rewrite().params());
     matching = RowMapping.filtering(counting.stages().getFirst().filter(), schema.types(), params);
-    tombstones =
-        leavesTombstones
-            ? new TombstoneCollector(schema, !plan.deletes())
-            : null;
+    tombstones = leavesTombstones ? new TombstoneCollector(schema, !plan.deletes()) : null;
     limits = context.capacity().threadLimits(cancelled);
   }
 
