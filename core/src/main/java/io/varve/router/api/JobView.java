@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,11 @@ record JobView(
 
   private static @Nullable String waitingFor(Job job, Timeline timeline) {
     if (job.purging()) {
+      List<String> snapshots = Objects.requireNonNull(job.erasure()).snapshots();
+      if (!snapshots.isEmpty()) {
+        return "These named snapshots may still give the rows, and are yet to be deleted: %s."
+            .formatted(String.join(", ", snapshots));
+      }
       Job awaited = job.awaitedIn(timeline.jobs());
       return awaited == null
           ? "The files and metadata backups that hold the rows are yet to be deleted. /v1/status names any node that holds that up."

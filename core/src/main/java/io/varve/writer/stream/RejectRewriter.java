@@ -3,6 +3,7 @@ package io.varve.writer.stream;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.api.RejectedRecord.Loaded;
 import io.varve.cluster.api.WriterApi.Replayed;
@@ -153,6 +154,7 @@ final class RejectRewriter {
     ChunkDecoder decoder =
         new ChunkDecoder(
             schema, Runnable::run, 1, new SuspectRecords(env.suspects(), table.id(), stream));
+    decoder.leaveOut(ErasedRows.of(table));
     decoder.nearKeys().recall(Task.otherFieldsOf(table.tasksOf(stream)));
     var schemas =
         new ReplaySchemas(
