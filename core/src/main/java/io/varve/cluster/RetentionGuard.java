@@ -5,17 +5,15 @@ import io.varve.base.Futures;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Metadata;
-import io.varve.query.exec.CompiledSelect;
-import io.varve.query.function.Functions;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.Column;
 import io.varve.timeline.TableView;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,19 +31,14 @@ import org.jspecify.annotations.Nullable;
 public final class RetentionGuard {
   private final Map<String, Long> retainedFrom = new ConcurrentHashMap<>();
 
-  /** Asks metadata about the tables that a job names beside its own. Until then, all passes. */
-  public CompletableFuture<?> learn(Metadata metadata, String target, List<String> sources) {
+  /** Asks metadata about the tables in a job's plan, other than its own. Until then, all passes. */
+  public CompletableFuture<?> learn(Metadata metadata, ReplacePlan plan) {
     return Futures.allOf(
-        sources.stream()
-            .filter(name -> !name.equals(target))
+        plan.rows().plan().tables().stream()
+            .filter(name -> !name.equals(plan.target()))
             .map(name ->
                 metadata.retainedFrom(name).thenAccept(from -> retainedFrom.put(name, from)))
             .toList());
-  }
-
-  /** Lets everything pass, since the user has accepted the loss. */
-  public void waive() {
-    retainedFrom.clear();
   }
 
   /** Fails with {@code CONFLICT} if a part of a statement may lack rows that were dropped. */
@@ -72,7 +65,7 @@ public final class RetentionGuard {
     if (retainedFrom.isEmpty() || !(scan.source() instanceof Source.Table(String source))) {
       return null;
     }
-    Interval range = rangeOf(scan);
+    Interval range = scan.timeRange();
     if (range.start() >= Math.min(keptFrom(source), range.end())) {
       return null;
     }
@@ -108,13 +101,5 @@ public final class RetentionGuard {
         ErrorCode.CONFLICT,
         "Nothing was changed: retention has dropped rows of %s before %s, so the result would lack them. Give each use of that table a later lower bound on __time, and overwrite only such times, or give \"acceptLoss\": true in the context."
             .formatted(source, Instant.ofEpochMilli(keptFrom(source))));
-  }
-
-  private static Interval rangeOf(PlannedQuery scan) {
-    return CompiledSelect.compile(
-            scan.stages().getFirst(),
-            scan.input().stream().map(Column::type).toList(),
-            Functions.LIBRARY)
-        .timeRange(scan.params());
   }
 }
