@@ -14,6 +14,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Admission: credits at the router, one fair queue at the store](admission.md)
 - [Admission by pace and slack](pace-and-slack.md)
 - [One brake in each router](brake.md)
+- [One watermark that ages by itself](watermark.md)
 - [Layouts that a store chooses](chosen-layouts.md)
 
 ## Bugs

@@ -8,3 +8,5 @@
 The task would also have to count the rows that it has published past the logged cut.
 
 **Test.** `LaggingTest.answersAreMarkedWhileNothingCommitsForWantOfStorage`, which is expected to fail.
+
+**Fixed in 0.6.0** by [the watermark](../watermark.md).

@@ -13,3 +13,5 @@
 A next attempt would have to read the batches' headers past the last stable offset, to see whose they are.
 
 **Test.** `LaggingAnswersTest.recordsBehindAnOpenTransactionAreMarkedUntilItEnds`, which is expected to fail.
+
+**Fixed in 0.6.0** by [the watermark](../watermark.md).
