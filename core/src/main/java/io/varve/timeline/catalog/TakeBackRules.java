@@ -117,7 +117,7 @@ record TakeBackRules(State state, FileRules files) {
       for (Entry entry : aside.entries()) {
         if (entry.origin() == command.origin()) {
           new AsideRules(state, files).noteLoss(command.table(), aside, entry);
-          return state.done();
+          return discarded(command.table());
         }
       }
     }
@@ -129,6 +129,14 @@ record TakeBackRules(State state, FileRules files) {
     }
     if (undone.getFirst().read() != null) {
       streams.replaceTasks(command.table());
+    }
+    return discarded(command.table());
+  }
+
+  /** Those rows may have been all that kept a reset's offsets from counting as sealed. */
+  private Outcome discarded(String table) {
+    if (state.rules.since(Rules.V6)) {
+      new InboxRules(state, files).publishOffsets(table);
     }
     return state.done();
   }

@@ -625,6 +625,14 @@ final class InboxRulesTest {
     assertThat(world.table().inbox().asides().getLast().mark().loss()).isNotNull();
   }
 
+  @Test
+  void routersHearOfAResetForwardsOnceTheRowsThatItPassedAreTakenBack() {
+    resetBesideUnsealedRows(500);
+    loseTheFirstAppend();
+
+    assertThat(world.table().inbox().sealed().get(World.TOPIC_ID)).containsEntry(0, 500L);
+  }
+
   private void resetTo(long offset) {
     world.done(new Command.ResetStream(world.request(), TABLE, World.STREAM, Map.of(0, offset)));
   }
