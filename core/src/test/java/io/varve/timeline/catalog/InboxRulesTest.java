@@ -626,11 +626,16 @@ final class InboxRulesTest {
   }
 
   @Test
-  void routersHearOfAResetForwardsOnceTheRowsThatItPassedAreTakenBack() {
-    resetBesideUnsealedRows(500);
-    loseTheFirstAppend();
+  void routersHearWhenATakeBackRaisesTheSealedOffset() {
+    resetBesideUnsealedRows(0);
+    commitRowsAndABadRecord();
+    resetTo(500);
+    long last = world.table().inbox().appends().getLast().firstOrigin();
+    world.done(new Command.DiscardAppend(TABLE, last));
 
-    assertThat(world.table().inbox().sealed().get(World.TOPIC_ID)).containsEntry(0, 500L);
+    assertThat(world.table().inbox().sealed().get(World.TOPIC_ID))
+        .isEqualTo(world.catalog.image().progress(TABLE, World.STREAM).committed())
+        .doesNotContainEntry(0, 0L);
   }
 
   private void resetTo(long offset) {
