@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -126,99 +127,145 @@ public record Backfill(
     }
   }
 
-  /** Takes a lock of its own. Rows that it would hide stop it, unless told to overwrite them. */
+  /**
+   * Takes a lock of its own before it reads any file, so that it keeps the rows that come
+   * meanwhile. Rows that it would hide stop it, unless told to overwrite them.
+   */
   public void over(Interval interval, Consent consent) {
     FileBatches batches = batchesFor(interval);
     var checked = new FileStamps(files);
-    RowsSum values = new RowsSum();
-    long rows = check(batches, values::add);
     TableNow now = TableNow.of(api, table);
     List<Path> paths = FileBatches.realPaths(files);
-    List<String> digests = paths.parallelStream().map(file -> Disk.digest(file, "")).toList();
-    String bytes = Disk.digestOf(digests.stream().sorted().toList());
-    // A lock is right only for the files, and the wait for streams, that it was taken for.
-    String run = bytes + " " + Disk.digestOf(paths, digests, consent.ignoreStreams());
     Function<Object, Path> stateOf =
         subject -> Disk.stateFile("backfill", now.cluster(), table, interval, subject);
-    var earlier =
-        new EarlierBackfills(
-            Disk.stateFolder(),
-            subject -> Path.of(stateOf.apply(subject) + ".done"),
-            now.id(),
-            new EarlierBackfills.Given(
-                paths, FileBatches.size(files), bytes, rows, values.value()));
-    // For a machine that lacks the records. It precedes the commit, whose answer may be missed.
-    var marks = new Marks(api, table, batches);
-    String mark = "backfill-" + Disk.digestOf(interval, rows, values.value());
-    var size = new BackfillSize(files.size(), FileBatches.size(files));
     Path lockFile = stateOf.apply(paths.stream().sorted().toList());
     try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
-      Lock lock = Lock.resume(api, lockFile, table, interval);
-      if (lock == null && Files.exists(lockFile)) {
-        // A run may have been killed just after its commit.
-        Lock ended = Lock.read(lockFile);
-        if (isOf(ended + " " + bytes, log) && Lock.isCommit(ended.end(api))) {
-          earlier.note(storedRows(ended, rows));
-        }
-      }
-      if (lock == null || !isOf(lock + " " + run, log)) {
-        if (lock != null) {
-          throw new VarveException(
-              ErrorCode.CONFLICT,
-              "An interrupted backfill with other files, options or another release still holds its lock. Repeat it as it was. To start again, which also replaces the rows that came since, first run: varve unlock "
-                  + lock.id());
-        }
-        lock = Lock.takeForFiles(api, table, interval, LEASE, !consent.ignoreStreams());
-        begin(lock + " " + run, batches, log);
+      Lock held = Lock.resume(api, lockFile, table, interval);
+      Lock ended = held == null && Files.exists(lockFile) ? Lock.read(lockFile) : null;
+      String lastTitle = String.valueOf(log.title());
+      Lock lock =
+          held != null
+              ? held
+              : Lock.takeForFiles(api, table, interval, LEASE, !consent.ignoreStreams());
+      // A lock is right only for the files, and the wait for streams, that it was taken for.
+      String unread = lock + " unread " + Disk.digestOf(paths, checked, consent.ignoreStreams());
+      if (held == null) {
+        log.restart(unread);
         lock.write(lockFile, false);
       }
-      try {
-        if (!consent.overwrite()) {
-          guards(lock).requireNoRows();
-        }
-        if (!consent.again()) {
-          OptionalLong left = earlier.rowsLeft();
-          // A resumed run has passed this check, and may have set the mark itself.
-          if (left.isEmpty() && log.batches() == 0 && marks.has(mark)) {
-            left =
-                OptionalLong.of(
-                    storedRows(
-                        job -> interval.toString().equals(job.get("interval").textOrNull()), rows));
-          }
-          var likeness = BackfillGuards.Likeness.CONTENTS;
-          if (left.isEmpty()) {
-            left = rowsLeftByJob(size, interval, now.id());
-            likeness = BackfillGuards.Likeness.SIZE;
-          }
-          if (left.isPresent()) {
-            guards(lock).requireUnchanged(likeness, left.getAsLong());
-          }
-        }
-        // Only its commit tells how many rows a unique table keeps.
-        boolean unique = api.schema(table).hasIdentity();
-        Runnable beforeCommit =
-            () -> {
-              checked.requireUnchanged();
-              marks.set(mark);
-              if (!unique) {
-                marks.set(size.mark(interval, rows));
-              }
-              marks.set(size.mark(interval));
-            };
-        long stored = replace(lock, batches, log, beforeCommit);
-        earlier.note(stored);
-        if (unique) {
-          marks.set(size.mark(interval, stored));
-        }
-      } catch (VarveException failure) {
-        if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus() && lock.isHeld(api)) {
-          Lock.release(api, lock.id());
-        }
-        throw failure;
+      boolean begins = isOf(unread, log);
+      Contents read =
+          releasing(begins ? lock : null, () -> lock.renewing(api, () -> read(batches, paths)));
+      String run =
+          "%s %s %s"
+              .formatted(
+                  lock,
+                  read.given.bytes(),
+                  Disk.digestOf(paths, read.digests, consent.ignoreStreams()));
+      if (begins) {
+        begin(run, batches, log);
+      } else if (!isOf(run, log)) {
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            "An interrupted backfill with other files, options or another release still holds its lock. Repeat it as it was. To start again, which also replaces the rows that came since, first run: varve unlock "
+                + lock.id());
       }
+      var earlier =
+          new EarlierBackfills(
+              Disk.stateFolder(),
+              subject -> Path.of(stateOf.apply(subject) + ".done"),
+              now.id(),
+              read.given);
+      // A run may have been killed just after its commit.
+      if (ended != null
+          && lastTitle.startsWith(ended + " " + read.given.bytes())
+          && Lock.isCommit(ended.end(api))) {
+        earlier.note(storedRows(ended, read.given.rows()));
+      }
+      var _ = releasing(lock, () -> guardAndReplace(lock, consent, earlier, checked, batches, log));
     }
     Disk.delete(lockFile);
     Disk.delete(Path.of(lockFile + ".sent"));
+  }
+
+  /** What the files hold, and the digest of each. */
+  private record Contents(EarlierBackfills.Given given, List<String> digests) {}
+
+  private Contents read(FileBatches batches, List<Path> paths) {
+    RowsSum values = new RowsSum();
+    long rows = check(batches, values::add);
+    List<String> digests = paths.parallelStream().map(file -> Disk.digest(file, "")).toList();
+    String bytes = Disk.digestOf(digests.stream().sorted().toList());
+    return new Contents(
+        new EarlierBackfills.Given(paths, FileBatches.size(files), bytes, rows, values.value()),
+        digests);
+  }
+
+  /** Gives a lock up if a step fails in a way that no second run would mend. */
+  private <T> T releasing(@Nullable Lock lock, Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (VarveException failure) {
+      if (lock != null
+          && failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus()
+          && lock.isHeld(api)) {
+        Lock.release(api, lock.id());
+      }
+      throw failure;
+    }
+  }
+
+  private long guardAndReplace(
+      Lock lock,
+      Consent consent,
+      EarlierBackfills earlier,
+      FileStamps checked,
+      FileBatches batches,
+      SentLog log) {
+    Interval interval = lock.interval();
+    long rows = earlier.files().rows();
+    // For a machine that lacks the records. It precedes the commit, whose answer may be missed.
+    var marks = new Marks(api, table, batches);
+    String mark = "backfill-" + Disk.digestOf(interval, rows, earlier.files().values());
+    var size = new BackfillSize(files.size(), earlier.files().size());
+    if (!consent.overwrite()) {
+      guards(lock).requireNoRows();
+    }
+    if (!consent.again()) {
+      OptionalLong left = earlier.rowsLeft();
+      // A resumed run has passed this check, and may have set the mark itself.
+      if (left.isEmpty() && log.batches() == 0 && marks.has(mark)) {
+        left =
+            OptionalLong.of(
+                storedRows(
+                    job -> interval.toString().equals(job.get("interval").textOrNull()), rows));
+      }
+      var likeness = BackfillGuards.Likeness.CONTENTS;
+      if (left.isEmpty()) {
+        left = rowsLeftByJob(size, interval, earlier.tableId());
+        likeness = BackfillGuards.Likeness.SIZE;
+      }
+      if (left.isPresent()) {
+        guards(lock).requireUnchanged(likeness, left.getAsLong());
+      }
+    }
+    // Only its commit tells how many rows a unique table keeps.
+    boolean unique = api.schema(table).hasIdentity();
+    Runnable beforeCommit =
+        () -> {
+          checked.requireUnchanged();
+          marks.set(mark);
+          if (!unique) {
+            marks.set(size.mark(interval, rows));
+          }
+          marks.set(size.mark(interval));
+        };
+    long stored = replace(lock, batches, log, beforeCommit);
+    earlier.note(stored);
+    if (unique) {
+      marks.set(size.mark(interval, stored));
+    }
+    return stored;
   }
 
   /**

@@ -26,6 +26,11 @@ final class FileStamps {
     });
   }
 
+  @Override
+  public String toString() {
+    return stamps.toString();
+  }
+
   private static Map<String, Object> stampOf(Path file) {
     return Disk.at(file, () -> Files.readAttributes(file, "size,lastModifiedTime,fileKey"));
   }

@@ -15,12 +15,15 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A replace's lock, as a file carries it from an export to its backfill. */
 public record Lock(long id, String table, Interval interval) {
   static final String NOT_CAUGHT_UP = "\"caughtUp\": false";
-  private static final String BACKFILL_ID = "backfillId";
+  private static final Duration RENEW_EVERY = Duration.ofMinutes(1);
 
   /** For an export, which takes its rows from the lock. */
   static Lock take(Api api, String table, Interval interval, Duration lease) {
@@ -33,20 +36,12 @@ public record Lock(long id, String table, Interval interval) {
    */
   static Lock takeForFiles(
       Api api, String table, Interval interval, Duration lease, boolean caughtUp) {
-    try {
-      return take(
-          api,
-          table,
-          interval,
-          lease,
-          Map.of("caughtUp", caughtUp, BACKFILL_ID, UUID.randomUUID().toString()));
-    } catch (VarveException refusal) {
-      // A router of release 0.4.0 does not know the field.
-      if (refusal.code() != ErrorCode.BAD_INPUT || !refusal.getMessage().contains(BACKFILL_ID)) {
-        throw refusal;
-      }
-      return take(api, table, interval, lease, Map.of("caughtUp", caughtUp));
-    }
+    return take(
+        api,
+        table,
+        interval,
+        lease,
+        Map.of("caughtUp", caughtUp, "backfillId", UUID.randomUUID().toString()));
   }
 
   private static Lock take(
@@ -198,6 +193,15 @@ public record Lock(long id, String table, Interval interval) {
         .anyMatch(held ->
             held.get("id").number() == id
                 && held.get("interval").text().equals(interval.toString()));
+  }
+
+  /** Keeps its lease from running out during work that sends no request. */
+  <T> T renewing(Api api, Supplier<T> work) {
+    try (var timer = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())) {
+      long every = RENEW_EVERY.toMillis();
+      var _ = timer.scheduleWithFixedDelay(() -> end(api), every, every, TimeUnit.MILLISECONDS);
+      return work.get();
+    }
   }
 
   /** How it ended, in the cluster's words, if it is no longer held. */

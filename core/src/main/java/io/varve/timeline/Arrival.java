@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.base.Since;
 import io.varve.timeline.index.Order;
@@ -7,15 +8,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Marks when the request for a backfill arrived. Its router then lists the files and waits for the
- * streams, so the job is queued seconds later. It lasts until that job's first lock.
+ * Marks when the request for a backfill or a lock arrived. That replaces what came earlier, and
+ * keeps what is <i>late</i>.
  *
- * @param deadline on the lease clock, by which the job must be queued
- * @param job 0 until it is
- * @param ends by topic id and partition, the offset from which records came after the request
- * @param lateCommits those of streams whose rows in its hours are all of such records
+ * @param deadline on the lease clock, by which it must have its job or its lock
+ * @param job 0 until that is queued
+ * @param ends by topic id and partition, the offset from which records are late
+ * @param lateCommits those of streams whose rows in its hours are all late, where entries do not
+ *     tell that
+ * @param cut null under version 5 of the rules, which makes it a {@link WaitingBackfill}
  */
 @Since(5)
 public record Arrival(
@@ -24,20 +28,45 @@ public record Arrival(
     long deadline,
     long job,
     Map<String, Map<Integer, Long>> ends,
-    List<Long> lateCommits) {
+    List<Long> lateCommits,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackfillCut cut) {
   static final Order<Long, Arrival> ORDER = Order.byLong(Arrival::id);
 
   public Arrival(long id, Interval interval, long deadline, long job) {
-    this(id, interval, deadline, job, Map.of(), List.of());
+    this(id, interval, deadline, job, Map.of(), List.of(), null);
   }
 
   public Arrival queuedAs(long queued) {
-    return new Arrival(id, interval, deadline, queued, ends, lateCommits);
+    return new Arrival(id, interval, deadline, queued, ends, lateCommits, cut);
   }
 
-  /** Whether a topic's commits must still keep to one side. All that follow the job are carried. */
+  public Arrival lastingUntil(long time) {
+    return new Arrival(id, interval, time, job, ends, lateCommits, cut);
+  }
+
+  public Arrival with(BackfillCut other) {
+    List<Long> late = other.filledAt() == 0 ? lateCommits : List.of();
+    return new Arrival(id, interval, deadline, job, ends, late, other);
+  }
+
+  /** Whether a job or a lock has taken it over from its request. */
+  public boolean taken() {
+    return job != 0 || (cut != null && cut.lock() != 0);
+  }
+
+  /** Whether streams' early rows still take its commit. */
+  public boolean fills() {
+    return cut != null && cut.filledAt() == 0;
+  }
+
+  /** The commit through which it hides the entries of its hours. */
+  public long position() {
+    return cut == null ? id : cut.position();
+  }
+
+  /** Whether a topic's commits must still keep to one side. All that follow are late. */
   public boolean divides(String topicId) {
-    return job == 0 && ends.containsKey(topicId);
+    return (cut == null ? job == 0 : fills()) && ends.containsKey(topicId);
   }
 
   public long endOf(String topicId, int partition) {
@@ -50,11 +79,11 @@ public record Arrival(
     offsets.forEach((partition, offset) -> raised.merge(partition, offset, Math::max));
     Map<String, Map<Integer, Long>> all = new TreeMap<>(ends);
     all.put(topicId, raised);
-    return new Arrival(id, interval, deadline, job, all, lateCommits);
+    return new Arrival(id, interval, deadline, job, all, lateCommits, cut);
   }
 
   public Arrival withLateCommit(long commit) {
     List<Long> more = Stream.concat(lateCommits.stream(), Stream.of(commit)).toList();
-    return new Arrival(id, interval, deadline, job, ends, more);
+    return new Arrival(id, interval, deadline, job, ends, more, cut);
   }
 }

@@ -1,5 +1,7 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
 import io.varve.schema.TableSchema;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.List;
  * @param since the commit of its round 0, or of a load's round 1
  * @param through the commit of its latest round after that. No merge takes the entries through it.
  * @param holdsUntil on the lease clock, how long seals wait for its commit, or 0 if they do not
+ * @param revives whether it is a backfill's, which brings back late spares as an undo does
  */
 public record Carry(
     long lock,
@@ -23,7 +26,8 @@ public record Carry(
     long since,
     int round,
     long through,
-    long holdsUntil) {
+    long holdsUntil,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean revives) {
 
   /**
    * Whether a job's output may have an identity that its input lacks, or one identity twice. No
@@ -50,14 +54,16 @@ public record Carry(
   }
 
   public Carry advancedTo(long commit) {
-    return new Carry(lock, buckets, cut, keepsUnmatched, since, round + 1, commit, holdsUntil);
+    return new Carry(
+        lock, buckets, cut, keepsUnmatched, since, round + 1, commit, holdsUntil, revives);
   }
 
   public Carry begunAt(long commit) {
-    return new Carry(lock, buckets, cut, keepsUnmatched, commit, round, through, holdsUntil);
+    return new Carry(
+        lock, buckets, cut, keepsUnmatched, commit, round, through, holdsUntil, revives);
   }
 
   public Carry holdingUntil(long time) {
-    return new Carry(lock, buckets, cut, keepsUnmatched, since, round, through, time);
+    return new Carry(lock, buckets, cut, keepsUnmatched, since, round, through, time, revives);
   }
 }

@@ -20,6 +20,7 @@ public record Cuts(
     NavigableSet<Long> positions = new TreeSet<>();
     positions.add(bucket.undoCut());
     table.rollups().over(bucket.start()).forEach(each -> positions.add(each.cutOf(bucket.start())));
+    new BackfillCuts(table).positionsOver(bucket.start()).forEach(positions::add);
     long frozenThrough = 0;
     ReplaceLock lock =
         timeline.lockOver(table.name(), new Interval(bucket.start(), bucket.start() + 1));
@@ -34,7 +35,7 @@ public record Cuts(
     }
     List<WaitingBackfill> backfills =
         table.arrivals().stream()
-            .filter(arrival -> arrival.interval().contains(bucket.start()))
+            .filter(arrival -> arrival.cut() == null && arrival.interval().contains(bucket.start()))
             .map(arrival -> WaitingBackfill.of(arrival, table))
             .toList();
     backfills.forEach(backfill -> positions.add(backfill.cut()));

@@ -15,7 +15,8 @@ import tools.jackson.databind.annotation.JsonDeserialize;
  * @param owner the task that allocated it, or 0 if it did not come from a stream
  * @param data null while pending
  * @param firstCommit the earliest append commit among its rows; 0 while pending. For a replace's
- *     output it is the position at which the replace cut its input.
+ *     output it is the position at which the replace cut its input, and for the early rows of a
+ *     {@link BackfillCut} it is that cut.
  * @param lastCommit likewise the latest
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -87,6 +88,11 @@ public record Entry(
   public Entry succeededBy(long newOrigin, long version, StoredSegment segment) {
     Source kind = source == Source.REPLACE ? source : Source.MERGE;
     return new Entry(newOrigin, version, kind, 0, segment, firstCommit, lastCommit);
+  }
+
+  /** A new origin with its rows, at an earlier commit. Stores take it as a merge's output. */
+  public Entry backdatedTo(long commit, long newOrigin, long version) {
+    return new Entry(newOrigin, version, Source.MERGE, 0, data, commit, commit);
   }
 
   /** The data of a committed entry. */

@@ -9,6 +9,13 @@ import io.varve.base.Interval;
  * @param cut the replace's
  */
 public record Refill(Interval interval, long cut) {
+  /** Streams reject a backfill's early records until its cut is filled. */
+  public static Refill of(Arrival arrival) {
+    BackfillCut cut = arrival.cut();
+    long filledAt = cut == null || arrival.fills() ? Long.MAX_VALUE : cut.filledAt();
+    return new Refill(arrival.interval(), filledAt);
+  }
+
   public boolean mayHold(long bucket, long rejectedAt) {
     return rejectedAt <= cut && interval.contains(bucket);
   }

@@ -100,7 +100,20 @@ public record Timeline(
     }
     return lockOver(spec.table(), spec.locked()) == null
         && jobInTheWay(job) == null
+        && !waitsForACut(job, own)
         && tables.stream().noneMatch(table -> table.flushing(job.id()));
+  }
+
+  /**
+   * A job that cuts at its lock waits for the cuts that fill. One that has a cut waits for a job
+   * whose own has moved up to the same commit, since a lock's tables are filed under that.
+   */
+  public boolean waitsForACut(Job job, TableView table) {
+    BackfillCuts cuts = new BackfillCuts(table);
+    Arrival own = cuts.ofJob(job.id());
+    return own == null
+        ? cuts.holdBack(job.spec().locked(), commit)
+        : locks.stream().anyMatch(lock -> lock.firstGrant() == own.position());
   }
 
   /** The unfinished jobs that were submitted before one, for some of the same buckets. */

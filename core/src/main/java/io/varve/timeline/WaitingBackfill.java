@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A backfill that has yet to get its first lock. Its files were fixed by its request, so it must
- * not hide a row that was appended since.
+ * A backfill of version 5 of the rules that has yet to get its first lock. Its files were fixed by
+ * its request, so it must not hide a row that was appended since.
  *
  * @param job 0 while its router still prepares it
  * @param arrival the commit of its {@link Arrival}, or of its job if it has none
@@ -21,6 +21,7 @@ public record WaitingBackfill(
             .filter(job -> isWaiting(job) && isOne(job.spec(), table))
             .map(job -> arrivalOf(job, table));
     return Stream.concat(queued, table.arrivals().stream().filter(each -> each.job() == 0))
+        .filter(arrival -> arrival.cut() == null)
         .map(arrival -> of(arrival, table))
         .toList();
   }

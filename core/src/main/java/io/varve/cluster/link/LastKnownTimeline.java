@@ -42,7 +42,8 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
 
   /** What appends, replaces and definitions change in a table, and merges do not. */
   private record Contents(long table, TableSchema schema, List<Rows> buckets) {
-    record Rows(long start, long version, long lastCommit) {}
+    /** The early rows of a backfill's cut add to the count, and not to the last commit. */
+    record Rows(long start, long version, long lastCommit, long count) {}
 
     static Contents of(TableView table) {
       return new Contents(
@@ -52,7 +53,12 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
               .filter(bucket -> !bucket.committed().isEmpty())
               .map(bucket ->
                   new Rows(
-                      bucket.start(), bucket.version(), bucket.committed().getLast().lastCommit()))
+                      bucket.start(),
+                      bucket.version(),
+                      bucket.committed().getLast().lastCommit(),
+                      bucket.committed().stream()
+                          .mapToLong(each -> each.stored().summary().rows())
+                          .sum()))
               .toList());
     }
   }

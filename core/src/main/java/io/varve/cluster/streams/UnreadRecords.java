@@ -65,7 +65,7 @@ public final class UnreadRecords {
     return await(List.of(table), LONGEST_WAIT, arrival);
   }
 
-  /** For a backfill that waits for no stream, and so not for this either. */
+  /** For a backfill of version 5 that waits for no stream, and so not for this either. */
   public void tellEnds(long arrival, TableView table) {
     for (StreamView stream : table.streams()) {
       var name = new StreamName(table.name(), stream.name());

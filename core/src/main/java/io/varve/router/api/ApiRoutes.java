@@ -25,7 +25,8 @@ public final class ApiRoutes {
         .addTo(node.routes());
     new HistoryRoutes(catalog, meta).addTo(node.routes());
     new SnapshotRoutes(catalog, unread).addTo(node.routes());
-    new ReplaceRoutes(catalog, unread, node.identity().protocols()).addTo(node.routes());
+    new ReplaceRoutes(catalog, new Arrivals(catalog, unread, node.identity().protocols()))
+        .addTo(node.routes());
     new PartRoutes(
             catalog,
             meta.session(),

@@ -28,7 +28,6 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
-import io.varve.timeline.WaitingBackfill;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.transport.Protocols;
@@ -38,7 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Starts jobs that read files of the lake. */
@@ -49,6 +48,9 @@ record BackfillRoutes(
     Session session,
     ObjectStore objects,
     Protocols protocols) {
+  private static final String STREAM_BEHIND =
+      "No job was started. %s What it has yet to read would be added to the files' rows. If those hold none of it, give \"caughtUp\": false.";
+
   private record Asked(
       @Nullable String uri,
       @Nullable Long replace,
@@ -74,13 +76,13 @@ record BackfillRoutes(
 
     /**
      * Files that were cut at a lock's positions need no wait. Any others may hold what a stream has
-     * yet to read, which only a unique table would not count twice.
+     * yet to read. A unique table counts that once, unless the files void or move an event.
      */
-    boolean awaitsStreams(TableSchema schema) {
+    boolean awaitsStreams(TableSchema schema, boolean cuts) {
       return replace == null
-          && !schema.hasIdentity()
-          && !Boolean.FALSE.equals(caughtUp)
-          && !Boolean.TRUE.equals(dryRun);
+          && !Boolean.TRUE.equals(dryRun)
+          && (!schema.hasIdentity() || (cuts && interval != null))
+          && Objects.requireNonNullElse(caughtUp, keep == null);
     }
 
     String checkedUri() {
@@ -146,42 +148,35 @@ record BackfillRoutes(
 
   private CompletableFuture<Long> start(
       Asked asked, long contents, Timeline timeline, TableView table, String askedBy) {
-    return announced(
-        asked,
-        contents,
-        table,
-        arrival -> {
-          CompletableFuture<?> streams = catchUp(asked, table, arrival);
-          return CompletableFuture.supplyAsync(
-                  () -> specOf(asked, timeline, table, askedBy), CatalogLink.SLOW)
-              .thenCompose(spec -> streams.thenCompose(_ -> queue(spec, contents, table, arrival)));
-        });
-  }
-
-  /** Has the catalog keep apart the rows that clients send while a job is being prepared. */
-  private CompletableFuture<Long> announced(
-      Asked asked, long contents, TableView table, LongFunction<CompletableFuture<Long>> prepare) {
     var _ = asked.checkedUri();
-    if (asked.interval() == null
-        || Boolean.TRUE.equals(asked.dryRun())
-        || protocols.finalized() < 5) {
-      return prepare.apply(0);
+    BiFunction<Long, CompletableFuture<Long>, CompletableFuture<Long>> queue =
+        (arrival, flushed) ->
+            CompletableFuture.supplyAsync(
+                    () -> specOf(asked, timeline, table, askedBy), CatalogLink.SLOW)
+                .thenCompose(spec ->
+                    flushed.thenApply(flush ->
+                        new Command.SubmitJob(
+                            CatalogLink.newRequest(), spec, contents, List.of(), flush, arrival)))
+                .thenCompose(submit -> catalog.write(submit.meantFor(table)));
+    boolean waits = asked.awaitsStreams(table.schema(), arrivals().haveCuts());
+    if (asked.interval() == null || Boolean.TRUE.equals(asked.dryRun())) {
+      return queue.apply(0L, waits ? requireNoLag(table) : CompletableFuture.completedFuture(0L));
     }
-    return catalog.announcing(table, Intervals.parse(asked.interval()), contents, prepare);
+    Interval hours = Intervals.parse(asked.interval());
+    return arrivals()
+        .announce(new Arrivals.Request(table, hours, contents, waits, STREAM_BEHIND), queue);
   }
 
-  /** The job keeps what streams commit after it is queued, and its files may hold the live rows. */
-  private CompletableFuture<Long> queue(
-      JobSpec spec, long contents, TableView table, long arrival) {
-    CompletableFuture<Long> flushed =
-        WaitingBackfill.isOne(spec, table) && !spec.awaitsStreams()
-            ? catalog.flush(table, spec.interval())
-            : CompletableFuture.completedFuture(0L);
-    return flushed
-        .thenApply(flush ->
-            new Command.SubmitJob(
-                CatalogLink.newRequest(), spec, contents, List.of(), flush, arrival))
-        .thenCompose(submit -> catalog.write(submit.meantFor(table)));
+  private Arrivals arrivals() {
+    return new Arrivals(catalog, unread, protocols);
+  }
+
+  /** For an append, which follows no flush. */
+  private CompletableFuture<Long> requireNoLag(TableView table) {
+    return unread
+        .findLagging(List.of(table))
+        .thenAccept(found -> Arrivals.require(found, STREAM_BEHIND))
+        .thenApply(_ -> 0L);
   }
 
   private JobSpec specOf(Asked asked, Timeline timeline, TableView table, String askedBy) {
@@ -226,7 +221,10 @@ record BackfillRoutes(
             List.of(),
             null,
             Objects.requireNonNullElse(asked.replace(), 0L))
-        .awaitingStreams(asked.awaitsStreams(table.schema()));
+        // Once a cut is filled, it does not matter how far the streams fall behind.
+        .awaitingStreams(
+            asked.awaitsStreams(table.schema(), false)
+                && (asked.appends() || !arrivals().haveCuts()));
   }
 
   private static Interval intervalOf(Asked asked, Timeline timeline, TableView table) {
@@ -318,23 +316,5 @@ record BackfillRoutes(
                       "The streams have caught up, but this router's queries cannot see their rows yet.");
                 }))
         .thenApply(_ -> HttpResponse.json(Map.of("caughtUp", true)));
-  }
-
-  /** Its goal is where Kafka ends now, however long the files take to list. */
-  private CompletableFuture<?> catchUp(Asked asked, TableView table, long arrival) {
-    if (!asked.awaitsStreams(table.schema())) {
-      if (arrival != 0 && !table.schema().hasIdentity()) {
-        unread.tellEnds(arrival, table);
-      }
-      return CompletableFuture.completedFuture(true);
-    }
-    return (asked.appends() ? unread.findLagging(List.of(table)) : unread.awaitFor(arrival, table))
-        .thenAccept(found ->
-            found.ifPresent(behind -> {
-              throw new VarveException(
-                  behind.stalled() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
-                  "No job was started. %s What it has yet to read would be added to the files' rows. If those hold none of it, give \"caughtUp\": false."
-                      .formatted(behind.why()));
-            }));
   }
 }

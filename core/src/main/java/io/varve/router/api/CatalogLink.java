@@ -5,7 +5,6 @@ import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.DefinitionChange;
 import io.varve.cluster.metadata.Metadata;
-import io.varve.cluster.metadata.Repeats;
 import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /** How the endpoints read and change the catalog. */
@@ -127,27 +125,5 @@ record CatalogLink(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
 
   private static HttpResponse stale(Timeline known, Function<Timeline, Object> view) {
     return HttpResponse.json(view.apply(known)).withHeader("X-Varve-Stale", "true");
-  }
-
-  /**
-   * Logs an {@link io.varve.timeline.Arrival}, and withdraws it if the work that follows fails. It
-   * stays for a retry that will be known by its {@code contents}, which are otherwise 0.
-   */
-  <T> CompletableFuture<T> announcing(
-      TableView table, Interval interval, long contents, LongFunction<CompletableFuture<T>> work) {
-    Command announce = new Command.AnnounceBackfill(newRequest(), table.name(), interval, contents);
-    return metadata()
-        .submit(announce.meantFor(table), Outcome.Done.class)
-        .thenCompose(arrival ->
-            work.apply(arrival.commit())
-                .whenComplete((_, failure) -> {
-                  if (failure != null && (contents == 0 || !Repeats.invitesARetry(failure))) {
-                    var _ =
-                        metadata()
-                            .submit(
-                                new Command.WithdrawBackfill(
-                                    table.name(), arrival.commit(), contents));
-                  }
-                }));
   }
 }

@@ -146,6 +146,9 @@ record JobView(
     if (own != null && new RightOfWay(timeline, own).holdsBack(job.spec())) {
       return "New rows of these hours are being checked for repeats, and come first.";
     }
+    if (own != null && timeline.waitsForACut(job, own)) {
+      return "A backfill of this table comes first, and waits for its streams or its job.";
+    }
     return timeline.tables().stream()
         .flatMap(table ->
             Stream.ofNullable(table.flushIndex().find(job.id()))

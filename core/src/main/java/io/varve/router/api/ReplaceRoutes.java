@@ -7,7 +7,6 @@ import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
-import io.varve.cluster.streams.UnreadRecords;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
@@ -15,25 +14,34 @@ import io.varve.http.HttpRoutes;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Positions;
+import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
-import io.varve.transport.Protocols;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Locks, commits, renews and gives up replaces whose rows come from outside. */
-record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread, Protocols protocols) {
+record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
   private static final Duration DEFAULT_LEASE = Duration.ofMinutes(5);
+
+  /**
+   * Records that a stream reads after the cut are carried, so rows from another source would count
+   * twice. Only a client that cuts its source at the lock's positions, or that keeps unmatched
+   * rows, can do without the wait.
+   */
+  private static final String STREAM_BEHIND =
+      "No lock was taken. %s What it has yet to read would be added to this replace's rows. If those hold none of it, give \"caughtUp\": false.";
 
   /** Less than clients and proxies usually wait. They are then told to ask again. */
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(50);
 
-  /** A client with a {@code backfillId} has its rows already, and so must keep all later ones. */
+  /** The tries of a request with a {@code backfillId} all have the cut of the first. */
   private record LockRequest(
       @Nullable String interval,
       @Nullable Long exportedAt,
@@ -77,78 +85,40 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread, Protocols protoc
   private CompletableFuture<HttpResponse> lock(
       TableView table, LockRequest asked, HttpRequest request) {
     Interval interval = Intervals.parse(asked.interval());
-    boolean rowsFixed = asked.backfillId() != null;
-    if (rowsFixed && asked.exportedAt() != null) {
+    boolean retried = asked.backfillId() != null;
+    if (retried && asked.exportedAt() != null) {
       throw VarveException.badInput("Give 'backfillId' or 'exportedAt', and not both");
     }
-    boolean waits = Objects.requireNonNullElse(asked.caughtUp(), !asked.keepsUnmatched());
-    // A unique table's seals mix pushed rows with those of streams, so none can be stranded.
-    boolean unique = table.schema().hasIdentity();
-    return rowsFixed && !unique && protocols.finalized() >= 5
-        ? catalog.announcing(
+    boolean keepsUnmatched = asked.keepsUnmatched();
+    BiFunction<Long, CompletableFuture<Long>, CompletableFuture<HttpResponse>> take =
+        (arrival, flushed) ->
+            flushed
+                .thenApply(flush ->
+                    new Command.LockReplace(
+                        CatalogLink.newRequest(),
+                        table.name(),
+                        interval,
+                        asked.exportedAt(),
+                        asked.lease(),
+                        flush,
+                        keepsUnmatched,
+                        arrival))
+                .thenCompose(command -> take(command, table, request))
+                .thenApply(HttpResponse::json);
+    if (asked.exportedAt() != null) {
+      // An earlier export's input is fixed already, so no stream could add to it.
+      return take.apply(0L, completedFuture(0L));
+    }
+    var wanted =
+        new Arrivals.Request(
             table,
             interval,
-            Digests.of("lock", table.name(), asked.toString()),
-            arrival -> lock(table, asked, request, waits, arrival))
-        : lock(table, asked, request, waits, 0);
-  }
-
-  private CompletableFuture<HttpResponse> lock(
-      TableView table, LockRequest asked, HttpRequest request, boolean waits, long arrival) {
-    Interval interval = Intervals.parse(asked.interval());
-    boolean keepsUnmatched = asked.keepsUnmatched();
-    // An earlier export's input is fixed already, so no flush could add to it.
-    CompletableFuture<Long> flushed =
-        asked.exportedAt() == null ? flush(table, interval, waits, arrival) : completedFuture(0L);
-    return flushed
-        .thenApply(flush ->
-            new Command.LockReplace(
-                CatalogLink.newRequest(),
-                table.name(),
-                interval,
-                asked.exportedAt(),
-                asked.lease(),
-                flush,
-                keepsUnmatched,
-                arrival))
-        .thenCompose(command -> take(command, table, request))
-        .thenApply(HttpResponse::json);
-  }
-
-  /** An arrival learns where Kafka ends without waiting for the flush. */
-  private CompletableFuture<Long> flush(
-      TableView table, Interval interval, boolean waits, long arrival) {
-    if (arrival == 0) {
-      return catalog
-          .flush(table, interval)
-          .thenCompose(flush -> catchUp(table, waits, 0).thenApply(_ -> flush));
-    }
-    if (!waits) {
-      unread.tellEnds(arrival, table);
-    }
-    CompletableFuture<?> caughtUp = catchUp(table, waits, arrival);
-    return catalog.flush(table, interval).thenCompose(flush -> caughtUp.thenApply(_ -> flush));
-  }
-
-  /**
-   * Records that a stream reads after the lock are carried, so rows from another source would count
-   * twice. Only a client that cuts its source at the lock's positions, or that keeps unmatched
-   * rows, can do without the wait.
-   */
-  private CompletableFuture<?> catchUp(TableView table, boolean wanted, long arrival) {
-    if (!wanted) {
-      return completedFuture(true);
-    }
-    return catalog
-        .latest()
-        .thenCompose(timeline -> unread.awaitFor(arrival, timeline.requireTable(table.name())))
-        .thenAccept(found ->
-            found.ifPresent(behind -> {
-              throw new VarveException(
-                  behind.stalled() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
-                  "No lock was taken. %s What it has yet to read would be added to this replace's rows. If those hold none of it, give \"caughtUp\": false."
-                      .formatted(behind.why()));
-            }));
+            retried ? Digests.of("lock", table.name(), asked.toString()) : 0,
+            Objects.requireNonNullElse(asked.caughtUp(), !keepsUnmatched),
+            STREAM_BEHIND);
+    return arrivals.haveCuts() || (retried && !table.schema().hasIdentity())
+        ? arrivals.announce(wanted, take)
+        : take.apply(0L, arrivals.earlyRows(wanted, 0));
   }
 
   /** A lock whose id never reaches the client would only block its next attempt. */
@@ -160,12 +130,20 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread, Protocols protoc
             catalog
                 .metadata()
                 .positionsAt(id)
-                .thenApply(positions -> new Locked(id, id, positions)))
+                .thenCombine(
+                    catalog.atLeast(id),
+                    (positions, now) -> new Locked(id, cutOf(id, now, command), positions)))
         .whenComplete((_, failure) -> {
           if (failure != null || request.abandoned().isDone()) {
             abandon(command.request());
           }
         });
+  }
+
+  /** The last commit whose appends the lock hides, unless it has an {@code exportedAt}. */
+  private static long cutOf(long id, Timeline timeline, Command.LockReplace command) {
+    ReplaceLock lock = timeline.lock(id);
+    return lock == null || command.arrival() == 0 ? id : lock.cut();
   }
 
   /** Tries for as long as the quorum is lost, since no lease runs out meanwhile. */

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Rewind;
@@ -11,6 +12,7 @@ import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream task's allocations and commits. Neither looks at locks: a replace carries what it did
@@ -41,7 +43,7 @@ final class AppendRules {
       return book.allocate().repeat(command.seq());
     }
     Outcome outcome =
-        state.attempt(() -> new Edit(book).apply(command.buckets(), List.of(), List.of()));
+        state.attempt(() -> new Edit(book, null).apply(command.buckets(), List.of(), List.of()));
     put(tasks.book(book.id()).withAllocate(new Answer(command.seq(), outcome)));
     return outcome;
   }
@@ -75,7 +77,8 @@ final class AppendRules {
     Rewind rewind = takeBacks.before(book.table(), task, command);
     command.advances().forEach(advance -> advance(book.table(), task, advance));
     Outcome outcome =
-        new Edit(book).apply(command.successors(), command.segments(), command.unused());
+        new Edit(book, command.lateFor())
+            .apply(command.successors(), command.segments(), command.unused());
     if (state.table(book.table()).schema().hasIdentity()) {
       new InboxRules(state, files).addRead(book.table(), task, command);
     }
@@ -83,7 +86,7 @@ final class AppendRules {
       takeBacks.note(book.table(), rewind);
     }
     streams.committed(book.table(), task.stream(), command);
-    BackfillRules.noteAppend(state, book.table(), task, command);
+    new ArrivalRules(state).noteAppend(book.table(), task, command);
     boolean flushed = command.flushed() > 0;
     boolean owes =
         state.rules.since(flushed ? Rules.V3 : Rules.V4) && !tasks.settleInheritance(book, flushed);
@@ -121,14 +124,16 @@ final class AppendRules {
   private final class Edit {
     private final TaskBook book;
     private final BucketEditor buckets;
+    private final List<Long> lateFor;
 
     /** Such a table has no live rows, and so no pending entries. */
     private final boolean unique;
 
     private Index<Long, Allocation> allocations;
 
-    Edit(TaskBook book) {
+    Edit(TaskBook book, @Nullable List<Long> lateFor) {
       this.book = book;
+      this.lateFor = Objects.requireNonNullElse(lateFor, List.of());
       buckets = new BucketEditor(state, book.table());
       unique = state.table(book.table()).schema().hasIdentity();
       allocations = book.allocationIndex();
@@ -178,7 +183,8 @@ final class AppendRules {
               sealed.data(),
               state.commit,
               state.commit);
-      buckets.put(bucket.without(pending.key()).with(committed));
+      long side = new BackfillCuts(state.table(book.table())).sideOf(bucket.start(), lateFor);
+      buckets.put(bucket.without(pending.key()).with(buckets.onSide(side, bucket, committed)));
     }
 
     private Allocation take(long origin) {

@@ -1,262 +1,190 @@
 package io.varve.timeline.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.base.Interval;
 import io.varve.timeline.Arrival;
-import io.varve.timeline.Bucket;
-import io.varve.timeline.Entry;
+import io.varve.timeline.BackfillCut;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Job;
-import io.varve.timeline.StreamView;
+import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
-import io.varve.timeline.Task;
-import io.varve.timeline.WaitingBackfill;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link WaitingBackfill} carries the rows that were appended since its request, or fails. */
+/**
+ * Hands a {@link BackfillCut} to its job or its lock, and settles its races with whatever else cuts
+ * the same hours.
+ */
 record BackfillRules(State state, JobRecords records) {
   static final String OVERTAKEN =
       "rows were appended to its hours while it waited, and another replace of them came first. It would have discarded those rows, so nothing was changed";
 
-  private static final String MIXED =
-      "The interval got rows while the request waited, and they can no longer be told from those that it is to replace";
+  private static final String UNPLACED =
+      "No lock was taken. The streams' positions were not known when the request came: send it again";
 
-  /**
-   * For listing the files and waiting for streams. A dead router holds up some merges this long.
-   */
-  static final long PREPARATION_MILLIS = Duration.ofMinutes(2).toMillis();
-
-  private static final int MAX_ARRIVALS = 2_048;
-
-  /** In place of a table's id, for a first try that no longer counts. */
-  private static final long NO_TABLE = -1;
-
-  /** A retry gets the first try's arrival even if that has ended, so it hides no row in between. */
-  Outcome announce(Command.AnnounceBackfill command, LockRules locks) {
-    String name = command.table();
-    Interval interval = command.interval();
-    TableView table = state.table(name);
-    if (command.contents() != 0) {
-      Memory.Memo first = state.firstArrivals.find(command.contents());
-      if (first != null && first.seq() == table.id()) {
-        return first.outcome();
-      }
-      state.firstArrivals = state.firstArrivals.with(command.contents(), table.id(), state.done());
-    }
-    LockRules.requireWholeBuckets(table, interval);
-    Refusal.limit(table.arrivals().size() + 1, MAX_ARRIVALS, "waiting backfills of a table");
-    keepPositions(table, interval, locks);
-    put(state, name, new Arrival(state.commit, interval, state.now + PREPARATION_MILLIS, 0));
-    return state.done();
-  }
-
-  Outcome withdraw(Command.WithdrawBackfill command) {
-    Memory.Memo first = state.firstArrivals.find(command.contents());
-    if (first != null && first.outcome().equals(new Outcome.Done(command.arrival()))) {
-      state.firstArrivals = state.firstArrivals.with(first.key(), NO_TABLE, first.outcome());
-    }
-    withdraw(command.table(), command.arrival());
-    return state.done();
-  }
-
-  private void withdraw(String table, long id) {
-    Arrival arrival = state.table(table).arrivalIndex().find(id);
-    if (arrival != null && arrival.job() == 0) {
-      forget(table, id);
-      state.lockPositions = state.lockPositions.without(id);
-    }
-  }
-
-  Outcome noteEnds(Command.NoteEnds command) {
-    String topicId = command.topicId();
-    Arrival arrival = state.table(command.table()).arrivalIndex().find(command.arrival());
-    if (arrival != null && arrival.job() == 0 && !arrival.divides(topicId)) {
-      Map<Integer, Long> committed = new TreeMap<>();
-      state.book(command.table()).offsets().stream()
-          .filter(each -> each.partition().topicId().equals(topicId))
-          .forEach(each -> committed.put(each.partition().number(), each.committed()));
-      put(
-          state,
-          command.table(),
-          arrival.reaching(topicId, command.offsets()).reaching(topicId, committed));
-    }
-    return state.done();
-  }
-
-  /** A task may pass an arrival's ends before it hears of them, and so moves them. */
-  static void noteAppend(State state, String name, Task task, Command.CommitAppend command) {
-    TableView table = state.table(name);
-    StreamView stream = table.stream(task.stream());
-    String topicId = stream == null ? null : stream.topicId();
-    for (Arrival arrival : table.arrivals()) {
-      if (topicId == null || !arrival.divides(topicId)) {
-        continue;
-      }
-      if (command.lateFor() != null && command.lateFor().contains(arrival.id())) {
-        put(state, name, arrival.withLateCommit(state.commit));
-      } else {
-        Map<Integer, Long> passed = new TreeMap<>();
-        command.advances().stream()
-            .filter(each -> each.from() <= arrival.endOf(topicId, each.partition()))
-            .forEach(each -> passed.put(each.partition(), each.to().offset()));
-        put(state, name, arrival.reaching(topicId, passed));
-      }
-    }
+  /** Whether a request that names an arrival, or none, goes by these rules. */
+  boolean applyTo(TableView table, long arrival) {
+    Arrival found = table.arrivalIndex().find(arrival);
+    return state.rules.since(Rules.V6) && (found == null || found.cut() != null);
   }
 
   /**
-   * Ties the job that this commit queues to its arrival.
+   * Ties the job that this commit queues to its cut.
    *
-   * @param announced 0 if the request came before the upgrade was finalized
+   * @param announced 0 if this commit is to be the cut
    */
-  void queue(TableView table, Interval interval, long announced, LockRules locks) {
-    Arrival arrival = table.arrivalIndex().find(announced);
-    LockPositions then = state.lockPositions.find(announced);
-    keepPositions(table, interval, locks);
-    if (arrival != null && then != null) {
-      put(state, table.name(), arrival.queuedAs(state.commit));
-      turnBackPositions(arrival, then, table);
-    } else if (announced != 0 && hasChangedSince(announced, table, interval)) {
-      throw Refusal.conflict("No job was started. " + MIXED);
-    }
+  void queue(TableView table, Interval hours, long announced, LockRules locks) {
+    Arrival arrival = filled(table, hours, announced, "No job was started. ", locks);
+    arrivals().put(table.name(), arrival.queuedAs(state.commit));
   }
 
-  /** Grants a lock from outside that carries what came since its arrival, and ends that. */
   Outcome lock(Command.LockReplace command, long leaseMillis, LockRules locks) {
-    TableView table = state.table(command.table());
+    String name = command.table();
     Interval hours = command.interval();
-    Arrival arrival = table.arrivalIndex().find(command.arrival());
-    LockPositions then = state.lockPositions.find(command.arrival());
-    withdraw(table.name(), command.arrival());
-    if (arrival == null || then == null) {
-      Outcome granted = locks.grant(table.name(), hours, null, 0, leaseMillis);
-      if (hasChangedSince(command.arrival(), table, hours)) {
-        throw Refusal.conflict("No lock was taken. " + MIXED);
-      }
-      return granted;
-    }
-    WaitingBackfill backfill = WaitingBackfill.of(arrival, table);
-    if (!backfill.hasLaterAppendsIn(table)) {
-      return locks.grant(table.name(), hours, null, 0, leaseMillis);
-    }
-    long cut = state.commit - 1;
-    Outcome granted = locks.grant(table.name(), hours, cut, 0, leaseMillis);
-    rescueStranded(backfill, state.table(table.name()), cut);
-    // If this lock were given up, a queued backfill would take those rows for later ones.
-    overtake(state.table(table.name()), hours);
-    locks.pinTables();
-    turnBackPositions(arrival, then, table);
-    return granted;
-  }
-
-  /** Makes this commit's positions those of an arrival. */
-  private void turnBackPositions(Arrival arrival, LockPositions then, TableView table) {
-    LockPositions now = Objects.requireNonNull(state.lockPositions.find(state.commit));
-    state.lockPositions =
-        state.lockPositions.with(now.withProducersOf(then).endingAt(arrival, table));
-  }
-
-  private static void keepPositions(TableView table, Interval interval, LockRules locks) {
-    locks.keepPositions(table, AsideRules.whyNoPositions(table, interval) == null, 0);
-  }
-
-  private boolean hasChangedSince(long commit, TableView table, Interval hours) {
-    return isReplacedSince(commit, table, hours)
-        || table.buckets(hours).stream().anyMatch(each -> !each.committedAfter(commit).isEmpty());
-  }
-
-  private boolean isReplacedSince(long commit, TableView table, Interval hours) {
-    return state.book(table.name()).replacedIndex().between(hours.start(), hours.end()).stream()
-        .anyMatch(replaced -> replaced.commit() > commit);
-  }
-
-  void expire(TableView table) {
-    for (Arrival arrival : table.arrivals()) {
-      Job job = state.jobs.find(arrival.job());
-      if (arrival.job() == 0 && state.now >= arrival.deadline()) {
-        withdraw(table.name(), arrival.id());
-      } else if (arrival.job() != 0 && (job == null || !WaitingBackfill.isWaiting(job))) {
-        forget(table.name(), arrival.id());
-      }
-    }
-  }
-
-  private static void put(State state, String name, Arrival arrival) {
+    locks.requireFree(state.table(name), hours);
+    Arrival arrival =
+        filled(state.table(name), hours, command.arrival(), "No lock was taken. ", locks);
     TableView table = state.table(name);
-    state.put(table.withArrivals(table.arrivalIndex().with(arrival)));
+    LockPositions positions = requireNonNull(state.lockPositions.find(arrival.id()));
+    if (positions.streams().isEmpty() && !table.streams().isEmpty()) {
+      String misplaced = AsideRules.whyNoPositions(table, hours);
+      throw Refusal.conflict(misplaced == null ? UNPLACED : misplaced);
+    }
+    BackfillCuts cuts = new BackfillCuts(table);
+    // With nothing in between, its own commit serves, and a query under it may be put back later.
+    boolean quiet =
+        cuts.overlapping(hours).size() == 1
+            && !cuts.haveRowsBetween(hours, arrival.position(), state.commit);
+    long position = quiet ? state.commit : arrival.position();
+    arrivals().put(name, arrival.with(cutOf(arrival).movedTo(position).lockedBy(state.commit)));
+    return locks.grantAt(position, positions, table, hours, leaseMillis);
   }
 
-  private void forget(String name, long arrival) {
-    TableView table = state.table(name);
-    state.put(table.withArrivals(table.arrivalIndex().without(arrival)));
+  /** From this commit on, all that streams commit is late. */
+  private Arrival filled(TableView table, Interval hours, long id, String lead, LockRules locks) {
+    Arrival arrival = table.arrivalIndex().find(id);
+    if (arrival == null || !state.lockPositions.has(id)) {
+      requireNothingToKeep(table, hours, id, lead);
+      arrivals().withdraw(table.name(), id);
+      arrival = arrivals().begin(state.table(table.name()), hours, true, locks);
+    }
+    if (arrival.taken() || !arrival.interval().equals(hours)) {
+      throw Refusal.conflict(lead + "Its cut belongs to another request");
+    }
+    arrivals().makeWay(table.name(), hours::overlaps, arrival.id() - 1);
+    if (!arrival.fills()) {
+      return arrival;
+    }
+    LockPositions then = requireNonNull(state.lockPositions.find(arrival.id()));
+    ArrivalRules.keepPositions(table, hours, locks);
+    LockPositions positions = arrivals().positionsAt(arrival, then, table).filedUnder(arrival.id());
+    state.lockPositions = state.lockPositions.without(state.commit).with(positions);
+    return arrival.with(cutOf(arrival).filledIn(state.commit));
   }
 
-  @Nullable WaitingBackfill waiting(Job job) {
-    TableView table = state.table(job.spec().table());
-    return state.rules.since(Rules.V5)
-            && job.attempts() == 0
-            && WaitingBackfill.isOne(job.spec(), table)
-        ? WaitingBackfill.of(job, table)
-        : null;
+  private void requireNothingToKeep(TableView table, Interval hours, long ended, String lead) {
+    Memory.Memo failure = state.failedFlushes.find(ended);
+    if (failure != null && failure.outcome() instanceof Outcome.Refused refused) {
+      throw Refusal.conflict(lead + refused.message());
+    }
+    if (ended != 0 && arrivals().hasChangedSince(ended, table, hours)) {
+      throw Refusal.conflict(lead + ArrivalRules.MIXED);
+    }
+  }
+
+  /** Gives a job its first lock, as if it had held an idle one since its cut. */
+  Outcome claim(Job job, Arrival arrival, long session, LockRules locks) {
+    state.jobs = state.jobs.with(job.claimed(session, state.commit, arrival.id()));
+    return locks.grantAsOf(arrival.position(), job);
+  }
+
+  /** The client of a lock that it never learned of will ask again, and must get the same cut. */
+  void reopen(ReplaceLock lock) {
+    Arrival arrival = new BackfillCuts(state.table(lock.table())).ofLock(lock.id(), 0);
+    if (arrival != null) {
+      arrivals().put(lock.table(), arrival.with(cutOf(arrival).lockedBy(0)));
+    }
   }
 
   /**
-   * A lock's tables and positions are filed under its cut. A unique table's replace may have
-   * dropped a later row as a repeat of its own output.
+   * A replace has switched some buckets, and stamped its output with its own cut. An earlier cut
+   * there moves up to that, so as to hide the output, unless it would then hide late rows too.
+   *
+   * @param earlier the table before the switch
    */
-  boolean canCut(WaitingBackfill backfill, TableView table) {
-    long cut = backfill.cutIn(table);
-    return backfill.canCutAt(cut, table)
-        && (cut == backfill.cut() || (state.lockPositions.has(cut) && !state.pinned.has(cut)))
-        && !(table.schema().hasIdentity()
-            && isReplacedSince(backfill.cut(), table, backfill.interval()));
-  }
-
-  /**
-   * Moves what came while the request waited for streams just past the cut. Any further, and it
-   * would seem to have come after the requests that have followed.
-   */
-  void rescueStranded(WaitingBackfill backfill, TableView table, long cut) {
-    // Another backfill would not know them for stranded afterwards.
-    overtake(table, backfill.interval());
-    FileRules files = new FileRules(state);
-    BucketEditor buckets = new BucketEditor(state, table.name());
-    for (Bucket bucket : table.buckets(backfill.interval())) {
-      List<Entry> stranded = backfill.strandedIn(bucket);
-      if (!stranded.isEmpty()) {
-        stranded.forEach(entry -> files.refer(entry.stored().file()));
-        buckets.postdate(bucket.start(), stranded, cut + 1);
-        files.hide(stranded);
+  void overtake(TableView earlier, long cut, List<Long> starts) {
+    BackfillCuts cuts = new BackfillCuts(earlier);
+    for (Arrival arrival : cuts.all().toList()) {
+      if (arrival.position() < cut && starts.stream().anyMatch(arrival.interval()::contains)) {
+        if (canMove(cuts, arrival, cut)) {
+          arrivals().put(earlier.name(), arrival.with(cutOf(arrival).movedTo(cut)));
+        } else {
+          fail(earlier.name(), arrival, OVERTAKEN);
+        }
       }
     }
-    buckets.save();
   }
 
-  static List<WaitingBackfill> waitingIn(State state, TableView table) {
-    return state.rules.since(Rules.V5) ? WaitingBackfill.of(state.jobs, table) : List.of();
+  private static boolean canMove(BackfillCuts cuts, Arrival arrival, long commit) {
+    return !cuts.haveRowsBetween(arrival.interval(), arrival.position(), commit)
+        && cuts.overlapping(arrival.interval()).stream()
+            .noneMatch(other -> other.fills() && other.id() <= commit);
   }
 
-  /** Those whose later rows a replace of these hours may mix with their earlier ones. */
-  List<WaitingBackfill> endangeredBy(TableView table, Interval hours) {
-    return waitingIn(state, table).stream()
-        .filter(each -> each.interval().overlaps(hours))
-        .filter(each -> each.within(hours).hasLaterAppendsIn(table))
-        .toList();
+  /** Whether a replace of some hours that cut now would fail a backfill. */
+  boolean endangers(TableView table, Interval hours) {
+    BackfillCuts cuts = new BackfillCuts(table);
+    return cuts.overlapping(hours).stream()
+        .anyMatch(each -> !each.fills() && !isOver(each) && !canMove(cuts, each, state.commit));
   }
 
-  void overtake(TableView table, Interval hours) {
-    for (WaitingBackfill backfill : endangeredBy(table, hours)) {
-      Job job = state.jobs.find(backfill.job());
-      if (job == null) {
-        withdraw(table.name(), backfill.arrival());
-      } else {
-        records.put(job.stopped(Job.State.FAILED, OVERTAKEN));
+  private boolean isOver(Arrival arrival) {
+    Job job = state.jobs.find(arrival.job());
+    return job != null ? job.finished() : arrival.taken();
+  }
+
+  /** A spare that a cut keeps may repeat an erased row, and nothing else would rewrite it. */
+  void erased(String name, Interval hours) {
+    TableView table = state.table(name);
+    for (Arrival arrival : new BackfillCuts(table).overlapping(hours)) {
+      if (table.inbox().spares().stream()
+          .anyMatch(spares ->
+              hours.contains(spares.start())
+                  && arrival.interval().contains(spares.start())
+                  && !spares.committedAfter(arrival.position()).isEmpty())) {
+        fail(name, arrival, OVERTAKEN);
       }
     }
+  }
+
+  private void fail(String name, Arrival arrival, String why) {
+    Job job = state.jobs.find(arrival.job());
+    if (!arrival.taken()) {
+      arrivals().end(name, arrival, ArrivalRules.MIXED);
+      return;
+    }
+    if (job != null && !job.finished()) {
+      records.put(job.stopped(Job.State.FAILED, why));
+    }
+    arrivals().forget(name, arrival);
+  }
+
+  /** The cut of an attempt's own lock, or of the lock from outside that it fills. */
+  static @Nullable Arrival cutOf(State state, ReplaceLock attempt) {
+    Job job = state.jobs.find(attempt.job());
+    long filled = job == null ? 0 : job.spec().replace();
+    BackfillCuts cuts = new BackfillCuts(state.table(attempt.table()));
+    return filled == 0 ? cuts.ofLock(attempt.id(), attempt.job()) : cuts.ofLock(filled, 0);
+  }
+
+  private static BackfillCut cutOf(Arrival arrival) {
+    return requireNonNull(arrival.cut());
+  }
+
+  private ArrivalRules arrivals() {
+    return new ArrivalRules(state);
   }
 }

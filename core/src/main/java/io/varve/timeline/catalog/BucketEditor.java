@@ -3,6 +3,7 @@ package io.varve.timeline.catalog;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SegmentSummary;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
@@ -152,6 +153,19 @@ final class BucketEditor {
     putVersion(swapped(bucket, entries, later));
   }
 
+  /**
+   * A new entry as it enters a bucket. One that is early for a cut takes that commit, as if it had
+   * been merged at once. That counts as a replace, since the commits in between no longer tell
+   * which rows a query at them has read. Only retention can have cut a bucket later.
+   */
+  Entry onSide(long side, Bucket bucket, Entry entry) {
+    if (side == BackfillCuts.LATE || side < bucket.undoCut()) {
+      return entry;
+    }
+    noteReplaced(bucket);
+    return entry.backdatedTo(side, state.nextId++, bucket.version());
+  }
+
   private Bucket swapped(Bucket before, List<Entry> inputs, List<Entry> output) {
     long start = before.start();
     Bucket bucket = before;
@@ -168,6 +182,10 @@ final class BucketEditor {
 
   private void putVersion(Bucket bucket) {
     put(bucket);
+    noteReplaced(bucket);
+  }
+
+  private void noteReplaced(Bucket bucket) {
     state.put(
         state
             .book(table.name())

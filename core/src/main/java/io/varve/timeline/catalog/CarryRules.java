@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.Arrival;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Carry;
 import io.varve.timeline.Entry;
@@ -41,6 +43,7 @@ record CarryRules(
           if (carry == null) {
             carry = open(lock, command.keepsUnmatched());
           } else if (command.round() == carry.round() + 1) {
+            makeWayFor(lock.table(), carry);
             long until = command.holdMillis() == 0 ? 0 : state.now + command.holdMillis();
             if (comparesNothingYet(carry)) {
               carry = carry.begunAt(state.commit);
@@ -73,8 +76,28 @@ record CarryRules(
     }
     state.carryBooks = state.carryBooks.with(new CarryBook(lock.id(), List.of()));
     boolean keeps = keepsUnmatched || (filled != null && filled.keepsUnmatched());
-    List<Long> starts = output.stream().map(Bucket::start).toList();
-    return new Carry(lock.id(), starts, cut, keeps, state.commit, 0, 0, 0);
+    Arrival arrival = keeps ? null : BackfillRules.cutOf(state, lock);
+    List<Long> starts =
+        Stream.concat(output.stream(), arrival == null ? Stream.of() : presentIn(arrival, lock))
+            .map(Bucket::start)
+            .distinct()
+            .sorted()
+            .toList();
+    return new Carry(lock.id(), starts, cut, keeps, state.commit, 0, 0, 0, arrival != null);
+  }
+
+  /** Any of these buckets may have a late spare whose winner the backfill hides. */
+  private Stream<Bucket> presentIn(Arrival arrival, ReplaceLock lock) {
+    TableView table = state.table(lock.table());
+    return Stream.concat(
+        table.buckets(arrival.interval()).stream(),
+        table.inbox().spares().stream().filter(each -> arrival.interval().contains(each.start())));
+  }
+
+  /** A round would miss the rows that later take an earlier commit than its own. */
+  private void makeWayFor(String table, Carry carry) {
+    new ArrivalRules(state)
+        .makeWay(table, hours -> carry.buckets().stream().anyMatch(hours::contains), state.commit);
   }
 
   /** Stages entries that exist already as an attempt's output. */
@@ -89,11 +112,16 @@ record CarryRules(
     return output;
   }
 
-  /** A load locks no hours, so another job may replace the rows that it was compared with. */
+  /**
+   * A load locks no hours, so another job may replace the rows that it was compared with. Nor has
+   * it kept its repeats for a backfill that has come since.
+   */
   private void requireSameVersions(String table, Carry carry) {
     TableBook book = state.book(table);
+    BackfillCuts cuts = new BackfillCuts(state.table(table));
     for (long start : comparesNothingYet(carry) ? List.<Long>of() : carry.buckets()) {
-      if (book.replacedSince(start, carry.since())) {
+      if (book.replacedSince(start, carry.since())
+          || (isOfLoad(carry) && cuts.over(start).anyMatch(cut -> cut.id() > carry.since()))) {
         throw new Refusal(
             Outcome.Reason.EXPIRED,
             Instant.ofEpochMilli(start) + " was replaced while the job looked for repeats");
@@ -103,10 +131,12 @@ record CarryRules(
 
   /** In round 0 a load looks only at its own output. */
   private boolean comparesNothingYet(Carry carry) {
-    return state.rules.since(Rules.V5)
-        && carry.round() == 0
-        && replaces.kindOf(Objects.requireNonNull(state.locks.find(carry.lock())))
-            == JobSpec.Kind.LOAD;
+    return state.rules.since(Rules.V5) && carry.round() == 0 && isOfLoad(carry);
+  }
+
+  private boolean isOfLoad(Carry carry) {
+    return replaces.kindOf(Objects.requireNonNull(state.locks.find(carry.lock())))
+        == JobSpec.Kind.LOAD;
   }
 
   Outcome stage(Command.StageCarry command) {
@@ -151,7 +181,7 @@ record CarryRules(
           case OUTPUT ->
               replaces.kindOf(lock) == JobSpec.Kind.LOAD
                   && carry.round() > 0
-                  && buckets.open(start).undoCut() != 0;
+                  && new BackfillCuts(state.table(lock.table())).needSpares(start);
           case TABLE -> input.lastCommit() > carry.cut();
           case SPARES -> false;
         };
@@ -256,12 +286,17 @@ record CarryRules(
     for (Change change : book.changes()) {
       long start = change.bucket();
       long version = buckets.open(start).version();
+      // Rows that lose or come back stay on their side of any cut that is yet to be replaced.
+      long side =
+          change.place() == Place.OUTPUT
+              ? BackfillCuts.LATE
+              : new BackfillCuts(state.table(name)).sideOf(start, change.input());
       List<Entry> winners = new ArrayList<>();
       for (Entry staged : change.winners()) {
         Entry fresh = new InboxRules(state, files).take(staged.stored(), version);
         winners.add(
             change.place() == Place.SPARES
-                ? fresh
+                ? buckets.onSide(side, buckets.open(start), fresh)
                 : staged.succeededBy(fresh.origin(), version, staged.stored()));
       }
       List<Entry> hidden = change.place() == Place.TABLE ? List.of(change.input()) : List.of();
@@ -271,7 +306,8 @@ record CarryRules(
           .add(
               name,
               Objects.requireNonNullElse(before.bucket(start), buckets.open(start)),
-              change.spares().stream().map(Entry::stored).toList());
+              change.spares().stream().map(Entry::stored).toList(),
+              side);
     }
     buckets.save();
     TableView table = state.table(name);

@@ -48,7 +48,7 @@ public final class Catalog {
   private final ErasureRules erasures;
   private final RequestIdRules repeats;
   private final JobRules jobs;
-  private final BackfillRules backfills;
+  private final ArrivalRules arrivals;
   private final SessionRules sessions;
   private final TableRules tables;
   private final CalendarRules calendar;
@@ -83,7 +83,7 @@ public final class Catalog {
     snapshots = new SnapshotRules(state, files);
     repeats = new RequestIdRules(state);
     jobs = new JobRules(state, locks, flushes, records, repeats);
-    backfills = new BackfillRules(state, records);
+    arrivals = new ArrivalRules(state);
     sessions = new SessionRules(state, tasks, jobs, files);
     calendar = new CalendarRules(state);
     tables = new TableRules(state, streams, jobs, history, rollups);
@@ -217,9 +217,9 @@ public final class Catalog {
           carries.commit(
               commit, () -> rejects.noting(commit.lock(), () -> switches.commit(commit)));
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
-      case Command.AnnounceBackfill it -> backfills.announce(it, locks);
-      case Command.WithdrawBackfill it -> backfills.withdraw(it);
-      case Command.NoteEnds ends -> backfills.noteEnds(ends);
+      case Command.AnnounceBackfill it -> arrivals.announce(it, locks);
+      case Command.WithdrawBackfill it -> arrivals.withdraw(it);
+      case Command.NoteEnds ends -> arrivals.noteEnds(ends);
       case Command.SubmitJob submit -> jobs.submit(submit);
       case Command.RecallJob recall -> repeats.recall(recall.contents());
       case Command.ClaimJob claim -> jobs.claim(claim.job(), claim.session());
@@ -258,7 +258,7 @@ public final class Catalog {
     boolean more = false;
     for (TableView table : state.tables) {
       flushes.expire(table);
-      backfills.expire(table);
+      arrivals.expire(table.name());
       carries.expireHolds(table);
       inboxes.noticeStall(table.name());
       tasks.replaceUnconfirmed(table);

@@ -1,13 +1,13 @@
 package io.varve.timeline.catalog;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Inbox;
@@ -48,6 +48,11 @@ record InboxRules(State state, FileRules files) {
 
   /** A batch is sealed whole, and its winners and spares must fit one command. */
   private static final long MAX_SEGMENT_COLUMNS = 500_000;
+
+  private static final String SET_ASIDE =
+      "A bucket has lost a file, so the streams' rows are set aside while the request waits for them";
+
+  private static final String OTHER_CUTS = "Backfills have other cuts than the seal has seen";
 
   void addRead(String table, Task task, Command.CommitAppend command) {
     if (command.segments().isEmpty()) {
@@ -152,6 +157,11 @@ record InboxRules(State state, FileRules files) {
         }
       }
     }
+    if ((!closed.isEmpty() || !table.inbox().asides().isEmpty())
+        && new ArrivalRules(state).endFilling(table.name(), _ -> true, SET_ASIDE)) {
+      // Returned and not thrown, because those cuts must stay ended.
+      return Refusal.conflict(OTHER_CUTS).outcome();
+    }
     long lost = show(table, appends, command, closed);
     if (lost != command.repeated().stream().mapToLong(Long::longValue).sum()) {
       throw new Refusal(Outcome.Reason.MISMATCH, "The seal drops other rows than it counts");
@@ -223,39 +233,60 @@ record InboxRules(State state, FileRules files) {
       Command.Seal command,
       Map<Long, Command.Closed> closed) {
     BucketEditor buckets = new BucketEditor(state, table.name());
-    Map<Long, List<Entry>> byBucket =
-        appends.stream()
-            .flatMap(append -> append.entries().stream())
-            .collect(groupingBy(entry -> buckets.bucketOf(entry.stored()), TreeMap::new, toList()));
-    Map<Long, Command.Sifted> sifted =
-        command.rewritten().stream().collect(toMap(Command.Sifted::bucket, each -> each));
+    BackfillCuts cuts = new BackfillCuts(table);
+    Map<Long, Map<Long, List<Entry>>> byBucket = new TreeMap<>();
+    for (Inbox.Append append : appends) {
+      for (Entry entry : append.entries()) {
+        long start = buckets.bucketOf(entry.stored());
+        byBucket
+            .computeIfAbsent(start, _ -> new TreeMap<>())
+            .computeIfAbsent(cuts.sideOf(start, append), _ -> new ArrayList<>())
+            .add(entry);
+      }
+    }
+    Map<Long, Map<Long, Command.Sifted>> sifted =
+        command.rewritten().stream()
+            .collect(groupingBy(Command.Sifted::bucket, toMap(Command.Sifted::side, each -> each)));
     long lost = 0;
-    for (Map.Entry<Long, List<Entry>> each : byBucket.entrySet()) {
+    for (Map.Entry<Long, Map<Long, List<Entry>>> each : byBucket.entrySet()) {
       long start = each.getKey();
       Command.Closed closure = closed.get(start);
       if (closure == null && table.inbox().isHeld(start)) {
         throw Refusal.conflict("A job is about to commit " + Instant.ofEpochMilli(start));
       }
-      List<StoredSegment> own = each.getValue().stream().map(Entry::stored).toList();
-      Command.Sifted rows = sifted.getOrDefault(start, new Command.Sifted(start, own, List.of()));
-      if (closure != null) {
-        List<Entry> read = new ArrayList<>(AsideRules.merged(table, closure, command.probedAt()));
-        read.addAll(each.getValue());
-        // A loser needs no spare, since the row that it lost to is sealed later.
-        lost += requireAccounted(buckets, read, rows, false);
-        new AsideRules(state, files).add(table.name(), appends, closure, rows.winners());
-        continue;
+      Map<Long, Command.Sifted> written = sifted.getOrDefault(start, Map.of());
+      if (cuts.over(start).anyMatch(cut -> cut.id() > command.probedAt())
+          || !(written.isEmpty() || written.keySet().equals(each.getValue().keySet()))) {
+        throw Refusal.conflict(OTHER_CUTS);
       }
-      Bucket bucket = buckets.open(start);
-      lost += requireAccounted(buckets, each.getValue(), rows, bucket.undoCut() != 0);
-      for (StoredSegment winners : rows.winners()) {
-        bucket = bucket.with(take(winners, bucket.version()));
+      for (Map.Entry<Long, List<Entry>> side : each.getValue().entrySet()) {
+        List<StoredSegment> own = side.getValue().stream().map(Entry::stored).toList();
+        Command.Sifted rows =
+            written.getOrDefault(
+                side.getKey(), new Command.Sifted(start, own, List.of(), side.getKey()));
+        if (closure == null) {
+          lost += requireAccounted(buckets, side.getValue(), rows, cuts.needSpares(start));
+          admit(table.name(), buckets, rows);
+        } else {
+          List<Entry> read = new ArrayList<>(AsideRules.merged(table, closure, command.probedAt()));
+          read.addAll(side.getValue());
+          // A loser needs no spare, since the row that it lost to is sealed later.
+          lost += requireAccounted(buckets, read, rows, false);
+          new AsideRules(state, files).add(table.name(), appends, closure, rows.winners());
+        }
       }
-      buckets.put(bucket);
-      new SpareRules(state, files).add(table.name(), bucket, rows.spares());
     }
     buckets.save();
     return lost;
+  }
+
+  private void admit(String name, BucketEditor buckets, Command.Sifted rows) {
+    Bucket bucket = buckets.open(rows.bucket());
+    for (StoredSegment winners : rows.winners()) {
+      bucket = bucket.with(buckets.onSide(rows.side(), bucket, take(winners, bucket.version())));
+    }
+    buckets.put(bucket);
+    new SpareRules(state, files).add(name, bucket, rows.spares(), rows.side());
   }
 
   /** Holds winners and spares to their input's totals, and gives the number of rows that lost. */

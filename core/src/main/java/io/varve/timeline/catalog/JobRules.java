@@ -1,6 +1,8 @@
 package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
+import io.varve.timeline.Arrival;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
@@ -25,6 +27,7 @@ final class JobRules {
   private final JobRecords records;
   private final RequestIdRules requestIds;
   private final BackfillRules backfills;
+  private final StrandingRules stranding;
 
   JobRules(
       State state,
@@ -38,6 +41,7 @@ final class JobRules {
     this.records = records;
     this.requestIds = requestIds;
     backfills = new BackfillRules(state, records);
+    stranding = new StrandingRules(state, records);
   }
 
   Outcome submit(Command.SubmitJob command) {
@@ -63,7 +67,11 @@ final class JobRules {
           "unfinished exports of this token");
     }
     if (state.rules.since(Rules.V5) && WaitingBackfill.isOne(spec, table)) {
-      backfills.queue(table, spec.interval(), command.arrival(), locks);
+      if (backfills.applyTo(table, command.arrival())) {
+        backfills.queue(table, spec.interval(), command.arrival(), locks);
+      } else {
+        stranding.queue(table, spec.interval(), command.arrival(), locks);
+      }
     }
     queue(spec);
     if (spec.locksHours()) {
@@ -108,19 +116,24 @@ final class JobRules {
       locks.remove(idle);
       idle = null;
     }
-    WaitingBackfill backfill = backfills.waiting(job);
     TableView table = state.table(job.spec().table());
+    Arrival arrival = new BackfillCuts(table).ofJob(id);
+    if (arrival != null && idle == null) {
+      return backfills.claim(job, arrival, session, locks);
+    }
+    WaitingBackfill backfill = stranding.waiting(job);
+    Interval hours = job.spec().interval();
     if (job.spec().compaction()
-        && !backfills.endangeredBy(table, job.spec().interval()).isEmpty()) {
+        && (backfills.endangers(table, hours) || !stranding.endangeredBy(table, hours).isEmpty())) {
       return failAtClaim(job, "a backfill is waiting to replace its hours");
     }
     if (backfill != null && backfill.hasLaterAppendsIn(table)) {
-      if (!backfills.canCut(backfill, table)) {
+      if (!stranding.canCut(backfill, table)) {
         return failAtClaim(job, BackfillRules.OVERTAKEN);
       }
       long cut = backfill.cutIn(table);
       state.jobs = state.jobs.with(job.claimed(session, state.commit, cut));
-      backfills.rescueStranded(backfill, table, cut);
+      stranding.rescueStranded(backfill, table, cut);
       return locks.grantAsOf(cut, job);
     }
     state.jobs =

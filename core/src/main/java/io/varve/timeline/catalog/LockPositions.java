@@ -61,6 +61,10 @@ record LockPositions(
     return new LockPositions(lock, earlier, producers, retainedFrom);
   }
 
+  LockPositions filedUnder(long commit) {
+    return new LockPositions(commit, streams, producers, retainedFrom);
+  }
+
   LockPositions withoutStreams() {
     return new LockPositions(lock, Map.of(), producers, retainedFrom);
   }

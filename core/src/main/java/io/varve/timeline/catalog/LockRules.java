@@ -82,10 +82,7 @@ final class LockRules {
       return failedFlush.outcome();
     }
     long leaseMillis = Math.max(1, command.lease().toMillis());
-    Outcome granted =
-        command.arrival() != 0
-            ? new BackfillRules(state, jobs).lock(command, leaseMillis, this)
-            : grant(command.table(), command.interval(), command.exportedAt(), 0, leaseMillis);
+    Outcome granted = grant(command, leaseMillis);
     if (command.keepsUnmatched()) {
       if (!state.table(command.table()).schema().hasIdentity()) {
         throw Refusal.invalid("'keep' needs a unique table, whose rows have identities to match");
@@ -95,18 +92,45 @@ final class LockRules {
     return granted;
   }
 
+  private Outcome grant(Command.LockReplace command, long leaseMillis) {
+    if (command.arrival() == 0) {
+      return grant(command.table(), command.interval(), command.exportedAt(), 0, leaseMillis);
+    }
+    BackfillRules backfills = new BackfillRules(state, jobs);
+    return backfills.applyTo(state.table(command.table()), command.arrival())
+        ? backfills.lock(command, leaseMillis, this)
+        : new StrandingRules(state, jobs).lock(command, leaseMillis, this);
+  }
+
+  /** Grants a lock from outside at a cut that is filled. */
+  Outcome grantAt(
+      long cut, LockPositions positions, TableView table, Interval interval, long leaseMillis) {
+    if (cut != state.commit) {
+      state.backdatedLocks =
+          state.backdatedLocks.with(state.commit, table.id(), new Outcome.Done(cut));
+    }
+    add(table, interval, cut, 0, leaseMillis);
+    keep(positions.filedUnder(state.commit));
+    pinTables();
+    return state.done();
+  }
+
+  void requireFree(TableView table, Interval interval) {
+    ReplaceLock rival = state.timeline().lockOver(table.name(), interval);
+    if (rival != null) {
+      throw Refusal.conflict(
+          "Replace " + rival.id() + " holds " + rival.interval() + " of table " + table.name());
+    }
+    Refusal.limit(state.locks.size() + 1, MAX_LOCKS, "running replaces");
+  }
+
   Outcome grant(
       String name, Interval interval, @Nullable Long exportedAt, long job, long leaseMillis) {
     TableView table = state.table(name);
     if (job == 0 || !interval.equals(Interval.NONE)) {
       requireWholeBuckets(table, interval);
     }
-    ReplaceLock rival = state.timeline().lockOver(name, interval);
-    if (rival != null) {
-      throw Refusal.conflict(
-          "Replace " + rival.id() + " holds " + rival.interval() + " of table " + name);
-    }
-    Refusal.limit(state.locks.size() + 1, MAX_LOCKS, "running replaces");
+    requireFree(table, interval);
     if (exportedAt != null) {
       requireCleanCut(table, interval, exportedAt);
       if (state.rules.since(Rules.V3)) {
@@ -209,9 +233,10 @@ final class LockRules {
   }
 
   private void add(TableView table, Interval interval, long cut, long job, long leaseMillis) {
+    new ArrivalRules(state).makeWay(table.name(), interval::overlaps, cut);
     Job holder = state.jobs.find(job);
     if (holder == null || holder.spec().mode() != JobSpec.Mode.DRY_RUN) {
-      new BackfillRules(state, jobs).overtake(table, interval);
+      new StrandingRules(state, jobs).overtake(table, interval);
     }
     long id = state.commit;
     state.locks =
@@ -229,13 +254,18 @@ final class LockRules {
     state.lockPositions = state.lockPositions.with(positions.lean());
     long size = state.lockPositions.stream().mapToLong(LockPositions::size).sum();
     for (LockPositions oldest : state.lockPositions) {
-      if (size > MAX_POSITIONS && !state.pinned.has(oldest.lock())) {
+      if (size > MAX_POSITIONS && !isNeeded(oldest)) {
         state.lockPositions = state.lockPositions.without(oldest.lock());
         size -= oldest.size();
       }
     }
     Refusal.limit(
         size - positions.size(), MAX_POSITIONS, "producers and partitions in running replaces");
+  }
+
+  private boolean isNeeded(LockPositions positions) {
+    return state.pinned.has(positions.lock())
+        || new ArrivalRules(state).needsPositions(positions.lock());
   }
 
   /** Requires that the rows committed through a position can still be told from the later ones. */
@@ -331,6 +361,8 @@ final class LockRules {
       state.requests =
           state.requests.with(request, 0, Refusal.conflict("The request was given up").outcome());
     } else if (answered.outcome() instanceof Outcome.Done done && state.locks.has(done.commit())) {
+      new BackfillRules(state, jobs)
+          .reopen(Objects.requireNonNull(state.locks.find(done.commit())));
       abort(done.commit(), "its client never learned of it", false);
     }
     return state.done();
@@ -454,7 +486,7 @@ final class LockRules {
       if (state.lockPositions.size() <= state.locks.size() + KEPT_POSITIONS) {
         break;
       }
-      if (!state.pinned.has(oldest.lock())) {
+      if (!isNeeded(oldest)) {
         state.lockPositions = state.lockPositions.without(oldest.lock());
       }
     }

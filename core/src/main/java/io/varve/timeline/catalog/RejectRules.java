@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.Arrival;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.Job;
@@ -180,10 +182,11 @@ final class RejectRules {
             .filter(lock -> lock.table().equals(book.table()) && isFromElsewhere(state, lock))
             .map(lock -> new Refill(lock.interval(), lock.cut()));
     Stream<Refill> waiting =
-        BackfillRules.waitingIn(state, state.table(book.table())).stream()
+        StrandingRules.waitingIn(state, state.table(book.table())).stream()
             .map(backfill ->
                 new Refill(backfill.interval(), Math.max(backfill.job(), backfill.arrival())));
-    return Stream.of(book.refills().stream(), held, waiting).flatMap(each -> each).toList();
+    Stream<Refill> cuts = new BackfillCuts(state.table(book.table())).all().map(Refill::of);
+    return Stream.of(book.refills().stream(), held, waiting, cuts).flatMap(each -> each).toList();
   }
 
   /** Commits a replace, and notes it if its rows come from outside its table. */
@@ -194,11 +197,14 @@ final class RejectRules {
     Job job = attempt == null ? null : state.jobs.find(attempt.job());
     ReplaceLock lock =
         job == null || job.spec().replace() == 0 ? attempt : state.locks.find(job.spec().replace());
+    Arrival arrival = attempt == null ? null : BackfillRules.cutOf(state, attempt);
     Outcome outcome = commit.get();
     if (lock != null && refills && outcome instanceof Outcome.Done) {
+      Refill own = new Refill(lock.interval(), lock.cut());
+      Refill refill = arrival == null ? own : own.and(Refill.of(arrival));
       booksOf(lock.table()).stream()
           .filter(book -> !book.files().isEmpty())
-          .forEach(book -> put(book.with(new Refill(lock.interval(), lock.cut()))));
+          .forEach(book -> put(book.with(refill)));
     }
     return outcome;
   }

@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
 import io.varve.schema.Projection;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Rollups;
@@ -48,6 +49,9 @@ final class RollupRules {
     }
     if (table.rollups().builds().stream().anyMatch(other -> other.span().overlaps(span))) {
       throw Refusal.conflict("Another rollup is being built in " + span);
+    }
+    if (new BackfillCuts(table).fillIn(span)) {
+      throw Refusal.conflict("A backfill's cut is filling in " + span);
     }
     List<Long> totals = RollupTotals.ofRowsIn(table, span).figures();
     if (totals.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Interval;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Inbox;
@@ -14,17 +16,26 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Keeps a unique table's repeats for as long as an undo could take the rows that they lost to. */
+/** Keeps a unique table's repeats while an undo or a backfill could hide their winners. */
 record SpareRules(State state, FileRules files) {
 
-  /** Keeps rows that lose in this commit, and that came while their bucket had some version. */
-  void add(String name, Bucket arrivedIn, List<StoredSegment> losers) {
+  /**
+   * Keeps rows that lose in this commit, and that came while their bucket had some version.
+   *
+   * @param side the oldest cut that they are early for
+   */
+  void add(String name, Bucket arrivedIn, List<StoredSegment> losers, long side) {
     if (losers.isEmpty()) {
       return;
     }
     Bucket spares = state.table(name).inbox().sparesOf(arrivedIn.start());
     for (StoredSegment segment : losers) {
-      spares = spares.with(new InboxRules(state, files).take(segment, arrivedIn.version()));
+      Entry spare = new InboxRules(state, files).take(segment, arrivedIn.version());
+      spares =
+          spares.with(
+              side == BackfillCuts.LATE
+                  ? spare
+                  : spare.backdatedTo(side, spare.origin(), arrivedIn.version()));
     }
     put(name, spares);
     dropUnneeded(name, arrivedIn.start());
@@ -37,20 +48,27 @@ record SpareRules(State state, FileRules files) {
     }
   }
 
-  /** An undo needs only those that came after its cut. */
+  void dropUnneeded(String name, Interval hours) {
+    state.table(name).inbox().spares().stream()
+        .filter(bucket -> hours.contains(bucket.start()))
+        .forEach(bucket -> dropUnneeded(name, bucket.start()));
+  }
+
+  /** An undo or a backfill needs only those that came after its cut. */
   void dropUnneeded(String name, long start) {
     TableView table = state.table(name);
     Bucket spares = table.inbox().sparesOf(start);
     if (spares.isEmpty()) {
       return;
     }
-    long cut =
+    long undoCut =
         Stream.ofNullable(state.histories.find(table.id()))
             .flatMap(history -> history.revisions().stream())
             .filter(revision -> Index.of(Bucket.ORDER, revision.before()).has(start))
             .mapToLong(TableHistory.Revision::cut)
             .findFirst()
             .orElse(state.commit);
+    long cut = new BackfillCuts(table).positionsOver(start).reduce(undoCut, Math::min);
     if (!spares.committedThrough(cut).isEmpty()) {
       files.hideUnseen(spares.committedThrough(cut));
       put(name, spares.withEntries(spares.committedAfter(cut), List.of()));
@@ -79,6 +97,10 @@ record SpareRules(State state, FileRules files) {
     }
     if (inputs.stream().map(Entry::firstVersion).distinct().count() != 1) {
       throw Refusal.invalid("Spares merge only with those of the same version");
+    }
+    BackfillCuts cuts = new BackfillCuts(state.table(command.table()));
+    if (inputs.stream().map(each -> cuts.sideOf(swap.bucket(), each)).distinct().count() != 1) {
+      throw Refusal.conflict("The merge mixes spares from both sides of a cut");
     }
     Totals.of(inputs).minus(swap.outputs()).requireZero(swap.bucket());
     Entry last = Collections.max(inputs, Comparator.comparingLong(Entry::lastCommit));

@@ -61,7 +61,7 @@ final class SwitchRules {
           boolean dryRun = job != null && job.spec().mode() == JobSpec.Mode.DRY_RUN;
           if (lock.schema().hasIdentity() && !dryRun) {
             // Its output wins over the same events among the carried rows.
-            new BackfillRules(state, jobs)
+            new StrandingRules(state, jobs)
                 .overtake(state.table(lock.table()), lake.target(lock).interval());
           }
           if (job == null) {
@@ -111,6 +111,7 @@ final class SwitchRules {
         switched.stream().mapToLong(bucket -> bucket.committedAfter(lock.cut()).size()).sum();
     jobs.put(job.succeeded(state.commit, upgraded, tasks, carried, figures));
     if (job.spec().mode() == JobSpec.Mode.FINAL) {
+      new BackfillRules(state, jobs).erased(lock.table(), lock.interval());
       erasures.begin(job);
     }
   }
@@ -188,6 +189,7 @@ final class SwitchRules {
       starts.forEach(start -> requireSameRows(lock, book, start));
     }
     buckets.save();
+    new BackfillRules(state, jobs).overtake(earlier, lock.cut(), starts);
     if (kind == JobSpec.Kind.COMPACT) {
       for (Bucket bucket : earlier.buckets(lock.interval())) {
         files.hideInBulk(bucket.committedThrough(lock.cut()));

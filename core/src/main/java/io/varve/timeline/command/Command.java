@@ -434,9 +434,18 @@ public sealed interface Command {
   /**
    * What becomes of some rows of a bucket.
    *
-   * @param spares those that lost, or none if no undo can need them
+   * @param spares those that lost, or none if no undo or backfill can need them
+   * @param side in a seal, the oldest cut that these rows are early for, or 0
    */
-  record Sifted(long bucket, List<StoredSegment> winners, List<StoredSegment> spares) {}
+  record Sifted(
+      long bucket,
+      List<StoredSegment> winners,
+      List<StoredSegment> spares,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long side) {
+    public Sifted(long bucket, List<StoredSegment> winners, List<StoredSegment> spares) {
+      this(bucket, winners, spares, 0);
+    }
+  }
 
   /** Says why the append with this commit cannot be sealed. {@link Outcome.Done}. */
   record ReportSeal(String table, long append, String problem) implements Command {}
@@ -798,24 +807,30 @@ public sealed interface Command {
    * Records an {@link io.varve.timeline.Arrival}. The commit of {@link Outcome.Done} is its id.
    *
    * @param contents a digest by which a client's retry gets its first try's arrival, or 0
+   * @param ignoresStreams whether only the records that queries may have shown are early
    */
   @Since(5)
-  record AnnounceBackfill(long request, String table, Interval interval, long contents)
+  record AnnounceBackfill(
+      long request,
+      String table,
+      Interval interval,
+      long contents,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ignoresStreams)
       implements Identified {
     public AnnounceBackfill(long request, String table, Interval interval) {
-      this(request, table, interval, 0);
+      this(request, table, interval, 0, false);
     }
   }
 
   /**
-   * Ends an arrival, unless its job has been queued. {@link Outcome.Done}.
+   * Ends an arrival, unless it has its job or its lock. {@link Outcome.Done}.
    *
    * @param contents those of its request, which counts as a new one if it comes again
    */
   @Since(5)
   record WithdrawBackfill(String table, long arrival, long contents) implements Command {}
 
-  /** Tells an arrival where a topic ends, unless it knows or has its job. {@link Outcome.Done}. */
+  /** Tells an arrival where a topic ends, unless it knows or is filled. {@link Outcome.Done}. */
   @Since(5)
   record NoteEnds(String table, long arrival, String topicId, Map<Integer, Long> offsets)
       implements Command {}

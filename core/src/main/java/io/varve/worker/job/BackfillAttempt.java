@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.BackfillRequest;
@@ -54,14 +53,6 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
                           survey.requireNotAllDropped(
                               each.file(), files.request().allowed().nullColumns())),
               context.jobs().executor());
-    }
-    boolean cutsBeforeItsLock = job.cut() != 0 && (job.attempts() == 1 || job.cut() <= job.id());
-    if (cutsBeforeItsLock && !files.request().overwrite()) {
-      return CompletableFuture.failedFuture(
-          new VarveException(
-              ErrorCode.CONFLICT,
-              "Rows were appended to %s while the job waited, and the files may hold them too"
-                  .formatted(job.spec().interval())));
     }
     return work.hidden()
         .thenComposeAsync(

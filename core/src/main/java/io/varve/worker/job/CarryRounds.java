@@ -1,7 +1,9 @@
 package io.varve.worker.job;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Carry;
 import io.varve.timeline.Entry;
@@ -101,8 +103,29 @@ final class CarryRounds {
   /** Gives a timeline that shows the round. */
   private CompletableFuture<Timeline> advance(Command.AdvanceCarry command) {
     return context
-        .settle(command, Outcome.Done.class)
-        .thenComposeAsync(done -> reach(done.commit()), context.loop());
+        .settle(command)
+        .thenComposeAsync(
+            outcome ->
+                outcome instanceof Outcome.Refused refused
+                        && refused.reason() == Outcome.Reason.NOT_READY
+                    ? awaitCuts().thenCompose(_ -> advance(command))
+                    : reach(outcome.expect(Outcome.Done.class).commit()),
+            context.loop());
+  }
+
+  /** No round begins while a backfill's cut fills in one of its buckets. */
+  private CompletableFuture<Boolean> awaitCuts() {
+    return news.thenCompose(_ -> {
+      work.checkLock();
+      TableView table = timeline.requireTable(spec.table());
+      Carry carry = table.inbox().carry(work.lock());
+      BackfillCuts cuts = new BackfillCuts(table);
+      return carry != null
+              && carry.buckets().stream()
+                  .anyMatch(start -> cuts.holdBack(new Interval(start, start + 1), Long.MAX_VALUE))
+          ? awaitCuts()
+          : CompletableFuture.completedFuture(true);
+    });
   }
 
   private CompletableFuture<Timeline> reach(long commit) {
@@ -141,7 +164,7 @@ final class CarryRounds {
     List<Entry> gained = between(buckets, after, carry.through());
     if (appends) {
       return sifter
-          .dropTaken(table, output, gained, entry -> hasUndoCut(table, entry))
+          .dropTaken(table, output, gained, entry -> needsSpares(table, entry))
           .exceptionallyAsync(
               failure -> {
                 throw inLoad(VarveException.of(failure), gained);
@@ -150,7 +173,7 @@ final class CarryRounds {
     }
     CompletableFuture<?> carried =
         sifter.dropTaken(table, gained, output, entry -> entry.lastCommit() > carry.cut());
-    if (spec.kind() != JobSpec.Kind.UNDO) {
+    if (spec.kind() != JobSpec.Kind.UNDO && !carry.revives()) {
       return carried;
     }
     List<Bucket> spares = carry.buckets().stream().map(table.inbox()::sparesOf).toList();
@@ -184,9 +207,8 @@ final class CarryRounds {
             ErrorCode.UNAVAILABLE, "Its hours were replaced while it looked for repeats", failure);
   }
 
-  private static boolean hasUndoCut(TableView table, Entry entry) {
-    Bucket bucket = table.bucket(Run.bucketOf(table.schema(), List.of(entry)));
-    return bucket != null && bucket.undoCut() != 0;
+  private static boolean needsSpares(TableView table, Entry entry) {
+    return new BackfillCuts(table).needSpares(Run.bucketOf(table.schema(), List.of(entry)));
   }
 
   private static List<Entry> between(List<Bucket> buckets, long after, long through) {

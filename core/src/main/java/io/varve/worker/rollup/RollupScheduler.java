@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -117,6 +118,7 @@ public final class RollupScheduler {
   private boolean isFree(TableView table, Interval span, Team team) {
     return team.isSelf(team.ownerOf(table.id(), span.start() + span.end()))
         && timeline.lockOver(table.name(), span) == null
+        && !new BackfillCuts(table).fillIn(span)
         && underWay.stream().noneMatch(job -> job.table == table.id() && job.span.overlaps(span))
         && table.rollups().builds().stream().noneMatch(build -> build.span().overlaps(span));
   }

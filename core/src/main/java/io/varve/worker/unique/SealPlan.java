@@ -1,5 +1,6 @@
 package io.varve.worker.unique;
 
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Inbox;
@@ -7,6 +8,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.worker.env.Run;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -190,6 +192,16 @@ final class SealPlan {
   /** Whether it must wait for a job that is about to commit. */
   boolean isHeld() {
     return buckets.stream().anyMatch(table.inbox()::isHeld);
+  }
+
+  /** For each of its inputs, the oldest cut that it is early for. */
+  List<Long> sides() {
+    BackfillCuts cuts = new BackfillCuts(table);
+    List<Long> sides = new ArrayList<>(Collections.nCopies(merged.size(), BackfillCuts.LATE));
+    for (Inbox.Append append : appends) {
+      append.entries().forEach(entry -> sides.add(cuts.sideOf(bucketOf(entry), append)));
+    }
+    return sides;
   }
 
   long bucketOf(Entry entry) {

@@ -6,6 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.api.Probe;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Inbox;
@@ -132,27 +133,30 @@ final class SealTask {
    * find that copy.
    */
   private CompletableFuture<List<Command.Sifted>> write(List<Sieve.Verdict> verdicts) {
-    SortedMap<Long, List<Sieve.Verdict>> byBucket = new TreeMap<>();
+    SortedMap<Long, SortedMap<Long, List<Sieve.Verdict>>> byBucket = new TreeMap<>();
     Map<Long, List<Entry>> entries = inputs.stream().collect(Collectors.groupingBy(plan::bucketOf));
+    List<Long> sides = plan.sides();
     for (int i = 0; i < inputs.size(); i++) {
       byBucket
-          .computeIfAbsent(plan.bucketOf(inputs.get(i)), _ -> new ArrayList<>())
+          .computeIfAbsent(plan.bucketOf(inputs.get(i)), _ -> new TreeMap<>())
+          .computeIfAbsent(sides.get(i), _ -> new ArrayList<>())
           .add(verdicts.get(i));
     }
     if (plan.closed.isEmpty() && verdicts.stream().noneMatch(Sieve.Verdict::hasLosers)) {
-      byBucket.values().removeIf(own -> own.size() == 1);
+      byBucket.keySet().removeIf(start -> entries.getOrDefault(start, List.of()).size() == 1);
     }
     Team team = Team.forMerges(timeline, context.session().id());
     var grouping = new Grouping(schema, table.width(), context.capacity(), team);
     var writer = new SealWriter(context, pool, schema);
     byBucket.forEach((start, own) -> {
       if (plan.closed.containsKey(start)) {
-        writer.setAside(start, own);
+        writer.setAside(start, own.values().stream().flatMap(List::stream).toList());
         return;
       }
       Bucket bucket = Objects.requireNonNullElse(table.bucket(start), Bucket.empty(start, 0));
       int groups = grouping.groupsFor(entries.getOrDefault(start, List.of()), bucket.committed());
-      writer.add(bucket, own, groups);
+      boolean spared = new BackfillCuts(table).needSpares(start);
+      own.forEach((side, rows) -> writer.add(start, side, rows, groups, spared));
     });
     return writer.write();
   }

@@ -4,7 +4,7 @@ import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
-import io.varve.timeline.Bucket;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Command;
 import io.varve.worker.env.Capacity;
@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -26,20 +25,20 @@ final class SealWriter {
   /** Outputs are this share of the largest, so that several threads write a busy second's rows. */
   private static final int OUTPUT_SHARE = 4;
 
-  /** Rows of one bucket that make one segment. */
-  private record Output(List<BlockView> parts) {
+  /** Rows of one bucket and one side of its cuts that make one segment. */
+  private record Output(Command.Sifted into, List<BlockView> parts) {
     long rows() {
       return parts.stream().mapToLong(BlockView::rows).sum();
     }
   }
 
-  /** Outputs that share a thread and an object, and then their segments. */
-  private record Pack(boolean spare, List<Output> outputs, List<StoredSegment> written) {}
+  /** Outputs that share a thread and an object, and then the segments of each. */
+  private record Pack(boolean spare, List<Output> outputs, List<List<StoredSegment>> written) {}
 
   private final WorkerContext context;
   private final WorkerPool pool;
   private final TableSchema schema;
-  private final List<Long> buckets = new ArrayList<>();
+  private final List<Command.Sifted> sifted = new ArrayList<>();
   private final List<Output> winners = new ArrayList<>();
   private final List<Output> spares = new ArrayList<>();
   private final List<Output> asides = new ArrayList<>();
@@ -50,21 +49,31 @@ final class SealWriter {
     this.schema = schema;
   }
 
-  /** Takes a bucket's new rows, whose winners are to be divided into so many groups of slots. */
-  void add(Bucket bucket, List<Sieve.Verdict> verdicts, int groups) {
-    buckets.add(bucket.start());
+  /**
+   * Takes a bucket's new rows of one side.
+   *
+   * @param groups of slots, into which the winners are to be divided
+   * @param spared whether the losers are kept
+   */
+  void add(long bucket, long side, List<Sieve.Verdict> verdicts, int groups, boolean spared) {
+    Command.Sifted into = open(bucket, side);
     Map<Integer, List<BlockView>> byGroup = new TreeMap<>();
     verdicts.forEach(verdict -> divide(verdict.winningRows(), groups, byGroup));
-    byGroup.values().forEach(parts -> winners.addAll(outputsOf(parts.stream())));
-    if (bucket.undoCut() != 0) {
-      spares.addAll(outputsOf(verdicts.stream().map(Sieve.Verdict::losingRows)));
+    byGroup.values().forEach(parts -> winners.addAll(outputsOf(into, parts.stream())));
+    if (spared) {
+      spares.addAll(outputsOf(into, verdicts.stream().map(Sieve.Verdict::losingRows)));
     }
   }
 
   /** Takes a closed bucket's rows. They share no object, since no erasure would rewrite that. */
   void setAside(long bucket, List<Sieve.Verdict> verdicts) {
-    buckets.add(bucket);
-    asides.addAll(outputsOf(verdicts.stream().map(Sieve.Verdict::winningRows)));
+    Command.Sifted into = open(bucket, BackfillCuts.LATE);
+    asides.addAll(outputsOf(into, verdicts.stream().map(Sieve.Verdict::winningRows)));
+  }
+
+  private Command.Sifted open(long bucket, long side) {
+    sifted.add(new Command.Sifted(bucket, new ArrayList<>(), new ArrayList<>(), side));
+    return sifted.getLast();
   }
 
   private void divide(BlockView rows, int groups, Map<Integer, List<BlockView>> byGroup) {
@@ -84,11 +93,11 @@ final class SealWriter {
     }
   }
 
-  private List<Output> outputsOf(Stream<BlockView> parts) {
+  private List<Output> outputsOf(Command.Sifted into, Stream<BlockView> parts) {
     int most = Math.ceilDiv(context.capacity().outputRows(schema), OUTPUT_SHARE);
     return BinPacking.of(parts.filter(part -> part.rows() > 0).toList(), BlockView::rows, most)
         .stream()
-        .map(Output::new)
+        .map(some -> new Output(into, some))
         .toList();
   }
 
@@ -96,7 +105,7 @@ final class SealWriter {
     List<Pack> packs =
         new ArrayList<>(Stream.concat(packsOf(winners, false), packsOf(spares, true)).toList());
     asides.forEach(output -> packs.add(new Pack(false, List.of(output), new ArrayList<>())));
-    return pool.forEach(packs, this::upload).thenApply(_ -> byBucket(packs));
+    return pool.forEach(packs, this::upload).thenApply(_ -> gather(packs));
   }
 
   private Stream<Pack> packsOf(List<Output> outputs, boolean spare) {
@@ -109,21 +118,24 @@ final class SealWriter {
 
   private void upload(Pack pack) {
     Packer packer = new Packer(context);
-    pack.outputs.forEach(output -> packer.write(schema, output.parts, 0));
-    pack.written.addAll(packer.finish());
+    IntArrayList ends = IntArrayList.of(0);
+    for (Output output : pack.outputs) {
+      packer.write(schema, output.parts, 0);
+      ends.add(packer.segments());
+    }
+    List<StoredSegment> all = packer.finish();
+    for (int i = 0; i < pack.outputs.size(); i++) {
+      pack.written.add(all.subList(ends.getInt(i), ends.getInt(i + 1)));
+    }
   }
 
-  private List<Command.Sifted> byBucket(List<Pack> packs) {
-    Map<Long, Command.Sifted> all = new TreeMap<>();
-    buckets.forEach(
-        start -> all.put(start, new Command.Sifted(start, new ArrayList<>(), new ArrayList<>())));
+  private List<Command.Sifted> gather(List<Pack> packs) {
     for (Pack pack : packs) {
-      for (StoredSegment segment : pack.written) {
-        long start = schema.segmentGranularity().floor(segment.summary().minTime());
-        Command.Sifted rows = Objects.requireNonNull(all.get(start));
-        (pack.spare ? rows.spares() : rows.winners()).add(segment);
+      for (int i = 0; i < pack.outputs.size(); i++) {
+        Command.Sifted into = pack.outputs.get(i).into;
+        (pack.spare ? into.spares() : into.winners()).addAll(pack.written.get(i));
       }
     }
-    return List.copyOf(all.values());
+    return List.copyOf(sifted);
   }
 }

@@ -2,6 +2,7 @@ package io.varve.worker.unique;
 
 import io.varve.schema.Slots;
 import io.varve.segment.Division;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
@@ -38,7 +39,7 @@ final class SpareMerges {
 
   private static final Duration RETRY_AFTER = Duration.ofSeconds(30);
 
-  private record Tier(long table, long bucket, long version, int size) {}
+  private record Tier(long table, long bucket, long version, long side, int size) {}
 
   private final WorkerContext context;
 
@@ -64,7 +65,8 @@ final class SpareMerges {
       for (Entry spare : spares.committed()) {
         if (Run.rowsOf(spare) < large && !context.mustNotMerge(spare)) {
           int size = (int) (Math.log((double) Run.rowsOf(spare)) / Math.log(FAN_IN));
-          var tier = new Tier(table.id(), spares.start(), spare.firstVersion(), size);
+          long side = new BackfillCuts(table).sideOf(spares.start(), spare);
+          var tier = new Tier(table.id(), spares.start(), spare.firstVersion(), side, size);
           tiers.computeIfAbsent(tier, _ -> new ArrayList<>()).add(spare);
         }
       }

@@ -253,7 +253,7 @@ final class BackfillRulesTest {
   void aRetryWhoseArrivalHasLapsedIsRefusedOnceIfRowsHaveCome() {
     long arrival = announceRetried();
     world.push(H, ids(3, 5));
-    world.pass(Duration.ofMillis(BackfillRules.PREPARATION_MILLIS));
+    world.pass(Duration.ofMillis(ArrivalRules.PREPARATION_MILLIS));
     world.restart();
 
     assertThat(announceRetried()).isEqualTo(arrival);
@@ -265,13 +265,13 @@ final class BackfillRulesTest {
   }
 
   private long announceRetried() {
-    return world.done(new Command.AnnounceBackfill(world.request(), TABLE, THE_HOUR, 7));
+    return world.done(new Command.AnnounceBackfill(world.request(), TABLE, THE_HOUR, 7, false));
   }
 
   @Test
   void theArrivalOfADeadRouterLapses() {
     announce();
-    world.pass(Duration.ofMillis(BackfillRules.PREPARATION_MILLIS));
+    world.pass(Duration.ofMillis(ArrivalRules.PREPARATION_MILLIS));
     assertThat(world.table().arrivals()).isEmpty();
   }
 
