@@ -49,6 +49,8 @@ final class Backfill {
   private long lock;
   private int staged;
   private boolean ended;
+  private @Nullable CutRequest cut;
+  private boolean asked;
 
   Backfill(Cluster cluster, Correction correction, int parts) {
     this.cluster = cluster;
@@ -59,7 +61,7 @@ final class Backfill {
   }
 
   boolean ended() {
-    return ended;
+    return ended || (cut != null && !cut.waiting() && !asked);
   }
 
   boolean staged() {
@@ -74,8 +76,13 @@ final class Backfill {
           lock(
               null,
               () -> cluster.client.afterMillis(world.between(0, 1_000), () -> readInput(question)));
-      case POSITIONS ->
-          lock(null, () -> await(cluster.clientMetadata.positionsAt(lock), this::load));
+      case POSITIONS -> {
+        if (CutRequest.areIn(world)) {
+          lockAtACut();
+          return;
+        }
+        lock(null, () -> await(cluster.clientMetadata.positionsAt(lock), this::load));
+      }
       case EXPORT ->
           await(
               cluster.any(RouterMember.class).ask(question),
@@ -98,15 +105,37 @@ final class Backfill {
 
   private void lock(@Nullable Long exportedAt, Runnable then) {
     long request = cluster.ledger.intend(correction);
-    cluster.clientMetadata.settle(
+    ask(
         new Command.LockReplace(
             request, Table.NAME, correction.interval(), exportedAt, LEASE, 0, keepsUnmatched),
+        then);
+  }
+
+  private void lockAtACut() {
+    long request = cluster.ledger.intend(correction);
+    CutRequest own = cluster.ledger.overwrites.intend(cluster, request, correction.interval());
+    cut = own;
+    own.start(flush -> {
+      asked = true;
+      ask(
+          new Command.LockReplace(
+              request, Table.NAME, own.hours, null, LEASE, flush, keepsUnmatched, own.arrival),
+          () -> await(cluster.clientMetadata.positionsAt(lock), this::load));
+    });
+  }
+
+  private void ask(Command.LockReplace command, Runnable then) {
+    cluster.clientMetadata.settle(
+        command,
         outcome -> {
           if (outcome instanceof Outcome.Done granted) {
             lock = granted.commit();
             then.run();
           } else {
             ended = true;
+            if (cut != null) {
+              cut.giveUp();
+            }
           }
         });
   }
@@ -122,8 +151,10 @@ final class Backfill {
 
   private void load(Positions positions) {
     if (cluster.ledger.repeats != null) {
-      cluster.ledger.repeats.checkPositions(
-          lock, correction.interval(), source -> nextPosition(positions, source));
+      if (cut == null) {
+        cluster.ledger.repeats.checkPositions(
+            lock, correction.interval(), source -> nextPosition(positions, source));
+      }
       load(
           cluster.ledger.rows().stream()
               .filter(row -> correction.interval().contains(row.time) && row.storedAt(lock))
@@ -136,13 +167,13 @@ final class Backfill {
             .filter(row ->
                 correction.interval().contains(row.time)
                     && (row.source >= Row.FIRST_LOAD
-                        ? row.committedAt < lock
+                        ? row.committedAt < (cut == null ? lock : cut.arrival)
                         : row.position < nextPosition(positions, row.source)))
             .toList(),
         lock);
   }
 
-  private static long nextPosition(Positions positions, int source) {
+  static long nextPosition(Positions positions, int source) {
     return source >= Row.FIRST_PRODUCER
         ? positions.producers().getOrDefault(Integer.toString(source), 0L)
         : positions.streams().getOrDefault(Table.STREAM, Map.of()).getOrDefault(source, 0L);

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * commands succeeded, and never looks at an entry, an origin or a file.
  */
 final class Ledger {
-  private record Replace(Correction correction, long cut) {}
+  /** It has a request if that fixes its cut. */
+  private record Replace(Correction correction, long cut, @Nullable CutRequest request) {}
 
   final Set<Long> abortedLocks = new HashSet<>();
 
@@ -37,6 +38,7 @@ final class Ledger {
   private final Map<Long, Correction> byRequest = new HashMap<>();
   private final Map<Long, Correction> byJob = new HashMap<>();
   final Overwrites overwrites = new Overwrites();
+  private final Map<Long, @Nullable CutRequest> cutsByJob = new HashMap<>();
   private final Map<Long, Long> firstLocks = new HashMap<>();
   private final Map<Long, Long> undosByJob = new HashMap<>();
   private final Map<Long, Command.SubmitJob> lakeJobs = new HashMap<>();
@@ -141,7 +143,6 @@ final class Ledger {
           .advances()
           .forEach(advance ->
               append(commit, advance.partition(), advance.from(), advance.to().offset()));
-      overwrites.noteAppend(commit, append);
       if (repeats != null) {
         repeats.reads.committed(commit, append);
       }
@@ -184,7 +185,7 @@ final class Ledger {
           commitFromLake(commit, requireNonNull(lakeAttempts.get(done.lock())));
       case Command.SubmitJob submit -> {
         byJob.put(commit, requireNonNull(byRequest.get(submit.request())));
-        overwrites.noteQueued(commit, submit);
+        cutsByJob.put(commit, overwrites.taken(submit.request(), commit));
       }
       case Command.Seal seal -> requireNonNull(repeats).seal(commit, seal);
       case Command.ResetStream reset -> requireNonNull(repeats).reset(commit, reset.offsets());
@@ -193,12 +194,18 @@ final class Ledger {
       case Command.Undo undo when repeats != null -> undosByJob.put(commit, undo.commit());
       case Command.ClaimJob claim when repeats != null && !byJob.containsKey(claim.job()) -> {}
       case Command.ClaimJob claim -> byLock.put(commit, attempt(commit, claim.job()));
-      case Command.LockReplace lock ->
-          byLock.put(
-              commit,
-              new Replace(
-                  requireNonNull(byRequest.get(lock.request())),
-                  Objects.requireNonNullElse(lock.exportedAt(), commit)));
+      case Command.LockReplace lock -> {
+        CutRequest request = overwrites.taken(lock.request(), commit);
+        if (request != null) {
+          request.showing(commit);
+        }
+        byLock.put(
+            commit,
+            new Replace(
+                requireNonNull(byRequest.get(lock.request())),
+                Objects.requireNonNullElse(lock.exportedAt(), commit),
+                request));
+      }
       case Command.CommitReplace done -> replace(commit, done.lock());
       case Command.AbortReplace abort -> abortedLocks.add(abort.lock());
       case Command.Undo undo -> undo(commit, undo.commit());
@@ -219,14 +226,16 @@ final class Ledger {
   /** Users go by the first lock that a job shows, however often it starts again. */
   private Replace attempt(long lock, long job) {
     Correction correction = requireNonNull(byJob.get(job));
-    if (correction.kind() == JobSpec.Kind.BACKFILL) {
-      return new Replace(correction, job);
+    CutRequest request = cutsByJob.get(job);
+    if (request != null) {
+      request.showJob(job);
+      return new Replace(correction, job, request);
     }
     long cut = firstLocks.computeIfAbsent(job, _ -> lock);
     if (cut != lock && correction.kind() != JobSpec.Kind.COMPACT) {
       world.count("corrections that start again");
     }
-    return new Replace(correction, cut);
+    return new Replace(correction, cut, null);
   }
 
   private void replace(long commit, long lock) {
@@ -235,21 +244,23 @@ final class Ledger {
     if (replace.correction.kind() != JobSpec.Kind.COMPACT) {
       replaceCommits.add(commit);
     }
+    CutRequest request = replace.request;
     if (repeats != null) {
-      repeats.replace(
-          commit,
-          lock,
-          replace.correction,
-          replace.correction.kind() == JobSpec.Kind.BACKFILL
-              ? overwrites.shownCut(replace.cut)
-              : replace.cut);
+      if (request != null) {
+        repeats.backfill(commit, lock, request);
+      } else {
+        repeats.replace(commit, lock, replace.correction, replace.cut);
+      }
       return;
     }
     for (Row row : rows) {
-      if (replace.correction.interval().contains(row.time)
-          && row.committedAt <= replace.cut
-          && !(replace.correction.kind() == JobSpec.Kind.BACKFILL
-              && overwrites.spares(row, replace.cut))
+      if (!replace.correction.interval().contains(row.time)) {
+        continue;
+      }
+      if (request != null) {
+        request.check(row, row.source, row.position, row.committedAt, true);
+      }
+      if ((request == null ? row.committedAt <= replace.cut : !request.isLate(row))
           && row.storedAt(commit)) {
         row.revise(commit, replace.correction.applyTo(row.id, row.revisionAt(commit)));
       }

@@ -17,6 +17,8 @@ enum Promise {
   APPENDS_AND_REPLACES_COEXIST,
   /** Unless marked partial, an answer has a prefix of each partition, across all its hours. */
   ANSWERS_ARE_PREFIXES,
+  /** See {@link CutRequest}. */
+  BACKFILLS_CUT_AT_THEIR_REQUEST,
   PUSHED_BATCHES_SHOW_WHOLE_ONCE_COMMITTED,
   COMMIT_NEVER_GOES_BACKWARDS,
   MIN_COMMIT_IS_HONOURED,

@@ -84,6 +84,7 @@ final class Repeats {
 
   private final Map<Long, Row> replays = new HashMap<>();
   private final Map<Long, Switch> switches = new HashMap<>();
+  private final Map<Long, CutRequest> backfills = new HashMap<>();
 
   Repeats(World world, Ledger ledger) {
     this.world = world;
@@ -306,8 +307,71 @@ final class Repeats {
     switches.put(commit, new Switch(cut, changed));
   }
 
+  /** An event that was sent after the cut stays, even if it was a repeat. */
+  void backfill(long commit, long lock, CutRequest cut) {
+    Output output = outputsByLock.getOrDefault(lock, new Output(Map.of(), false));
+    boolean placed = !Setbacks.areIn(world);
+    for (Copy copy : copies) {
+      if (cut.hours.contains(copy.row.time)
+          && copy.dueAt == 0
+          && Math.min(copy.skippedAt, copy.outrankedAt) == Row.NEVER) {
+        cut.check(copy.row, copy.source, copy.position, copy.sealedAt, placed);
+      }
+    }
+    for (Row row : ledger.rows()) {
+      Long sent = output.rows.get(row);
+      if (sent != null) {
+        show(row, commit, sent);
+      } else if (cut.hours.contains(row.time) && !output.keepsUnmatched) {
+        List<Copy> late = lateCopies(row, cut, commit);
+        if (!late.isEmpty()) {
+          if (late.stream().allMatch(copy -> copy.lost)) {
+            world.count("spares that a backfill brought back");
+          }
+          row.reviseToOneOf(commit, late.stream().map(copy -> copy.revision).toList());
+        } else if (row.storedAt(commit)) {
+          row.revise(commit, Row.REMOVED);
+        }
+      }
+    }
+    backfills.put(commit, cut);
+  }
+
+  private List<Copy> lateCopies(Row row, CutRequest cut, long commit) {
+    return copiesOf(row)
+        .filter(copy -> copy.sealedAt <= commit)
+        .filter(copy -> cut.isLate(copy.source, copy.position, copy.sealedAt))
+        .toList();
+  }
+
+  /** Each event is as it was just before the backfill, or as any late copy. */
+  private void undoBackfill(long commit, long undone, CutRequest cut) {
+    for (Row row : ledger.rows()) {
+      if (!cut.hours.contains(row.time)) {
+        continue;
+      }
+      List<Long> late = lateCopies(row, cut, commit).stream().map(copy -> copy.revision).toList();
+      List<Long> revisions = new ArrayList<>();
+      if (row.storedAt(undone - 1)) {
+        revisions.add(row.revisionAt(undone - 1));
+      } else if (late.isEmpty() || !row.storedAt(commit)) {
+        // A late repeat of a deleted row comes back only in a bucket that the backfill switched.
+        revisions.add(Row.REMOVED);
+      }
+      revisions.addAll(late);
+      if (row.committedAt != Row.NEVER) {
+        row.reviseToOneOf(commit, revisions);
+      }
+    }
+  }
+
   /** What the replace changed is as it was at the cut, or else any copy that has come since. */
   void undo(long commit, long undone) {
+    CutRequest cut = backfills.get(undone);
+    if (cut != null) {
+      undoBackfill(commit, undone, cut);
+      return;
+    }
     Switch replace = requireNonNull(switches.get(undone));
     for (Row row : replace.changed) {
       List<Long> since =

@@ -41,6 +41,11 @@ final class Simulation {
   /** And with this, their arrivals learn where the topic ends. */
   static final long NOTING_ENDS = 1L << 38;
 
+  /**
+   * With this added to {@link #OVERWRITING}, backfills and locks go through all a router's steps.
+   */
+  static final long CUTTING = 1L << 37;
+
   private static final int GRACE_TICKS = 31;
 
   private final World world;
@@ -172,6 +177,10 @@ final class Simulation {
     meta.condemnOrphans();
     world.run(10);
     meta.racingMillis = 2_000;
+    // The cut of a router that died keeps its spares until it lapses.
+    for (int i = 0; i < 2 && CutRequest.areIn(world); i++) {
+      passGrace(meta);
+    }
     passGrace(meta);
     Auditor.checkAndLetGo(cluster);
     passGrace(meta);

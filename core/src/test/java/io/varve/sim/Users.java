@@ -69,7 +69,8 @@ final class Users {
 
   boolean idle() {
     return producers.stream().noneMatch(Producer::busy)
-        && backfills.stream().allMatch(Backfill::ended);
+        && backfills.stream().allMatch(Backfill::ended)
+        && cluster.ledger.overwrites.idle();
   }
 
   private void repeat(int meanMillis, Runnable action) {

@@ -16,6 +16,26 @@ final class WaitingRequestsTest {
     assertThat(report.tally()).containsKey("overwrites that cut at their request");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      longs = {
+        Simulation.FIRST_LAKE_SEED,
+        Simulation.FIRST_UNIQUE_SEED,
+        Simulation.FIRST_MISLAYING_SEED
+      })
+  void andWhileBackfillsAndLocksFillTheirCuts(long first) {
+    Seeds.Report report = Seeds.run(first + Simulation.OVERWRITING + Simulation.CUTTING, 60);
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally())
+        .containsKeys(
+            "early records after a cut",
+            "late records that an overwrite keeps",
+            "overwrites that were overtaken",
+            "backfills from outside");
+    assertThat(report.tally().containsKey("spares that a backfill brought back"))
+        .isEqualTo(first != Simulation.FIRST_LAKE_SEED);
+  }
+
   @Test
   void andWhileTasksPartTheirRowsAtKafkasEnds() {
     long first = Simulation.FIRST_LAKE_SEED + Simulation.OVERWRITING + Simulation.ANNOUNCING;

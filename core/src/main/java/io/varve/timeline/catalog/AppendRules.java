@@ -86,7 +86,7 @@ final class AppendRules {
       takeBacks.note(book.table(), rewind);
     }
     streams.committed(book.table(), task.stream(), command);
-    new ArrivalRules(state).noteAppend(book.table(), task, command);
+    new BackfillRules(state).noteAppend(book.table(), task, command);
     boolean flushed = command.flushed() > 0;
     boolean owes =
         state.rules.since(flushed ? Rules.V3 : Rules.V4) && !tasks.settleInheritance(book, flushed);

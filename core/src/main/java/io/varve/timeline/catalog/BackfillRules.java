@@ -7,184 +7,325 @@ import io.varve.timeline.Arrival;
 import io.varve.timeline.BackfillCut;
 import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Job;
-import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.TaskCut;
+import io.varve.timeline.WaitingBackfill;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
-/**
- * Hands a {@link BackfillCut} to its job or its lock, and settles its races with whatever else cuts
- * the same hours.
- */
-record BackfillRules(State state, JobRecords records) {
+/** The life of an {@link Arrival}, and the ends that part its streams' records. */
+record BackfillRules(State state) {
   static final String OVERTAKEN =
       "rows were appended to its hours while it waited, and another replace of them came first. It would have discarded those rows, so nothing was changed";
 
-  private static final String UNPLACED =
-      "No lock was taken. The streams' positions were not known when the request came: send it again";
+  static final String MIXED =
+      "The interval got rows while the request waited, and they can no longer be told from those that it is to replace";
 
-  /** Whether a request that names an arrival, or none, goes by these rules. */
-  boolean applyTo(TableView table, long arrival) {
-    Arrival found = table.arrivalIndex().find(arrival);
-    return state.rules.since(Rules.V6) && (found == null || found.cut() != null);
-  }
+  /** For listing the files and waiting for streams, and for a client to try again. */
+  static final long PREPARATION_MILLIS = Duration.ofMinutes(2).toMillis();
 
-  /**
-   * Ties the job that this commit queues to its cut.
-   *
-   * @param announced 0 if this commit is to be the cut
-   */
-  void queue(TableView table, Interval hours, long announced, LockRules locks) {
-    Arrival arrival = filled(table, hours, announced, "No job was started. ", locks);
-    arrivals().put(table.name(), arrival.queuedAs(state.commit));
-  }
+  /** A little more than a router waits for streams. */
+  static final long HOLD_MILLIS = Duration.ofSeconds(30).toMillis();
 
-  Outcome lock(Command.LockReplace command, long leaseMillis, LockRules locks) {
-    String name = command.table();
+  private static final int MAX_ARRIVALS = 2_048;
+
+  /** In place of a table's id, for a first try that no longer counts. */
+  private static final long NO_TABLE = -1;
+
+  /** A retry gets the first try's arrival even if that has ended, so it hides no row in between. */
+  Outcome announce(Command.AnnounceBackfill command, LockRules locks) {
+    TableView table = state.table(command.table());
     Interval hours = command.interval();
-    locks.requireFree(state.table(name), hours);
-    Arrival arrival =
-        filled(state.table(name), hours, command.arrival(), "No lock was taken. ", locks);
-    TableView table = state.table(name);
-    LockPositions positions = requireNonNull(state.lockPositions.find(arrival.id()));
-    if (positions.streams().isEmpty() && !table.streams().isEmpty()) {
-      String misplaced = AsideRules.whyNoPositions(table, hours);
-      throw Refusal.conflict(misplaced == null ? UNPLACED : misplaced);
+    if (command.contents() != 0) {
+      Memory.Memo first = state.firstArrivals.find(command.contents());
+      if (first != null && first.seq() == table.id() && resumes(table, hours, first.outcome())) {
+        return first.outcome();
+      }
+      state.firstArrivals = state.firstArrivals.with(command.contents(), table.id(), state.done());
     }
-    BackfillCuts cuts = new BackfillCuts(table);
-    // With nothing in between, its own commit serves, and a query under it may be put back later.
-    boolean quiet =
-        cuts.overlapping(hours).size() == 1
-            && !cuts.haveRowsBetween(hours, arrival.position(), state.commit);
-    long position = quiet ? state.commit : arrival.position();
-    arrivals().put(name, arrival.with(cutOf(arrival).movedTo(position).lockedBy(state.commit)));
-    return locks.grantAt(position, positions, table, hours, leaseMillis);
+    LockRules.requireWholeBuckets(table, hours);
+    begin(table, hours, !command.ignoresStreams(), locks);
+    return state.done();
   }
 
-  /** From this commit on, all that streams commit is late. */
-  private Arrival filled(TableView table, Interval hours, long id, String lead, LockRules locks) {
+  /** Renews a first try's cut. One that has ended with nothing to keep gives way to a new one. */
+  private boolean resumes(TableView table, Interval hours, Outcome first) {
+    long id = first.expect(Outcome.Done.class).commit();
     Arrival arrival = table.arrivalIndex().find(id);
-    if (arrival == null || !state.lockPositions.has(id)) {
-      requireNothingToKeep(table, hours, id, lead);
-      arrivals().withdraw(table.name(), id);
-      arrival = arrivals().begin(state.table(table.name()), hours, true, locks);
+    if (arrival == null) {
+      return !state.rules.since(Rules.V6)
+          || state.failedFlushes.find(id) != null
+          || hasChangedSince(id, table, hours)
+          || table.buckets(hours).stream().anyMatch(each -> !each.pending().isEmpty());
     }
-    if (arrival.taken() || !arrival.interval().equals(hours)) {
-      throw Refusal.conflict(lead + "Its cut belongs to another request");
+    BackfillCut cut = arrival.cut();
+    if (cut != null) {
+      put(
+          table.name(),
+          arrival
+              .lastingUntil(state.now + PREPARATION_MILLIS)
+              .with(arrival.fills() ? cut.holdingUntil(state.now + HOLD_MILLIS) : cut));
     }
-    arrivals().makeWay(table.name(), hours::overlaps, arrival.id() - 1);
-    if (!arrival.fills()) {
-      return arrival;
-    }
-    LockPositions then = requireNonNull(state.lockPositions.find(arrival.id()));
-    ArrivalRules.keepPositions(table, hours, locks);
-    LockPositions positions = arrivals().positionsAt(arrival, then, table).filedUnder(arrival.id());
-    state.lockPositions = state.lockPositions.without(state.commit).with(positions);
-    return arrival.with(cutOf(arrival).filledIn(state.commit));
+    return true;
   }
 
-  private void requireNothingToKeep(TableView table, Interval hours, long ended, String lead) {
-    Memory.Memo failure = state.failedFlushes.find(ended);
-    if (failure != null && failure.outcome() instanceof Outcome.Refused refused) {
-      throw Refusal.conflict(lead + refused.message());
-    }
-    if (ended != 0 && arrivals().hasChangedSince(ended, table, hours)) {
-      throw Refusal.conflict(lead + ArrivalRules.MIXED);
-    }
-  }
-
-  /** Gives a job its first lock, as if it had held an idle one since its cut. */
-  Outcome claim(Job job, Arrival arrival, long session, LockRules locks) {
-    state.jobs = state.jobs.with(job.claimed(session, state.commit, arrival.id()));
-    return locks.grantAsOf(arrival.position(), job);
-  }
-
-  /** The client of a lock that it never learned of will ask again, and must get the same cut. */
-  void reopen(ReplaceLock lock) {
-    Arrival arrival = new BackfillCuts(state.table(lock.table())).ofLock(lock.id(), 0);
-    if (arrival != null) {
-      arrivals().put(lock.table(), arrival.with(cutOf(arrival).lockedBy(0)));
-    }
-  }
-
-  /**
-   * A replace has switched some buckets, and stamped its output with its own cut. An earlier cut
-   * there moves up to that, so as to hide the output, unless it would then hide late rows too.
-   *
-   * @param earlier the table before the switch
-   */
-  void overtake(TableView earlier, long cut, List<Long> starts) {
-    BackfillCuts cuts = new BackfillCuts(earlier);
-    for (Arrival arrival : cuts.all().toList()) {
-      if (arrival.position() < cut && starts.stream().anyMatch(arrival.interval()::contains)) {
-        if (canMove(cuts, arrival, cut)) {
-          arrivals().put(earlier.name(), arrival.with(cutOf(arrival).movedTo(cut)));
-        } else {
-          fail(earlier.name(), arrival, OVERTAKEN);
+  /** Adds an arrival of this commit. */
+  Arrival begin(TableView table, Interval hours, boolean awaitsStreams, LockRules locks) {
+    String name = table.name();
+    Refusal.limit(table.arrivals().size() + 1, MAX_ARRIVALS, "waiting backfills of a table");
+    keepPositions(table, hours, locks);
+    var arrival = new Arrival(state.commit, hours, state.now + PREPARATION_MILLIS, 0);
+    if (state.rules.since(Rules.V6)) {
+      for (Arrival other : table.arrivals()) {
+        if (other.interval().overlaps(hours) && other.cut() == null) {
+          withdraw(name, other.id());
         }
       }
+      arrival = withCut(arrival, name, awaitsStreams);
     }
+    put(name, arrival);
+    return arrival;
   }
 
-  private static boolean canMove(BackfillCuts cuts, Arrival arrival, long commit) {
-    return !cuts.haveRowsBetween(arrival.interval(), arrival.position(), commit)
-        && cuts.overlapping(arrival.interval()).stream()
-            .noneMatch(other -> other.fills() && other.id() <= commit);
-  }
-
-  /** Whether a replace of some hours that cut now would fail a backfill. */
-  boolean endangers(TableView table, Interval hours) {
-    BackfillCuts cuts = new BackfillCuts(table);
-    return cuts.overlapping(hours).stream()
-        .anyMatch(each -> !each.fills() && !isOver(each) && !canMove(cuts, each, state.commit));
-  }
-
-  private boolean isOver(Arrival arrival) {
-    Job job = state.jobs.find(arrival.job());
-    return job != null ? job.finished() : arrival.taken();
-  }
-
-  /** A spare that a cut keeps may repeat an erased row, and nothing else would rewrite it. */
-  void erased(String name, Interval hours) {
+  private Arrival withCut(Arrival arrival, String name, boolean awaitsStreams) {
+    if (!awaitsStreams) {
+      // Their early rows would be late for this one, and yet take an earlier commit.
+      endFilling(
+          name,
+          other ->
+              other.interval().overlaps(arrival.interval())
+                  && requireNonNull(other.cut()).awaitsStreams(),
+          "Another request for some of these hours came, and did not wait for the streams");
+    }
     TableView table = state.table(name);
-    for (Arrival arrival : new BackfillCuts(table).overlapping(hours)) {
-      if (table.inbox().spares().stream()
-          .anyMatch(spares ->
-              hours.contains(spares.start())
-                  && arrival.interval().contains(spares.start())
-                  && !spares.committedAfter(arrival.position()).isEmpty())) {
-        fail(name, arrival, OVERTAKEN);
+    var cut = new BackfillCut(arrival.id(), awaitsStreams, state.now + HOLD_MILLIS, 0, 0);
+    // A unique table shows no row before its seal.
+    if (table.streams().isEmpty() || (!awaitsStreams && table.schema().hasIdentity())) {
+      return arrival.with(cut.filledIn(state.commit));
+    }
+    Arrival begun = arrival.with(cut);
+    if (!awaitsStreams) {
+      for (StreamView stream : table.streams()) {
+        String topicId = stream.topicId();
+        if (topicId != null) {
+          begun = ending(begun, name, topicId, shownOffsets(table, stream));
+        }
+      }
+      new TaskRules(state).giveNotice(name);
+    }
+    return begun;
+  }
+
+  /** How far queries may have shown each partition's rows. */
+  private Map<Integer, Long> shownOffsets(TableView table, StreamView stream) {
+    Map<Integer, Long> shown = new TreeMap<>();
+    state.book(table.name()).offsets().stream()
+        .filter(each -> each.partition().topicId().equals(stream.topicId()))
+        .forEach(each -> shown.put(each.partition().number(), each.owedBelow()));
+    for (Task task : table.tasksOf(stream.name())) {
+      TaskCut cut = table.cut(task.id());
+      for (int i = 0; cut != null && i < task.partitions().size(); i++) {
+        shown.merge(task.partitions().get(i), cut.offsets().get(i), Math::max);
+      }
+    }
+    return shown;
+  }
+
+  /**
+   * Earlier cuts that lack these ends take them too, so that what is late for a cut is late for all
+   * before it.
+   */
+  Outcome noteEnds(Command.NoteEnds command) {
+    String name = command.table();
+    String topicId = command.topicId();
+    Arrival named = state.table(name).arrivalIndex().find(command.arrival());
+    if (named == null || named.job() != 0 || named.divides(topicId)) {
+      return state.done();
+    }
+    if (named.cut() == null) {
+      put(name, ending(named, name, topicId, command.offsets()));
+    } else if (named.fills()) {
+      for (Arrival each : state.table(name).arrivals()) {
+        if (each.id() <= named.id() && each.fills() && !each.divides(topicId)) {
+          put(name, ending(each, name, topicId, command.offsets()));
+        }
+      }
+      // A task that does not hear of them is replaced.
+      new TaskRules(state).giveNotice(name);
+    }
+    return state.done();
+  }
+
+  /** No end lies before what is committed, or before that of an earlier cut of the same hours. */
+  private Arrival ending(Arrival arrival, String name, String topicId, Map<Integer, Long> offsets) {
+    Map<Integer, Long> committed = new TreeMap<>();
+    state.book(name).offsets().stream()
+        .filter(each -> each.partition().topicId().equals(topicId))
+        .forEach(each -> committed.put(each.partition().number(), each.committed()));
+    Arrival ended = arrival.reaching(topicId, offsets).reaching(topicId, committed);
+    for (Arrival other : new BackfillCuts(state.table(name)).overlapping(arrival.interval())) {
+      if (other.id() < arrival.id() && other.divides(topicId)) {
+        ended = ended.reaching(topicId, requireNonNull(other.ends().get(topicId)));
+      }
+    }
+    return ended;
+  }
+
+  /** A task may pass an arrival's ends before it hears of them, and so moves them. */
+  void noteAppend(String name, Task task, Command.CommitAppend command) {
+    TableView table = state.table(name);
+    StreamView stream = table.stream(task.stream());
+    String topicId = stream == null ? null : stream.topicId();
+    for (Arrival arrival : table.arrivals()) {
+      if (topicId == null || !arrival.divides(topicId)) {
+        continue;
+      }
+      if (command.lateFor() == null || !command.lateFor().contains(arrival.id())) {
+        Map<Integer, Long> passed = new TreeMap<>();
+        command.advances().stream()
+            .filter(each -> each.from() <= arrival.endOf(topicId, each.partition()))
+            .forEach(each -> passed.put(each.partition(), each.to().offset()));
+        put(name, arrival.reaching(topicId, passed));
+      } else if (arrival.cut() == null || table.schema().hasIdentity()) {
+        put(name, arrival.withLateCommit(state.commit));
       }
     }
   }
 
-  private void fail(String name, Arrival arrival, String why) {
-    Job job = state.jobs.find(arrival.job());
-    if (!arrival.taken()) {
-      arrivals().end(name, arrival, ArrivalRules.MIXED);
-      return;
+  /** Gives this commit the producers' positions of an arrival, and no offset beyond its ends. */
+  LockPositions positionsAt(Arrival arrival, LockPositions then, TableView table) {
+    return requireNonNull(state.lockPositions.find(state.commit))
+        .withProducersOf(then)
+        .endingAt(arrival, table);
+  }
+
+  static void keepPositions(TableView table, Interval interval, LockRules locks) {
+    locks.keepPositions(table, AsideRules.whyNoPositions(table, interval) == null, 0);
+  }
+
+  boolean hasChangedSince(long commit, TableView table, Interval hours) {
+    return isReplacedSince(commit, table, hours)
+        || table.buckets(hours).stream().anyMatch(each -> !each.committedAfter(commit).isEmpty());
+  }
+
+  boolean isReplacedSince(long commit, TableView table, Interval hours) {
+    return state.book(table.name()).replacedIndex().between(hours.start(), hours.end()).stream()
+        .anyMatch(replaced -> replaced.commit() > commit);
+  }
+
+  Outcome withdraw(Command.WithdrawBackfill command) {
+    Memory.Memo first = state.firstArrivals.find(command.contents());
+    if (first != null && first.outcome().equals(new Outcome.Done(command.arrival()))) {
+      state.firstArrivals = state.firstArrivals.with(first.key(), NO_TABLE, first.outcome());
     }
-    if (job != null && !job.finished()) {
-      records.put(job.stopped(Job.State.FAILED, why));
+    withdraw(command.table(), command.arrival());
+    return state.done();
+  }
+
+  void withdraw(String table, long id) {
+    Arrival arrival = state.table(table).arrivalIndex().find(id);
+    if (arrival != null && !arrival.taken()) {
+      forget(table, arrival);
+      state.lockPositions = state.lockPositions.without(id);
     }
-    arrivals().forget(name, arrival);
   }
 
-  /** The cut of an attempt's own lock, or of the lock from outside that it fills. */
-  static @Nullable Arrival cutOf(State state, ReplaceLock attempt) {
-    Job job = state.jobs.find(attempt.job());
-    long filled = job == null ? 0 : job.spec().replace();
-    BackfillCuts cuts = new BackfillCuts(state.table(attempt.table()));
-    return filled == 0 ? cuts.ofLock(attempt.id(), attempt.job()) : cuts.ofLock(filled, 0);
+  /**
+   * Call it before something takes the entries through a commit for complete. It waits for the cuts
+   * that still fill, or ends those whose requests have gone quiet.
+   */
+  void makeWay(String name, Predicate<Interval> touches, long commit) {
+    Predicate<Arrival> before = each -> each.id() <= commit && touches.test(each.interval());
+    if (new BackfillCuts(state.table(name))
+        .all()
+        .filter(before)
+        .anyMatch(each -> requireNonNull(each.cut()).holdsUntil() != 0)) {
+      throw new Refusal(
+          Outcome.Reason.NOT_READY,
+          "Another replace of some of those hours is waiting for the streams: try again");
+    }
+    var _ = endFilling(name, before, "Another job took some of these hours between its tries");
   }
 
-  private static BackfillCut cutOf(Arrival arrival) {
-    return requireNonNull(arrival.cut());
+  /** Call it when a stream's offsets cease to lead on from those that the cuts know. */
+  void streamMoved(String table, String stream) {
+    endFilling(
+        table, _ -> true, "Stream " + stream + " was changed or reset while the request waited");
   }
 
-  private ArrivalRules arrivals() {
-    return new ArrivalRules(state);
+  /** Ends some of the cuts that still fill, and says whether there were any. */
+  boolean endFilling(String name, Predicate<Arrival> chosen, String why) {
+    List<Arrival> ended =
+        state.table(name).arrivals().stream().filter(Arrival::fills).filter(chosen).toList();
+    ended.forEach(arrival -> end(name, arrival, why));
+    return !ended.isEmpty();
+  }
+
+  /** Ends a cut that has no job or lock, and remembers what to tell its request. */
+  void end(String name, Arrival arrival, String why) {
+    withdraw(name, arrival.id());
+    Outcome refusal = Refusal.conflict(why).outcome();
+    state.failedFlushes = state.failedFlushes.with(arrival.id(), 0, refusal, Sizes.of(refusal));
+  }
+
+  void expire(String name) {
+    for (Arrival arrival : state.table(name).arrivals()) {
+      BackfillCut cut = arrival.cut();
+      if (arrival.taken()) {
+        Job job = state.jobs.find(arrival.job());
+        if (cut == null && (job == null || !WaitingBackfill.isWaiting(job))) {
+          forget(name, arrival);
+        }
+      } else if (state.now >= arrival.deadline()) {
+        if (arrival.fills()) {
+          end(
+              name,
+              arrival,
+              "It was first sent minutes ago, and streams may have got events since");
+        } else {
+          withdraw(name, arrival.id());
+        }
+      } else if (cut != null && cut.holdsUntil() != 0 && state.now >= cut.holdsUntil()) {
+        put(name, arrival.with(cut.holdingUntil(0)));
+      }
+    }
+  }
+
+  /** Ends the cut of a lock from outside, or of a job, which has ended. */
+  void forgetCutOf(String name, long lock, long job) {
+    TableView table = state.tables.find(name);
+    Arrival arrival = table == null ? null : new BackfillCuts(table).ofLock(lock, job);
+    if (arrival != null) {
+      forget(name, arrival);
+    }
+  }
+
+  /** Whether positions are those of a cut that has yet to hand them on. */
+  boolean needsPositions(long commit) {
+    return state.tables.stream()
+        .map(table -> table.arrivalIndex().find(commit))
+        .filter(Objects::nonNull)
+        .anyMatch(arrival -> arrival.cut() != null && arrival.cut().lock() == 0);
+  }
+
+  void put(String name, Arrival arrival) {
+    TableView table = state.table(name);
+    state.put(table.withArrivals(table.arrivalIndex().with(arrival)));
+  }
+
+  private void forget(String name, Arrival arrival) {
+    TableView table = state.table(name);
+    state.put(table.withArrivals(table.arrivalIndex().without(arrival.id())));
+    if (arrival.cut() != null) {
+      new SpareRules(state, new FileRules(state)).dropUnneeded(name, arrival.interval());
+    }
   }
 }

@@ -76,7 +76,7 @@ record CarryRules(
     }
     state.carryBooks = state.carryBooks.with(new CarryBook(lock.id(), List.of()));
     boolean keeps = keepsUnmatched || (filled != null && filled.keepsUnmatched());
-    Arrival arrival = keeps ? null : BackfillRules.cutOf(state, lock);
+    Arrival arrival = keeps ? null : BackfillCutRules.cutOf(state, lock);
     List<Long> starts =
         Stream.concat(output.stream(), arrival == null ? Stream.of() : presentIn(arrival, lock))
             .map(Bucket::start)
@@ -96,7 +96,7 @@ record CarryRules(
 
   /** A round would miss the rows that later take an earlier commit than its own. */
   private void makeWayFor(String table, Carry carry) {
-    new ArrivalRules(state)
+    new BackfillRules(state)
         .makeWay(table, hours -> carry.buckets().stream().anyMatch(hours::contains), state.commit);
   }
 

@@ -48,7 +48,7 @@ public final class Catalog {
   private final ErasureRules erasures;
   private final RequestIdRules repeats;
   private final JobRules jobs;
-  private final ArrivalRules arrivals;
+  private final BackfillRules arrivals;
   private final SessionRules sessions;
   private final TableRules tables;
   private final CalendarRules calendar;
@@ -83,7 +83,7 @@ public final class Catalog {
     snapshots = new SnapshotRules(state, files);
     repeats = new RequestIdRules(state);
     jobs = new JobRules(state, locks, flushes, records, repeats);
-    arrivals = new ArrivalRules(state);
+    arrivals = new BackfillRules(state);
     sessions = new SessionRules(state, tasks, jobs, files);
     calendar = new CalendarRules(state);
     tables = new TableRules(state, streams, jobs, history, rollups);

@@ -158,7 +158,7 @@ record InboxRules(State state, FileRules files) {
       }
     }
     if ((!closed.isEmpty() || !table.inbox().asides().isEmpty())
-        && new ArrivalRules(state).endFilling(table.name(), _ -> true, SET_ASIDE)) {
+        && new BackfillRules(state).endFilling(table.name(), _ -> true, SET_ASIDE)) {
       // Returned and not thrown, because those cuts must stay ended.
       return Refusal.conflict(OTHER_CUTS).outcome();
     }

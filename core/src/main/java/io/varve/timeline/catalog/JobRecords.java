@@ -53,6 +53,7 @@ final class JobRecords {
       state.jobs = state.jobs.with(job);
       return;
     }
+    new BackfillRules(state).forgetCutOf(job.spec().table(), 0, job.id());
     if (job.spec().request() != null) {
       files.hideRequest(job.id(), job.spec().request());
     }

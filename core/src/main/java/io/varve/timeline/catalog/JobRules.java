@@ -26,7 +26,7 @@ final class JobRules {
   private final FlushRules flushes;
   private final JobRecords records;
   private final RequestIdRules requestIds;
-  private final BackfillRules backfills;
+  private final BackfillCutRules backfills;
   private final StrandingRules stranding;
 
   JobRules(
@@ -40,7 +40,7 @@ final class JobRules {
     this.flushes = flushes;
     this.records = records;
     this.requestIds = requestIds;
-    backfills = new BackfillRules(state, records);
+    backfills = new BackfillCutRules(state, records);
     stranding = new StrandingRules(state, records);
   }
 

@@ -96,7 +96,7 @@ final class LockRules {
     if (command.arrival() == 0) {
       return grant(command.table(), command.interval(), command.exportedAt(), 0, leaseMillis);
     }
-    BackfillRules backfills = new BackfillRules(state, jobs);
+    BackfillCutRules backfills = new BackfillCutRules(state, jobs);
     return backfills.applyTo(state.table(command.table()), command.arrival())
         ? backfills.lock(command, leaseMillis, this)
         : new StrandingRules(state, jobs).lock(command, leaseMillis, this);
@@ -233,7 +233,7 @@ final class LockRules {
   }
 
   private void add(TableView table, Interval interval, long cut, long job, long leaseMillis) {
-    new ArrivalRules(state).makeWay(table.name(), interval::overlaps, cut);
+    new BackfillRules(state).makeWay(table.name(), interval::overlaps, cut);
     Job holder = state.jobs.find(job);
     if (holder == null || holder.spec().mode() != JobSpec.Mode.DRY_RUN) {
       new StrandingRules(state, jobs).overtake(table, interval);
@@ -265,7 +265,7 @@ final class LockRules {
 
   private boolean isNeeded(LockPositions positions) {
     return state.pinned.has(positions.lock())
-        || new ArrivalRules(state).needsPositions(positions.lock());
+        || new BackfillRules(state).needsPositions(positions.lock());
   }
 
   /** Requires that the rows committed through a position can still be told from the later ones. */
@@ -361,7 +361,7 @@ final class LockRules {
       state.requests =
           state.requests.with(request, 0, Refusal.conflict("The request was given up").outcome());
     } else if (answered.outcome() instanceof Outcome.Done done && state.locks.has(done.commit())) {
-      new BackfillRules(state, jobs)
+      new BackfillCutRules(state, jobs)
           .reopen(Objects.requireNonNull(state.locks.find(done.commit())));
       abort(done.commit(), "its client never learned of it", false);
     }
@@ -481,6 +481,7 @@ final class LockRules {
   /** Ends a lock, and remembers what to answer a later commit of it. */
   void release(ReplaceLock lock, Outcome ending) {
     remove(lock);
+    new BackfillRules(state).forgetCutOf(lock.table(), lock.id(), 0);
     state.endedLocks = state.endedLocks.with(lock.id(), 0, ending);
     for (LockPositions oldest : state.lockPositions) {
       if (state.lockPositions.size() <= state.locks.size() + KEPT_POSITIONS) {

@@ -197,7 +197,7 @@ final class RejectRules {
     Job job = attempt == null ? null : state.jobs.find(attempt.job());
     ReplaceLock lock =
         job == null || job.spec().replace() == 0 ? attempt : state.locks.find(job.spec().replace());
-    Arrival arrival = attempt == null ? null : BackfillRules.cutOf(state, attempt);
+    Arrival arrival = attempt == null ? null : BackfillCutRules.cutOf(state, attempt);
     Outcome outcome = commit.get();
     if (lock != null && refills && outcome instanceof Outcome.Done) {
       Refill own = new Refill(lock.interval(), lock.cut());

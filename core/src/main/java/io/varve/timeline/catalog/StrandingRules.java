@@ -25,12 +25,12 @@ record StrandingRules(State state, JobRecords records) {
   void queue(TableView table, Interval interval, long announced, LockRules locks) {
     Arrival arrival = table.arrivalIndex().find(announced);
     LockPositions then = state.lockPositions.find(announced);
-    ArrivalRules.keepPositions(table, interval, locks);
+    BackfillRules.keepPositions(table, interval, locks);
     if (arrival != null && then != null) {
       arrivals().put(table.name(), arrival.queuedAs(state.commit));
       turnBackPositions(arrival, then, table);
     } else if (announced != 0 && arrivals().hasChangedSince(announced, table, interval)) {
-      throw Refusal.conflict("No job was started. " + ArrivalRules.MIXED);
+      throw Refusal.conflict("No job was started. " + BackfillRules.MIXED);
     }
   }
 
@@ -44,7 +44,7 @@ record StrandingRules(State state, JobRecords records) {
     if (arrival == null || then == null) {
       Outcome granted = locks.grant(table.name(), hours, null, 0, leaseMillis);
       if (arrivals().hasChangedSince(command.arrival(), table, hours)) {
-        throw Refusal.conflict("No lock was taken. " + ArrivalRules.MIXED);
+        throw Refusal.conflict("No lock was taken. " + BackfillRules.MIXED);
       }
       return granted;
     }
@@ -67,8 +67,8 @@ record StrandingRules(State state, JobRecords records) {
     state.lockPositions = state.lockPositions.with(arrivals().positionsAt(arrival, then, table));
   }
 
-  private ArrivalRules arrivals() {
-    return new ArrivalRules(state);
+  private BackfillRules arrivals() {
+    return new BackfillRules(state);
   }
 
   @Nullable WaitingBackfill waiting(Job job) {

@@ -71,7 +71,7 @@ final class StreamRules {
         restart(table, startingAgain(old, spec));
       } else {
         leaveTopic(table, old);
-        new ArrivalRules(state).streamMoved(table, name);
+        new BackfillRules(state).streamMoved(table, name);
         tasks.readsElsewhere(table, name);
         restart(table, new StreamView(name, spec, StreamView.State.STARTING, null, 0, null));
       }
@@ -146,7 +146,7 @@ final class StreamRules {
 
   Outcome delete(String table, String stream) {
     new FormerSourceRules(state).keep(table, stream(table, stream));
-    new ArrivalRules(state).streamMoved(table, stream);
+    new BackfillRules(state).streamMoved(table, stream);
     remove(table, stream);
     shown.forgive(table, stream, null);
     TableView view = state.table(table);
@@ -181,7 +181,7 @@ final class StreamRules {
               + name
               + "'s topic. Correct its 'startAt' with a PUT, or delete the stream and create it again");
     }
-    new ArrivalRules(state).streamMoved(table, name);
+    new BackfillRules(state).streamMoved(table, name);
     if (offsets.isEmpty()) {
       leaveTopic(table, stream);
       restart(

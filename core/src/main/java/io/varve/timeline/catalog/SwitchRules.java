@@ -111,7 +111,7 @@ final class SwitchRules {
         switched.stream().mapToLong(bucket -> bucket.committedAfter(lock.cut()).size()).sum();
     jobs.put(job.succeeded(state.commit, upgraded, tasks, carried, figures));
     if (job.spec().mode() == JobSpec.Mode.FINAL) {
-      new BackfillRules(state, jobs).erased(lock.table(), lock.interval());
+      new BackfillCutRules(state, jobs).erased(lock.table(), lock.interval());
       erasures.begin(job);
     }
   }
@@ -189,7 +189,7 @@ final class SwitchRules {
       starts.forEach(start -> requireSameRows(lock, book, start));
     }
     buckets.save();
-    new BackfillRules(state, jobs).overtake(earlier, lock.cut(), starts);
+    new BackfillCutRules(state, jobs).overtake(earlier, lock.cut(), starts);
     if (kind == JobSpec.Kind.COMPACT) {
       for (Bucket bucket : earlier.buckets(lock.interval())) {
         files.hideInBulk(bucket.committedThrough(lock.cut()));

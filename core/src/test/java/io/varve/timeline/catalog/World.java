@@ -89,11 +89,18 @@ final class World {
   BiConsumer<Command, Catalog.Applied> observer = (_, _) -> {};
 
   private final Map<FileRef, List<Long>> contents = new HashMap<>();
-  private final List<FrozenRules.Sent> log = FrozenRules.newLog();
+  private final Rules rules;
+  private final List<FrozenRules.Sent> log;
   private final Map<Long, Long> seqs = new HashMap<>();
   private long counter;
 
   World() {
+    this(Rules.CURRENT);
+  }
+
+  World(Rules rules) {
+    this.rules = rules;
+    log = rules == Rules.CURRENT ? FrozenRules.newLog() : new ArrayList<>();
     done(new PutTable(request(), TABLE, SCHEMA));
     worker = join("worker", Node.WORKER);
   }
@@ -152,7 +159,7 @@ final class World {
 
   Outcome submit(Command command) {
     log.add(new FrozenRules.Sent(wall, command));
-    Catalog.Applied applied = catalog.apply(wall, List.of(overTheWire(command, Command.class)));
+    Catalog.Applied applied = catalog.apply(rules, wall, List.of(overTheWire(command, Command.class)));
     follower = follower.apply(overTheWire(applied.delta(), Delta.class));
     assertThat(follower).as("the follower after %s", command).isEqualTo(applied.timeline());
     List<Long> rows = rows();
@@ -194,7 +201,7 @@ final class World {
     for (long left = time.toMillis(); left > 0; left -= Catalog.MAX_CLOCK_STEP_MILLIS) {
       wall += Math.min(left, Catalog.MAX_CLOCK_STEP_MILLIS);
       log.add(new FrozenRules.Sent(wall, tick.getFirst()));
-      Catalog.Applied applied = catalog.apply(wall, tick);
+      Catalog.Applied applied = catalog.apply(rules, wall, tick);
       follower = follower.apply(applied.delta());
       observer.accept(tick.getFirst(), applied);
     }

@@ -465,7 +465,7 @@ final class LakeJobsTest {
   }
 
   @Test
-  void oneForAnEmptyIntervalFailsIfThatFillsWhileItWaits() {
+  void oneForAnEmptyIntervalKeepsWhatComesWhileItWaits() {
     put("a.csv", "ts\n1");
     long lock =
         rig.done(
@@ -474,8 +474,8 @@ final class LakeJobsTest {
     rig.append(10, 0);
     rig.done(new Command.AbortReplace(lock, "given up", false));
 
-    assertThat(rig.await(job).error()).contains("while the job waited");
-    assertThat(rig.visible().rows()).isEqualTo(10);
+    assertThat(succeeds(job).carried()).isEqualTo(1);
+    assertThat(rig.visible().rows()).isEqualTo(11);
   }
 
   @Test

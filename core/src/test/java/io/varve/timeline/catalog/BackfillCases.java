@@ -17,21 +17,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rows 0 to 2 were there when a backfill of rows 10 and 11 was asked for. */
-final class BackfillRulesTest {
-  private final World world = new World();
-  private long job;
+/**
+ * What holds for a backfill under any rules. Rows 0 to 2 were there when one of rows 10 and 11 was asked for.
+ */
+abstract class BackfillCases {
+  final World world;
+  long job;
 
-  BackfillRulesTest() {
+  BackfillCases(Rules rules) {
+    world = new World(rules);
     world.push(H, ids(0, 3));
     job = submit(THE_HOUR);
   }
 
-  private long submit(Interval hours) {
+  final long submit(Interval hours) {
     return submit(hours, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT, 0);
   }
 
-  private long submit(Interval hours, JobSpec.Kind kind, JobSpec.Mode mode, long arrival) {
+  final long submit(Interval hours, JobSpec.Kind kind, JobSpec.Mode mode, long arrival) {
     var spec = new JobSpec(TABLE, hours, "request", null, kind, mode, null, null, null, List.of());
     return world.done(new Command.SubmitJob(world.request(), spec, 0, List.of(), 0, arrival));
   }
@@ -69,26 +72,6 @@ final class BackfillRulesTest {
     finish(claim());
 
     assertThat(world.rows()).isEqualTo(ids(10, 12));
-  }
-
-  @Test
-  void itFailsOnceAnotherReplaceReadsTheLaterRows() {
-    world.push(H, ids(3, 5));
-
-    world.lock(THE_HOUR);
-
-    assertThat(world.follower.job(job).error()).isEqualTo(BackfillRules.OVERTAKEN);
-  }
-
-  @Test
-  void itFailsIfTheyWereMergedWithEarlierOnes() {
-    world.push(H, ids(3, 5));
-    world.single(world.mergeOf(H, world.bucket(H).committed()));
-
-    world.submit(new Command.ClaimJob(world.request(), job, world.worker));
-
-    assertThat(world.follower.job(job).error()).isEqualTo(BackfillRules.OVERTAKEN);
-    assertThat(world.rows()).isEqualTo(ids(0, 5));
   }
 
   @Test
@@ -143,21 +126,6 @@ final class BackfillRulesTest {
   }
 
   @Test
-  void anUndoDoesNotMakeALaterLoadLookOld() {
-    world.done(new Command.CancelJob(job));
-    world.done(
-        new Command.PutTable(
-            world.request(), TABLE, World.SCHEMA.undoableFor(Duration.ofHours(1))));
-    long earlier = world.lock(THE_HOUR);
-    long replaced = world.done(new Command.CommitReplace(earlier, null));
-    job = submit(THE_HOUR);
-    load(3);
-    world.done(new Command.Undo(world.request(), TABLE, replaced, "tester", false));
-    world.submit(new Command.ClaimJob(world.request(), job, world.worker));
-    assertThat(world.follower.job(job).error()).isEqualTo(BackfillRules.OVERTAKEN);
-  }
-
-  @Test
   void itCarriesWhatClientsSentWhileItsRequestWaited() {
     long arrival = announce();
     world.push(H, ids(3, 5));
@@ -192,40 +160,6 @@ final class BackfillRulesTest {
   }
 
   @Test
-  void anExportThatHadThoseRowsCannotBePutBackBesideThem() {
-    long arrival = announce();
-    world.push(H, ids(3, 5));
-    job = submit(THE_HOUR, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT, arrival);
-    world.done(new Command.AbortReplace(claim(), "a bad row", false));
-    assertThat(world.rows()).isEqualTo(ids(0, 5));
-    var lock = world.lockOf(THE_HOUR, job);
-    assertThat(world.submit(lock)).isInstanceOf(Outcome.Refused.class);
-  }
-
-  @Test
-  void itsRequestIsRefusedOnceAnotherReplaceReadsThoseRows() {
-    long arrival = announce();
-    world.push(H, ids(3, 5));
-    world.lock(THE_HOUR);
-    assertThatThrownBy(() -> submit(THE_HOUR, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT, arrival))
-        .hasMessageContaining("No job was started");
-  }
-
-  @Test
-  void aLockFromOutsideCarriesWhatCameWhileItsRequestWaited() {
-    long arrival = announce();
-    world.push(H, ids(3, 5));
-    long lock = lockAfter(arrival);
-    world.restart();
-    assertThat(world.input(lock, THE_HOUR)).isEqualTo(ids(0, 3));
-    assertThat(world.table().arrivals()).isEmpty();
-
-    finish(lock);
-
-    assertThat(world.rows()).containsExactly(3L, 4L, 10L, 11L);
-  }
-
-  @Test
   void itIsRefusedOnceAnotherReplaceHasReadThoseRows() {
     long arrival = announce();
     world.push(H, ids(3, 5));
@@ -234,26 +168,20 @@ final class BackfillRulesTest {
     assertThat(world.follower.locks()).isEmpty();
   }
 
-  @Test
-  void aQueuedBackfillDoesNotTakeItsRowsForLaterOnes() {
-    long arrival = announce();
-    world.push(H, ids(3, 5));
-    job = submit(THE_HOUR);
-    lockAfter(arrival);
-    assertThat(world.follower.job(job).error()).isEqualTo(BackfillRules.OVERTAKEN);
+  final long lockAfter(long arrival) {
+    return world.done(lockOf(THE_HOUR, arrival));
   }
 
-  private long lockAfter(long arrival) {
-    return world.done(
-        new Command.LockReplace(
-            world.request(), TABLE, THE_HOUR, null, Duration.ofMinutes(5), 0, false, arrival));
+  final Command.LockReplace lockOf(Interval hours, long arrival) {
+    return new Command.LockReplace(
+        world.request(), TABLE, hours, null, Duration.ofMinutes(5), 0, false, arrival);
   }
 
   @Test
   void aRetryWhoseArrivalHasLapsedIsRefusedOnceIfRowsHaveCome() {
     long arrival = announceRetried();
     world.push(H, ids(3, 5));
-    world.pass(Duration.ofMillis(ArrivalRules.PREPARATION_MILLIS));
+    world.pass(Duration.ofMillis(BackfillRules.PREPARATION_MILLIS));
     world.restart();
 
     assertThat(announceRetried()).isEqualTo(arrival);
@@ -264,38 +192,38 @@ final class BackfillRulesTest {
     assertThat(announceRetried()).isGreaterThan(arrival);
   }
 
-  private long announceRetried() {
+  final long announceRetried() {
     return world.done(new Command.AnnounceBackfill(world.request(), TABLE, THE_HOUR, 7, false));
   }
 
   @Test
   void theArrivalOfADeadRouterLapses() {
     announce();
-    world.pass(Duration.ofMillis(ArrivalRules.PREPARATION_MILLIS));
+    world.pass(Duration.ofMillis(BackfillRules.PREPARATION_MILLIS));
     assertThat(world.table().arrivals()).isEmpty();
   }
 
   /** Starts over, with a request that has only just arrived. */
-  private long announce() {
+  final long announce() {
     world.done(new Command.CancelJob(job));
     return world.done(new Command.AnnounceBackfill(world.request(), TABLE, THE_HOUR));
   }
 
-  private void load(int id) {
+  final void load(int id) {
     long lock = claim(submit(Interval.NONE, JobSpec.Kind.LOAD, JobSpec.Mode.COMMIT, 0));
     world.stage(lock, 0, H, ids(id, id + 1));
     world.commit(lock);
   }
 
-  private long claim(long id) {
+  final long claim(long id) {
     return world.done(new Command.ClaimJob(world.request(), id, world.worker));
   }
 
-  private long claim() {
+  final long claim() {
     return claim(job);
   }
 
-  private void finish(long lock) {
+  final void finish(long lock) {
     world.stage(lock, 0, H, ids(10, 12));
     world.commit(lock);
   }

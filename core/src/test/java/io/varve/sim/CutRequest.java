@@ -1,0 +1,213 @@
+package io.varve.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.base.Interval;
+import io.varve.timeline.Arrival;
+import io.varve.timeline.BackfillCuts;
+import io.varve.timeline.Positions;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A router's part in the request of a backfill or a lock, and the promise of its cut. What Kafka or
+ * a push had acknowledged before the request is replaced. What is sent after the first step is
+ * kept. The positions say which of the two holds for each event in between.
+ */
+final class CutRequest {
+  private static final int PATIENCE_MILLIS = 6_000;
+  private static final int LOOK_MILLIS = 20;
+
+  final Interval hours;
+  long arrival;
+
+  private final Cluster cluster;
+  private final World world;
+  private boolean awaitsStreams = true;
+  private Map<Integer, Long> endsBefore = Map.of();
+  private @Nullable Map<Integer, Long> endsAfterFirstStep;
+  private long filledAt;
+  private Positions positions = new Positions(Map.of(), Map.of());
+  private long deadline;
+  private boolean waiting;
+
+  CutRequest(Cluster cluster, Interval hours) {
+    this.cluster = cluster;
+    this.hours = hours;
+    world = cluster.world;
+  }
+
+  static boolean areIn(World world) {
+    return (Math.abs(world.seed) & Simulation.CUTTING) != 0;
+  }
+
+  boolean waiting() {
+    return waiting;
+  }
+
+  /** Gives the id of its flush once the early rows are committed, or gives up. */
+  void start(LongConsumer then) {
+    waiting = true;
+    awaitsStreams = world.chance(0.7);
+    endsBefore = awaitsStreams ? kafkasEnds() : Map.of();
+    deadline = world.now() + PATIENCE_MILLIS * World.MILLI;
+    send(
+        new Command.AnnounceBackfill(request(), Table.NAME, hours, 0, !awaitsStreams),
+        id -> {
+          arrival = id;
+          if (awaitsStreams) {
+            world.afterMillis(world.between(0, 300), () -> catchUp(() -> flush(then)));
+          } else {
+            watchFirstStep();
+            flush(then);
+          }
+        });
+  }
+
+  private void catchUp(Runnable then) {
+    Map<Integer, Long> goal = kafkasEnds();
+    send(
+        new Command.NoteEnds(Table.NAME, arrival, "topic", goal),
+        _ -> {
+          watchFirstStep();
+          await(() -> isCommitted(goal), then);
+        });
+  }
+
+  private boolean isCommitted(Map<Integer, Long> goal) {
+    Map<Integer, Long> at = cluster.meta.image().progress(Table.NAME, Table.STREAM).committed();
+    return goal.keySet().stream().allMatch(each -> at.getOrDefault(each, 0L) >= goal.get(each));
+  }
+
+  /** The files may take a while to list. */
+  private void flush(LongConsumer then) {
+    send(
+        new Command.RequestFlush(request(), Table.NAME, hours),
+        flush ->
+            await(
+                () ->
+                    !cluster.table().flushing(flush)
+                        && (world.chance(0.02)
+                            || !new BackfillCuts(cluster.table()).holdBack(hours, arrival - 1)),
+                () ->
+                    world.afterMillis(
+                        world.oneOf(List.of(0, 0, 300, 1_000)),
+                        () -> {
+                          waiting = false;
+                          then.accept(flush);
+                        })));
+  }
+
+  /** The first step ends once the ends are logged, and every task has heard of them. */
+  private void watchFirstStep() {
+    Arrival known = cluster.table().arrivalIndex().find(arrival);
+    if (known != null
+        && (!known.fills()
+            || (known.divides("topic")
+                && cluster.table().tasks().stream().allMatch(task -> task.notice() == null)))) {
+      endsAfterFirstStep = kafkasEnds();
+    } else if (known != null && waiting) {
+      world.afterMillis(LOOK_MILLIS, this::watchFirstStep);
+    }
+  }
+
+  private void await(BooleanSupplier done, Runnable then) {
+    if (done.getAsBoolean()) {
+      then.run();
+    } else if (world.now() < deadline) {
+      world.afterMillis(LOOK_MILLIS, () -> await(done, then));
+    } else {
+      waiting = false;
+      giveUp();
+    }
+  }
+
+  /** Some routers die instead, and leave their cuts to lapse. */
+  void giveUp() {
+    if (world.chance(0.9)) {
+      send(new Command.WithdrawBackfill(Table.NAME, arrival, 0), _ -> {});
+    }
+  }
+
+  private void send(Command command, LongConsumer then) {
+    cluster.clientMetadata.settle(
+        command, outcome -> then.accept(outcome.expect(Outcome.Done.class).commit()));
+  }
+
+  private long request() {
+    return world.random.nextLong();
+  }
+
+  Map<Integer, Long> kafkasEnds() {
+    Map<Integer, Long> ends = new TreeMap<>();
+    for (int partition = 0; partition < cluster.broker.partitions(); partition++) {
+      ends.put(partition, (long) cluster.broker.end(partition));
+    }
+    return ends;
+  }
+
+  /** Takes the commit that gave it its job or its lock. */
+  void taken(long commit) {
+    arrival = arrival == 0 ? commit : arrival;
+    filledAt = awaitsStreams || !Repeats.areIn(world) ? commit : arrival;
+  }
+
+  /** Takes the positions that its user is shown. */
+  void showing(long lock) {
+    positions = requireNonNull(cluster.meta.image().positionsAt(lock));
+  }
+
+  void showJob(long job) {
+    showing(requireNonNull(cluster.meta.timeline().job(job)).lockCommit());
+  }
+
+  /** Whether it keeps what a source sent at some position, and what a commit acknowledged. */
+  boolean isLate(int source, long position, long committedAt) {
+    return committedAt > filledAt
+        || (committedAt > arrival
+            && (source >= Row.FIRST_PRODUCER || position >= positionOf(source)));
+  }
+
+  boolean isLate(Row row) {
+    return isLate(row.source, row.position, row.committedAt);
+  }
+
+  private long positionOf(int source) {
+    return Backfill.nextPosition(positions, source);
+  }
+
+  /**
+   * Holds one sending of a row in its hours to the promise.
+   *
+   * @param placed whether the positions must tell its side
+   */
+  void check(Row row, int source, long position, long committedAt, boolean placed) {
+    boolean late = isLate(source, position, committedAt);
+    boolean streamed = source < Row.FIRST_PRODUCER;
+    if (streamed && committedAt != Row.NEVER && committedAt > arrival && committedAt < filledAt) {
+      world.count(late ? "late records that an overwrite keeps" : "early records after a cut");
+    }
+    String broken = null;
+    if (placed && source < Row.REPLAYED && late == position < positionOf(source)) {
+      broken = "has positions that misplace ";
+    } else if (late && position < endsBefore.getOrDefault(source, 0L)) {
+      broken = "keeps what Kafka had before its request: ";
+    } else if (late && streamed && row.firstShownAt < arrival && areIn(world)) {
+      broken = "keeps what queries had shown before its request: ";
+    } else if (!late
+        && streamed
+        && endsAfterFirstStep != null
+        && position >= endsAfterFirstStep.getOrDefault(source, 0L)) {
+      broken = "hides what was sent after its first step: ";
+    }
+    if (broken != null) {
+      world.broken(Promise.BACKFILLS_CUT_AT_THEIR_REQUEST, "cut " + arrival + " " + broken + row);
+    }
+  }
+}
