@@ -85,14 +85,14 @@ final class BrokenRulesTest {
         "id"),
     OVERWRITE_HIDES_WHAT_CAME_WHILE_IT_WAITED(
         Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
-        "timeline/catalog/JobRules",
-        "backfill.hasLaterAppendsIn(table)",
-        "backfill.job() < 0"),
+        "timeline/catalog/BackfillCutRules",
+        "grantAsOf(arrival.position(), job)",
+        "grantAsOf(state.commit - 1, job)"),
     OVERWRITE_HIDES_WHAT_ANOTHER_REPLACE_READ_MEANWHILE(
         Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
-        "timeline/catalog/BackfillRules",
-        "each.interval().overlaps(hours)",
-        "each.job() < 0"),
+        "timeline/catalog/BackfillCutRules",
+        "if (canMove(cuts, arrival, cut))",
+        "if (cut > 0)"),
     RULE_5_A_JOB_THAT_STARTS_AGAIN_TAKES_A_NEW_CUT(
         Promise.NO_ANSWER_MIXES_VERSIONS,
         "timeline/JobSpec",

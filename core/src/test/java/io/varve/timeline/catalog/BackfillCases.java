@@ -18,7 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * What holds for a backfill under any rules. Rows 0 to 2 were there when one of rows 10 and 11 was asked for.
+ * What holds for a backfill under any rules. Rows 0 to 2 were there when one of rows 10 and 11 was
+ * asked for.
  */
 abstract class BackfillCases {
   final World world;

@@ -5,26 +5,21 @@ import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.THE_HOUR;
 import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
-import io.varve.timeline.JobSpec;
-import io.varve.timeline.command.Command;
-import io.varve.timeline.command.Outcome;
-import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.Refill;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome.Reason;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 final class BackfillCutRulesTest extends BackfillCases {
   BackfillCutRulesTest() {
@@ -157,7 +152,8 @@ final class BackfillCutRulesTest extends BackfillCases {
     world.refuses(world.lockOf(THE_HOUR, null), Reason.NOT_READY);
     world.refuses(world.lockOf(THE_HOUR, arrival), Reason.NOT_READY);
     world.refuses(
-        new Command.BeginRollup(world.request(), TABLE, world.worker, THE_HOUR, 0), Reason.CONFLICT);
+        new Command.BeginRollup(world.request(), TABLE, world.worker, THE_HOUR, 0),
+        Reason.CONFLICT);
     assertThat(world.follower.claimable(world.follower.job(compaction))).isFalse();
     world.lock(World.hours(1, 2));
 

@@ -7,15 +7,11 @@ import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.base.Interval;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backfills until the upgrade from release 0.5.0 is finalized. */
 final class StrandingRulesTest extends BackfillCases {
@@ -100,5 +96,4 @@ final class StrandingRulesTest extends BackfillCases {
     lockAfter(arrival);
     assertThat(world.follower.job(job).error()).isEqualTo(BackfillRules.OVERTAKEN);
   }
-
 }

@@ -159,7 +159,8 @@ final class World {
 
   Outcome submit(Command command) {
     log.add(new FrozenRules.Sent(wall, command));
-    Catalog.Applied applied = catalog.apply(rules, wall, List.of(overTheWire(command, Command.class)));
+    Catalog.Applied applied =
+        catalog.apply(rules, wall, List.of(overTheWire(command, Command.class)));
     follower = follower.apply(overTheWire(applied.delta(), Delta.class));
     assertThat(follower).as("the follower after %s", command).isEqualTo(applied.timeline());
     List<Long> rows = rows();
