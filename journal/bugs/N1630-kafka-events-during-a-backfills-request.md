@@ -23,6 +23,9 @@ We had dismissed this at first, because a stream that keeps up passes the ends b
 **Cost.** One more command for each stream and request. While one of a task's partitions is short of its end and another is past it, each fetch with rows in the interval takes two commits. Late entries stay unmerged until the job starts.
 
 **Left.** Kafka cannot tell where it ended a moment ago, since producers choose their records' times. So events count as earlier until the brokers have answered, and until a task has heard.
-The job's `positions` say where it cut, and an undo brings the events back. `WatershedsTest.soThatIsKeptToo` is marked.
+The job's `positions` say where it cut, and an undo brings the events back.
+
+**Closed** by [One cut](../one-cut.md). A task that does not hear is now replaced, which bounds that time, and the manual gives it as the meaning of a backfill. The command takes its lock before it checks its files.
+The marked test asked that a task keep an event apart by ends that it had yet to hear of. We removed it, and the simulation checks the bound.
 
 **Tests.** `UnreadRecordsTest.andWhatReachesKafkaMeanwhile`, `WatershedsTest`, and the simulation's `WaitingRequestsTest`.

@@ -4,8 +4,10 @@ import io.varve.audit.Node.Reply;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The record of a run: what clients sent, what they got back, and when. Times are in epoch ms. */
@@ -14,6 +16,10 @@ final class History {
   final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
   final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   final Queue<Replace> replaces = new ConcurrentLinkedQueue<>();
+
+  /** For each lock from outside, how many rows of each lane a query under it must read. */
+  final Map<Long, long[]> lockedRows = new ConcurrentHashMap<>();
+
   final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
 
   /** The faults, which the records of all of a run's tables share. */
@@ -103,6 +109,7 @@ final class History {
    * A replace that succeeded.
    *
    * @param gen what it set in the rows before {@code positions}, or 0 if it changed nothing
+   * @param cut its lock's commit, or that of its request if rows came in between
    * @param undoneAt the commit that took it back, or {@code Long.MAX_VALUE}
    */
   record Replace(
@@ -110,13 +117,21 @@ final class History {
       long from,
       long to,
       long asked,
+      long cut,
       long lockCommit,
       long[] positions,
       long commit,
       long undoneAt) {
     Replace(
-        int gen, long from, long to, long asked, long lockCommit, long[] positions, long commit) {
-      this(gen, from, to, asked, lockCommit, positions, commit, Long.MAX_VALUE);
+        int gen,
+        long from,
+        long to,
+        long asked,
+        long cut,
+        long lockCommit,
+        long[] positions,
+        long commit) {
+      this(gen, from, to, asked, cut, lockCommit, positions, commit, Long.MAX_VALUE);
     }
 
     boolean holdsAt(long laterCommit) {

@@ -116,6 +116,7 @@ final class Replaces {
                   to,
                   asked,
                   job.path("lockCommit").asLong(),
+                  job.path("lockCommit").asLong(),
                   positions(job),
                   job.path("commit").asLong(),
                   backfill && number % 3 == 0
@@ -162,12 +163,13 @@ final class Replaces {
     long cut = lock.path("commit").asLong();
     long[] positions = positions(lock);
     String path = "/v1/replaces/" + id;
+    session.history.lockedRows.put(id, positions);
     queries.ask(
         session.cluster.router(),
         new Question(Question.ANY, from, to, Question.Grain.HOURS, Question.By.LANE, Question.ANY),
         Mode.LOCKED,
         Map.of("replace", id),
-        cut);
+        id);
     List<Integer> parts = IntStream.range(0, PARTS).boxed().toList();
     Tasks.together(
         parts,
@@ -182,7 +184,7 @@ final class Replaces {
     if (abandon) {
       session.insist("DELETE", path, Map.of());
       session.write(path + "/commit", Map.of("parts", PARTS), "409", "404");
-      session.history.replaces.add(new Replace(0, from, to, asked, cut, positions, cut));
+      session.history.replaces.add(new Replace(0, from, to, asked, cut, id, positions, id));
       return;
     }
     // The commit waits for a copy of a part that a dead node was still receiving.
@@ -193,7 +195,8 @@ final class Replaces {
         Promise.REPLACES_SUCCEED, again.status() == 200, "replace " + id + " " + again);
     if (again.status() == 200) {
       session.history.replaces.add(
-          new Replace(gen, from, to, asked, cut, positions, again.json().path("commit").asLong()));
+          new Replace(
+              gen, from, to, asked, cut, id, positions, again.json().path("commit").asLong()));
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -64,7 +65,7 @@ final class RowChecks {
   void run() {
     List<Answer> answers = history.answers.stream().filter(a -> a.status() == 200).toList();
     List<Mark> marks = new ArrayList<>(history.marks);
-    history.replaces.forEach(replace -> pin(marks, replace.lockCommit(), replace.positions()));
+    history.replaces.forEach(replace -> pin(marks, replace));
     answers.stream()
         .filter(a -> a.question().equals(Question.CENSUS) && a.mode() == Mode.COMMITTED)
         .forEach(census -> pin(marks, census.commit(), totals(census)));
@@ -128,6 +129,21 @@ final class RowChecks {
     }
   }
 
+  /** A lock's positions are those of its cut. Streams reach them between that and its grant. */
+  private void pin(List<Mark> marks, Replace replace) {
+    for (int lane = 0; lane < replace.positions().length; lane++) {
+      long reached = lane < events.partitions() ? replace.lockCommit() : replace.cut();
+      marks.add(new Mark(Progress.AT_LEAST, lane, reached, replace.positions()[lane]));
+      marks.add(new Mark(Progress.AT_MOST, lane, replace.cut(), replace.positions()[lane]));
+    }
+  }
+
+  /** The positions that a query under a lock from outside must hold exactly. */
+  private Optional<long[]> lockedRows(Answer answer) {
+    return Optional.ofNullable(
+        answer.mode() == Mode.LOCKED ? history.lockedRows.get(answer.commit()) : null);
+  }
+
   private long[] totals(Answer census) {
     long[] rows = new long[events.lanes()];
     census.rows().forEach(row -> rows[row.value()] += row.count());
@@ -161,7 +177,8 @@ final class RowChecks {
   private List<Bound> lowerBounds(Answer answer) {
     Call call = answer.call();
     List<Bound> bounds = new ArrayList<>();
-    bounds.add(new Bound(Promise.WHOLE_SNAPSHOT, floor(Progress.AT_LEAST, answer.commit())));
+    long[] whole = lockedRows(answer).orElseGet(() -> floor(Progress.AT_LEAST, answer.commit()));
+    bounds.add(new Bound(Promise.WHOLE_SNAPSHOT, whole));
     if (answer.mode() == Mode.LOCKED) {
       return bounds;
     }
@@ -212,7 +229,8 @@ final class RowChecks {
                 ? Integer.MAX_VALUE
                 : track(Progress.AT_MOST, lane).ceiling(answer.commit()));
     return List.of(
-        new Bound(Promise.AT_MOST_ONCE, sent), new Bound(Promise.ONE_COMMIT_ONE_ANSWER, committed));
+        new Bound(Promise.AT_MOST_ONCE, sent),
+        new Bound(Promise.ONE_COMMIT_ONE_ANSWER, lockedRows(answer).orElse(committed)));
   }
 
   private void check(Answer answer, Index index) {

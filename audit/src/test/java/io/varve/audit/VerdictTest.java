@@ -64,6 +64,7 @@ class VerdictTest {
               Question.CENSUS.to(),
               asked,
               lock,
+              lock,
               LOCKED,
               committed));
     }

@@ -44,9 +44,11 @@ public record Arrival(
     return new Arrival(id, interval, time, job, ends, lateCommits, cut);
   }
 
+  /** Once it is filled, nothing is left to tell apart. */
   public Arrival with(BackfillCut other) {
-    List<Long> late = other.filledAt() == 0 ? lateCommits : List.of();
-    return new Arrival(id, interval, deadline, job, ends, late, other);
+    return other.filledAt() == 0
+        ? new Arrival(id, interval, deadline, job, ends, lateCommits, other)
+        : new Arrival(id, interval, deadline, job, Map.of(), List.of(), other);
   }
 
   /** Whether a job or a lock has taken it over from its request. */

@@ -6,7 +6,6 @@ import io.varve.base.Mappers;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient.Reply;
-import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -208,13 +207,19 @@ class UnreadRecordsTest extends OnStreams {
   }
 
   @Test
-  @KnownBug(id = "N1861", failsWith = "expected: 10L\\s+but was: 11L")
   void andLeavesOutWhatIsPushedMeanwhile() {
     long lock = lockUniqueWhile(() -> varve.append(name, "{\"ts\":1800000000000,\"id\":500}"));
     assertThat(rows(Map.of("replace", lock))).isEqualTo(10);
   }
 
-  private long lockUniqueWhile(Runnable action) {
+  @Test
+  void soDoesItsLakeBackfill() throws IOException {
+    makeTheTableUnique();
+    backfillWhile(() -> varve.append(name, "{\"ts\":1800000000000,\"id\":3}"));
+    assertThat(ids()).containsExactly(3L, 1000L);
+  }
+
+  private void makeTheTableUnique() {
     dropTable();
     varve.putTable(
         name,
@@ -222,6 +227,10 @@ class UnreadRecordsTest extends OnStreams {
         {"time": {"field": "ts", "format": "millis"}, "clusterBy": ["id"], "unique": ["id"],
          "columns": [{"name": "id", "type": "long"}]}
         """);
+  }
+
+  private long lockUniqueWhile(Runnable action) {
+    makeTheTableUnique();
     kafka.createTopic(name, 1);
     startStream();
     awaitState("running");

@@ -12,8 +12,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -313,6 +315,21 @@ final class InterferenceTest extends OnToolsCluster {
     varve("sql", "--set", "requestId=fix-17", sql).succeeded();
 
     assertThat(row("SELECT id FROM billed")).isEqualTo("201");
+  }
+
+  @Test
+  void aBackfillLocksBeforeItReadsItsFilesAndUnlocksIfTheyAreBad() throws Exception {
+    createTable("unread", "millis");
+    Files.writeString(dir.resolve("unread.csv"), "ts,id\n" + HOUR + ",one\n");
+    List<String> requests = new CopyOnWriteArrayList<>();
+
+    assertThat(
+            relayed(requests::add, "backfill", "unread", "unread.csv", "--interval=" + INTERVAL)
+                .failed())
+        .contains("unread.csv", "one");
+
+    assertThat(requests).anyMatch(each -> each.startsWith("/v1/tables/unread/replaces "));
+    assertThat(client.get("/v1/tables/unread/timeline").path("locks")).isEmpty();
   }
 
   @Test

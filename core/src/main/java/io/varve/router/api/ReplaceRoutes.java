@@ -143,7 +143,7 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
   /** The last commit whose appends the lock hides, unless it has an {@code exportedAt}. */
   private static long cutOf(long id, Timeline timeline, Command.LockReplace command) {
     ReplaceLock lock = timeline.lock(id);
-    return lock == null || command.arrival() == 0 ? id : lock.cut();
+    return command.arrival() == 0 || (lock != null && lock.cut() == id) ? id : command.arrival();
   }
 
   /** Tries for as long as the quorum is lost, since no lease runs out meanwhile. */

@@ -45,19 +45,21 @@ record BackfillCutRules(State state, JobRecords records) {
     Arrival arrival =
         filled(state.table(name), hours, command.arrival(), "No lock was taken. ", locks);
     TableView table = state.table(name);
+    BackfillCuts cuts = new BackfillCuts(table);
+    BackfillCut locked = cutOf(arrival).lockedBy(state.commit);
+    // With nothing in between, its own commit serves, and a query under it may be put back later.
+    if (cuts.overlapping(hours).size() == 1
+        && !cuts.haveRowsBetween(hours, arrival.position(), state.commit)) {
+      arrivals().put(name, arrival.with(locked.movedTo(state.commit)));
+      return locks.grant(name, hours, null, 0, leaseMillis);
+    }
     LockPositions positions = requireNonNull(state.lockPositions.find(arrival.id()));
     if (positions.streams().isEmpty() && !table.streams().isEmpty()) {
       String misplaced = AsideRules.whyNoPositions(table, hours);
       throw Refusal.conflict(misplaced == null ? UNPLACED : misplaced);
     }
-    BackfillCuts cuts = new BackfillCuts(table);
-    // With nothing in between, its own commit serves, and a query under it may be put back later.
-    boolean quiet =
-        cuts.overlapping(hours).size() == 1
-            && !cuts.haveRowsBetween(hours, arrival.position(), state.commit);
-    long position = quiet ? state.commit : arrival.position();
-    arrivals().put(name, arrival.with(cutOf(arrival).movedTo(position).lockedBy(state.commit)));
-    return locks.grantAt(position, positions, table, hours, leaseMillis);
+    arrivals().put(name, arrival.with(locked));
+    return locks.grantAt(arrival.position(), positions, table, hours, leaseMillis);
   }
 
   /** From this commit on, all that streams commit is late. */

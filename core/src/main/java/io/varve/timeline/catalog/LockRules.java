@@ -105,10 +105,8 @@ final class LockRules {
   /** Grants a lock from outside at a cut that is filled. */
   Outcome grantAt(
       long cut, LockPositions positions, TableView table, Interval interval, long leaseMillis) {
-    if (cut != state.commit) {
-      state.backdatedLocks =
-          state.backdatedLocks.with(state.commit, table.id(), new Outcome.Done(cut));
-    }
+    state.backdatedLocks =
+        state.backdatedLocks.with(state.commit, table.id(), new Outcome.Done(cut));
     add(table, interval, cut, 0, leaseMillis);
     keep(positions.filedUnder(state.commit));
     pinTables();

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
-import io.varve.known.KnownBug;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.command.Command;
@@ -94,13 +93,6 @@ final class WatershedsTest {
   void thePositionsCountWhatATaskReadBeforeItHeard() {
     assertThat(positionsOf(backfillBesideADeafTask())).isEqualTo(Map.of(0, 2L, 1, 0L));
     assertThat(rig.committed()).doesNotContain(0L).contains(2L);
-  }
-
-  @Test
-  @KnownBug(id = "N1630", failsWith = "could not find the following elements:\\s+.1L")
-  void soThatIsKeptToo() {
-    backfillBesideADeafTask();
-    assertThat(rig.committed()).containsExactly(1L, 2L);
   }
 
   private long backfillBesideADeafTask() {
