@@ -44,7 +44,10 @@ final class Simulation {
   /**
    * With this added to {@link #OVERWRITING}, backfills and locks go through all a router's steps.
    */
-  static final long CUTTING = 1L << 37;
+  static final long CUTTING = 1L << 35;
+
+  /** With this added to any seed, the run is long, and has {@link Delays}. */
+  static final long DELAYING = 1L << 37;
 
   private static final int GRACE_TICKS = 31;
 
@@ -63,7 +66,7 @@ final class Simulation {
     Users users = new Users(cluster);
     Faults faults = new Faults(cluster, weather);
     Reshuffles reshuffles = world.seed >= FIRST_SPLITTING_SEED ? new Reshuffles(cluster) : null;
-    boolean brief = weather != Weather.OUTAGE && world.chance(0.95);
+    boolean brief = weather != Weather.OUTAGE && !Delays.areIn(world) && world.chance(0.95);
     world.run(brief ? world.between(2_000, 7_000) : world.between(7_000, 25_000));
     faults.stop();
     users.stop();
@@ -124,7 +127,9 @@ final class Simulation {
       if (!world.runUntil(answer::isDone, 1_000) || answer.isCompletedExceptionally()) {
         return router.host.name + " does not answer";
       }
-      if (answer.resultNow().partial() || answer.resultNow().stale()) {
+      if (answer.resultNow().partial()
+          || answer.resultNow().stale()
+          || answer.resultNow().lagging()) {
         return router.host.name + " still marks its answers";
       }
     }

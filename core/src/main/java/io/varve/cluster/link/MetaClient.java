@@ -25,6 +25,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamProgress;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
@@ -279,6 +280,11 @@ public final class MetaClient implements Metadata, AutoCloseable {
   @Override
   public CompletableFuture<Receipt> receipt(Receipt.Request request) {
     return link.call(MetaApi.RECEIPT, request);
+  }
+
+  @Override
+  public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
+    return link.call(MetaApi.TAKEN_FILES, search);
   }
 
   @Override

@@ -43,6 +43,7 @@ final class QueryEndpoint {
       SqlQuery query,
       @Nullable Tenant tenant,
       ResultWriter.Layout layout,
+      boolean refusesMarked,
       QueryLog.Caller caller,
       QueryMetrics.Sample sample) {}
 
@@ -89,6 +90,7 @@ final class QueryEndpoint {
             request.toQuery(System.currentTimeMillis()),
             http.tenant(),
             request.layout(),
+            context.refusesMarked(http.grant()),
             new QueryLog.Caller(id, http.askedBy(), sample::reads),
             sample);
     return context.queryId() == null
@@ -124,8 +126,12 @@ final class QueryEndpoint {
   }
 
   private HttpResponse respond(Call call, SqlResult result, QueryMemory memory) {
+    if (call.refusesMarked()) {
+      result.requireUnmarked();
+    }
     Map<String, String> headers = new HashMap<>();
     headers.put("X-Varve-Commit", Long.toString(result.commit()));
+    headers.put("X-Varve-Age", result.age().spelled());
     if (result.stale()) {
       headers.put("X-Varve-Stale", "true");
     }

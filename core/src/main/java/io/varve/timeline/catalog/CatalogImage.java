@@ -18,6 +18,7 @@ import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.index.Index;
@@ -266,6 +267,10 @@ public final class CatalogImage {
   public boolean hasPendingOrigins(long task) {
     TaskBook book = state.taskBooks.find(task);
     return book != null && !book.allocations().isEmpty();
+  }
+
+  public TakenFiles.Found takenFiles(TakenFiles.Search search) {
+    return TakenFileRules.find(state.takenFiles, search);
   }
 
   public NamedSnapshot.All snapshots() {

@@ -16,10 +16,13 @@ ORDER BY 1 DESC
 LIMIT 168`;
 
 function marks(result, millis) {
+  const missing = Number.isNaN(result.age)
+    ? "events of any age"
+    : `events of the last ${Math.ceil(result.age / 1000)} s`;
   return [
     result.stale && pill("stale: the router could not confirm that this commit is the latest", "bad"),
     result.partial && pill("partial: some unacknowledged rows may be missing", "warn"),
-    result.lagging && pill("lagging: events of over 5 s ago may be missing", "warn"),
+    result.lagging && pill(`lagging: ${missing} may be missing`, "warn"),
     html("span", { class: "dim" }, `${count(result.rows.length, "row")} · ${millis} ms · commit ${result.commit}`),
   ];
 }

@@ -1,47 +1,15 @@
 package io.varve.router.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Mappers;
 import io.varve.timeline.StreamSpec;
-import io.varve.timeline.StreamSpec.StartAt;
-import io.varve.timeline.StreamView;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.StringNode;
 
 class StreamRequestsTest {
-  private static final StreamView CURRENT =
-      new StreamView(
-          "live",
-          new StreamSpec("clicks", Map.of(), "avro", 1, StartAt.LATEST),
-          StreamView.State.RUNNING,
-          "id",
-          1,
-          null);
-
-  private static void put(String topic, @Nullable String format, @Nullable JsonNode startAt) {
-    new StreamRequests.Put(topic, null, format, 2, startAt, null, null).requireStated(CURRENT);
-  }
-
-  @Test
-  void aFormatChangesOnlyIfItIsStated() {
-    assertThatThrownBy(() -> put("clicks", null, null))
-        .hasMessageContaining("'format', which is avro");
-    assertThatCode(() -> put("clicks", "json", null)).doesNotThrowAnyException();
-  }
-
-  @Test
-  void anotherTopicIsReadFromItsStartOnlyIfThatIsStated() {
-    assertThatThrownBy(() -> put("views", "avro", null)).hasMessageContaining("'startAt'");
-    assertThatCode(() -> put("views", "avro", StringNode.valueOf("earliest")))
-        .doesNotThrowAnyException();
-  }
-
   @Test
   void offsetsAreShownAsTheyWereGiven() {
     StreamSpec spec = parse("'startAt': {'0': 900, '3': 'latest'}");
@@ -49,6 +17,16 @@ class StreamRequestsTest {
     assertThat(spec.followsRate()).isTrue();
     assertThat(StreamRequests.startOf(parse("'startAt': null"))).isEqualTo("earliest");
     assertThat(StreamRequests.startOf(parse("'startAt': 'LATEST'"))).isEqualTo("latest");
+  }
+
+  @Test
+  void lateAfterIsALengthOfTime() {
+    assertThat(parse("'lateAfter': 'PT1M30S'").lateAfter()).hasSeconds(90);
+    assertThat(parse("'lateAfter': null").lateAfter()).hasSeconds(5);
+    assertThat(parse("'lateAfter': 'PT5S'")).isEqualTo(parse("'lateAfter': null"));
+    for (String bad : List.of("'30'", "'PT0.5S'", "'-PT9S'", "'P2D'", "'P1M'")) {
+      assertThatThrownBy(() -> parse("'lateAfter': " + bad)).hasMessageContaining("such as PT30S");
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.varve.router.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -10,15 +11,19 @@ import io.varve.base.VirtualLoop;
 import io.varve.cluster.link.MemoryMetadata;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.TableScan;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
 import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import java.time.Duration;
@@ -41,7 +46,8 @@ final class SqlServiceTest implements QueryRunner {
           this,
           new TenantCores(Runnable::run),
           new MemoryPool(1L << 30),
-          new QueryLog(Clock.SYSTEM, Duration.ofHours(1)));
+          new QueryLog(Clock.SYSTEM, Duration.ofHours(1), new SimpleMeterRegistry()),
+          new PeerCosts("router", new SilentRpc()));
   private @Nullable Timeline beforePause;
 
   @Test
@@ -90,6 +96,23 @@ final class SqlServiceTest implements QueryRunner {
     assertThat(ask("SELECT * FROM sys.servers")).isCompletedWithValue(35L);
   }
 
+  @Test
+  void costsAreRefusedWhileAnotherRouterDoesNotTellItsOwn() {
+    Node other = new Node(1, "other", Node.ROUTER, "", "", false, null, null, 6);
+    beforePause = new Timeline(35, 1, List.of(), List.of(other), List.of(), List.of(), List.of());
+
+    assertThatThrownBy(ask("SELECT * FROM sys.query_costs")::join)
+        .hasMessageContaining("other, which does not answer");
+  }
+
+  private static final class SilentRpc implements Rpc {
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        String address, Method<Q, R> method, Q request, Duration timeout) {
+      return CompletableFuture.failedFuture(new VarveException(ErrorCode.TIMEOUT, "silence"));
+    }
+  }
+
   private CompletableFuture<Long> ask(String sql) {
     return service.execute(
         query(sql),
@@ -127,6 +150,11 @@ final class SqlServiceTest implements QueryRunner {
   @Override
   public CompletableFuture<Void> observe(long commit) {
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public Age age() {
+    return Age.UNKNOWN;
   }
 
   @Override
