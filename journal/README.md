@@ -38,6 +38,9 @@ and B another broken promise. K was known at the release, and N was found while 
 ## Ingestion
 
 - [Where live rows are scanned](live-rows.md)
+- [Sightings ask for the log's end, and do not read it off fetches](sightings.md)
+- [Reading under Kafka's quotas](kafka-quotas.md)
+- [A reset knows what the table has](resets.md)
 - [The cut in the log](cut-in-the-log.md)
 - [What a commit does to its segment](frequent-commits.md)
 - [How often a writer wakes](writer-pacing.md)
@@ -70,6 +73,9 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Keeping damaged bytes out of answers](checked-pages.md)
 - [Object storage: a directory and S3 under one contract](object-storage.md)
 - [Slow storage, and one node without it](storage-trouble.md)
+- [A copy of storage must not call its original](copies-of-storage.md)
+- [Throttled storage](throttled-storage.md)
+- [A session's silence outlasts elections](session-silence.md)
 - [When to merge](merge-policy.md)
 - [Merges under a lock, and at a pace](merge-pace.md)
 - [Rewriting a big hour](big-rewrites.md)
