@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Patches out each rule of a backfill's cut, and requires a seed to fail. */
 final class BrokenCutRulesTest {
-  private static final int SEEDS = 400;
+  private static final int SEEDS = 600;
 
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -18,9 +18,9 @@ final class BrokenCutRulesTest {
       textBlock =
           """
           early rows keep their own commit; false; NO_ROW_COUNTS_TWICE; timeline/catalog/BucketEditor; side < bucket.undoCut(); side > 0
-          a merge crosses the cut; false; ONE_COMMIT_GIVES_ONE_ANSWER; timeline/Cuts; .forEach(positions::add); .forEach(_ -> {})
+          a merge crosses the cut; false; NO_ROW_COUNTS_TWICE; timeline/Cuts; .forEach(positions::add); .forEach(_ -> {})
           a commit has both sides; false; BACKFILLS_CUT_AT_THEIR_REQUEST; writer/stream/Watersheds; record.offset() >= arrival.endOf(topicId, record.partition()); false
-          a task that has not heard moves no end; false; NO_ANSWER_MIXES_VERSIONS; timeline/catalog/BackfillRules; arrival.reaching(topicId, passed); arrival
+          a task that has not heard moves no end; false; ACKNOWLEDGED_ROWS_ARE_KEPT; timeline/catalog/BackfillRules; arrival.reaching(topicId, passed); arrival
           no task need hear of the ends; false; BACKFILLS_CUT_AT_THEIR_REQUEST; timeline/catalog/TaskRules; put(table, task.withNotice(notice)); put(table, task)
           shown rows are late; false; BACKFILLS_CUT_AT_THEIR_REQUEST; timeline/catalog/BackfillRules; each.owedBelow(); 0L
           a lock is granted while a cut fills; false; ACKNOWLEDGED_ROWS_ARE_KEPT; timeline/catalog/LockRules; interval::overlaps; _ -> false
@@ -30,7 +30,6 @@ final class BrokenCutRulesTest {
           repeats are dropped; true; ACKNOWLEDGED_ROWS_ARE_KEPT; timeline/BackfillCuts; over(bucket).findAny().isPresent(); false
           early spares come back; true; NO_ANSWER_MIXES_VERSIONS; timeline/catalog/SpareRules; side == BackfillCuts.LATE; side >= 0
           late spares stay away; true; ACKNOWLEDGED_ROWS_ARE_KEPT; worker/job/CarryRounds; !carry.revives(); true
-          a round begins while a cut fills; true; NO_ROW_COUNTS_TWICE; timeline/catalog/CarryRules; makeWayFor(lock.table(), carry); state.done()
           """)
   void theSimulationNotices(
       String what,

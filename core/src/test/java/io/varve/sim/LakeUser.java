@@ -57,6 +57,8 @@ final class LakeUser {
                     .limit(world.between(1, 6))
                     .collect(Collectors.joining("\n")))
             .limit(world.between(1, 8))
+            // Repeats could give a file the bytes of an earlier load's, and it would be skipped.
+            .map(rows -> rows + " ".repeat(folders))
             .toList();
     submit(
         cluster,

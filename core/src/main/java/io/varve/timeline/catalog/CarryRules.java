@@ -117,11 +117,14 @@ record CarryRules(
    * it kept its repeats for a backfill that has come since.
    */
   private void requireSameVersions(String table, Carry carry) {
+    if (state.rules.since(Rules.V6) && !isOfLoad(carry)) {
+      return;
+    }
     TableBook book = state.book(table);
     BackfillCuts cuts = new BackfillCuts(state.table(table));
     for (long start : comparesNothingYet(carry) ? List.<Long>of() : carry.buckets()) {
       if (book.replacedSince(start, carry.since())
-          || (isOfLoad(carry) && cuts.over(start).anyMatch(cut -> cut.id() > carry.since()))) {
+          || cuts.over(start).anyMatch(cut -> cut.id() > carry.since())) {
         throw new Refusal(
             Outcome.Reason.EXPIRED,
             Instant.ofEpochMilli(start) + " was replaced while the job looked for repeats");

@@ -257,6 +257,24 @@ final class BackfillCutRulesTest extends BackfillCases {
     assertThat(world.input(lockAfter(arrival), THE_HOUR)).containsExactly(100L, 101L);
   }
 
+  @Test
+  void aCarryWaitsWhileItFillsAndThenGoesOn() {
+    FakeWriter writer = streamOfAUniqueTable();
+    long lock = claim(submit(THE_HOUR, JobSpec.Kind.REPLACE, JobSpec.Mode.COMMIT, 0));
+    world.stage(lock, 0, H, ids(10, 12));
+    world.done(new Command.AdvanceCarry(lock, 0, false, 0));
+    long arrival = announceAt(2);
+    var round = new Command.AdvanceCarry(lock, 1, false, 0);
+    world.refuses(round, Reason.NOT_READY);
+
+    writer.read(H, 2);
+    writer.commit();
+    world.done(sealOfAll());
+    submit(THE_HOUR, JobSpec.Kind.BACKFILL, JobSpec.Mode.COMMIT, arrival);
+
+    world.done(round);
+  }
+
   private FakeWriter streamOfAUniqueTable() {
     makeTheTableUnique();
     return stream();
