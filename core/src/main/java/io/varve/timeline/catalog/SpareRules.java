@@ -102,7 +102,9 @@ record SpareRules(State state, FileRules files) {
     if (inputs.stream().map(each -> cuts.sideOf(swap.bucket(), each)).distinct().count() != 1) {
       throw Refusal.conflict("The merge mixes spares from both sides of a cut");
     }
-    Totals.of(inputs).minus(swap.outputs()).requireZero(swap.bucket());
+    Totals.of(inputs)
+        .minus(swap.outputs())
+        .requireZero(state.table(command.table()).schema(), swap.bucket());
     Entry last = Collections.max(inputs, Comparator.comparingLong(Entry::lastCommit));
     for (StoredSegment output : swap.outputs()) {
       files.refer(output.file());
