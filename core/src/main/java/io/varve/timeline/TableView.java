@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param cuts one for each task, unless that was created under rules before version 4
  * @param announced its {@link #arrivals}, or null if it has none
  * @param committed one for each task, or null if it has none, as under rules before version 6
+ * @param erased its {@link #tombstones}, or null if it has none
  */
 public record TableView(
     long id,
@@ -32,7 +33,8 @@ public record TableView(
     Rollups rollups,
     Inbox inbox,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> announced,
-    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<TaskOffsets> committed) {
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<TaskOffsets> committed,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tombstones> erased) {
   public static final Order<String, TableView> ORDER = Order.by(TableView::name);
 
   public TableView {
@@ -45,6 +47,7 @@ public record TableView(
     cuts = Index.of(TaskCut.ORDER, Objects.requireNonNullElse(cuts, List.of()));
     width = Objects.requireNonNullElse(width, Width.FULL);
     announced = announced == null || announced.isEmpty() ? null : List.copyOf(announced);
+    erased = erased == null || erased.isEmpty() ? null : List.copyOf(erased);
     committed =
         committed == null || committed.isEmpty() ? null : Index.of(TaskOffsets.ORDER, committed);
   }
@@ -72,6 +75,7 @@ public record TableView(
         Rollups.NONE,
         Inbox.NONE,
         List.of(),
+        null,
         null);
   }
 
@@ -139,19 +143,19 @@ public record TableView(
   public TableView withSchema(TableSchema other) {
     return new TableView(
         id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
-        committed);
+        committed, erased);
   }
 
   public TableView with(Inbox other) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other, announced,
-        committed);
+        committed, erased);
   }
 
   public TableView withRollups(Rollups others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox, announced,
-        committed);
+        committed, erased);
   }
 
   /** Rollups stand for the rows of its own buckets, so it has none. */
@@ -169,7 +173,8 @@ public record TableView(
         Rollups.NONE,
         inbox,
         announced,
-        committed);
+        committed,
+        erased);
   }
 
   /** Visits the buckets that differ from an earlier view's, in time proportional to them. */
@@ -185,49 +190,60 @@ public record TableView(
   public TableView withStreams(List<StreamView> others) {
     return new TableView(
         id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox, announced,
-        committed);
+        committed, erased);
   }
 
   public TableView withTasks(List<Task> others) {
     return new TableView(
         id, name, schema, buckets, streams, others, flushes, cuts, width, rollups, inbox, announced,
-        committed);
+        committed, erased);
   }
 
   public TableView withFlushes(List<Flush> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox, announced,
-        committed);
+        committed, erased);
   }
 
   public TableView withWidth(Width other) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox, announced,
-        committed);
+        committed, erased);
   }
 
   public TableView withCuts(List<TaskCut> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, others, width, rollups, inbox,
-        announced, committed);
+        announced, committed, erased);
   }
 
   public TableView withArrivals(List<Arrival> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, others,
-        committed);
+        committed, erased);
   }
 
   public TableView withCommitted(List<TaskOffsets> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
-        others);
+        others, erased);
   }
 
   public Index<Long, TaskOffsets> committedIndex() {
     return committed == null
         ? Index.empty(TaskOffsets.ORDER)
         : Index.of(TaskOffsets.ORDER, committed);
+  }
+
+  public TableView withTombstones(List<Tombstones> others) {
+    return new TableView(
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
+        committed, others);
+  }
+
+  /** Those that an erasure has added to least lately come first. */
+  public List<Tombstones> tombstones() {
+    return Objects.requireNonNullElse(erased, List.of());
   }
 
   public List<Arrival> arrivals() {

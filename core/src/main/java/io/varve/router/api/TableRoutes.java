@@ -32,6 +32,11 @@ record TableRoutes(CatalogLink catalog) {
     routes.add("POST", "/v1/tables/{table}/columns", Access.ADMIN, this::alter);
     routes.addWithoutBody(
         "DELETE", "/v1/tables/{table}", Access.ADMIN, request -> drop(request.path("table")));
+    routes.addWithoutBody(
+        "DELETE",
+        "/v1/tables/{table}/tombstones",
+        Access.ADMIN,
+        request -> dropTombstones(request.path("table")));
   }
 
   private CompletableFuture<HttpResponse> list(HttpRequest request) {
@@ -161,6 +166,12 @@ record TableRoutes(CatalogLink catalog) {
     return catalog
         .define(name, _ -> new Command.DropTable(CatalogLink.newRequest(), name))
         .thenApply(commit -> changed(name, commit));
+  }
+
+  private CompletableFuture<HttpResponse> dropTombstones(String name) {
+    return catalog
+        .write(new Command.DropTombstones(CatalogLink.newRequest(), name))
+        .thenCompose(commit -> changedForStreams(name, commit));
   }
 
   private static HttpResponse changed(String name, long commit) {

@@ -21,6 +21,7 @@ import io.varve.timeline.FileRef;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.command.Command;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerPool;
@@ -39,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out a DELETE or an UPDATE. It searches each segment that the filter allows, on every
@@ -59,6 +61,8 @@ final class SegmentEditor {
   private final CompiledSelect matches;
   private final Params params;
   private final RowMapping mapping;
+  private final RowMapping matching;
+  private final @Nullable TombstoneCollector tombstones;
   private final Limits limits;
   private final OldCarries carries;
   private final Set<Long> rewritten = ConcurrentHashMap.newKeySet();
@@ -68,6 +72,7 @@ final class SegmentEditor {
       TableView table,
       ReplacePlan plan,
       OldCarries carries,
+      boolean leavesTombstones,
       BooleanSupplier cancelled) {
     this.carries = carries;
     this.context = context;
@@ -79,7 +84,17 @@ final class SegmentEditor {
     params = counting.params();
     mapping =
         new RowMapping(plan.query().stages().getFirst(), schema.types(), plan.query().params());
+    matching = RowMapping.filtering(counting.stages().getFirst().filter(), schema.types(), params);
+    tombstones =
+        leavesTombstones
+            ? new TombstoneCollector(schema, !requireNonNull(plan.edit()).deletes())
+            : null;
     limits = context.capacity().threadLimits(cancelled);
+  }
+
+  /** For the commit, once it has run. */
+  Tombstones.@Nullable Left tombstones() {
+    return tombstones == null ? null : tombstones.finish();
   }
 
   long rowsToSearch() {
@@ -174,6 +189,20 @@ final class SegmentEditor {
     return scan.finish().get(0, 0) > 0;
   }
 
+  private void noteErased(Interval bucket, Segment segment) {
+    TombstoneCollector collector = tombstones;
+    if (collector != null) {
+      matching.run(
+          List.of(BlockView.of(segment.raw(), schema.types())),
+          limits,
+          (matched, _) ->
+              mapping.run(
+                  List.of(collector.addMatched(bucket, matched)),
+                  limits,
+                  (left, _) -> collector.addResult(left)));
+    }
+  }
+
   private List<Command.Edit> rewrite(
       List<Entry> group, Inputs fetched, Predicate<Segment> changes) {
     record Outputs(long bucket, Entry input, int from, int to) {}
@@ -188,6 +217,7 @@ final class SegmentEditor {
             new ReplaceWriter(schema, bucket, context.capacity().heldBytes(), packer);
         mapping.run(List.of(BlockView.of(segment.raw(), schema.types())), limits, result::add);
         result.flush();
+        noteErased(bucket, segment);
         carries.add(entry, segment.raw());
         rewritten.add(entry.origin());
         all.add(new Outputs(bucket.start(), entry, from, packer.segments()));
