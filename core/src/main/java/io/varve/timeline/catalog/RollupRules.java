@@ -2,8 +2,8 @@ package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
 import io.varve.schema.Projection;
-import io.varve.timeline.BackfillCuts;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Rollups;
