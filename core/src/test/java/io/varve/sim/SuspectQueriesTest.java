@@ -64,7 +64,7 @@ final class SuspectQueriesTest {
   }
 
   private long lock() {
-    script.commits.open();
+    script.commitLiveRows();
     var _ = script.stageBackfill();
     stores().forEach(store -> store.host.queuedMillis = 20);
     return script.cluster.meta.timeline().locks().getFirst().id();

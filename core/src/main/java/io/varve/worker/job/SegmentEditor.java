@@ -1,16 +1,13 @@
 package io.varve.worker.job;
 
-import static java.util.Objects.requireNonNull;
-
 import io.varve.base.Futures;
 import io.varve.base.Interval;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
-import io.varve.query.function.Functions;
 import io.varve.query.plan.Params;
 import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.sql.relation.ReplacePlan;
+import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
@@ -70,7 +67,7 @@ final class SegmentEditor {
   SegmentEditor(
       WorkerContext context,
       TableView table,
-      ReplacePlan plan,
+      ReplacePlan.EditStages plan,
       OldCarries carries,
       boolean leavesTombstones,
       BooleanSupplier cancelled) {
@@ -78,17 +75,13 @@ final class SegmentEditor {
     this.context = context;
     this.table = table;
     schema = table.schema();
-    PlannedQuery counting = requireNonNull(plan.edit()).matches();
-    matches =
-        CompiledSelect.compile(counting.stages().getFirst(), schema.types(), Functions.LIBRARY);
+    PlannedQuery counting = plan.matches();
+    matches = counting.first();
     params = counting.params();
     mapping =
-        new RowMapping(plan.query().stages().getFirst(), schema.types(), plan.query().params());
+        new RowMapping(plan.rewrite().stages().getFirst(), schema.types(), plan.rewrite().params());
     matching = RowMapping.filtering(counting.stages().getFirst().filter(), schema.types(), params);
-    tombstones =
-        leavesTombstones
-            ? new TombstoneCollector(schema, !requireNonNull(plan.edit()).deletes())
-            : null;
+    tombstones = leavesTombstones ? new TombstoneCollector(schema, !plan.deletes()) : null;
     limits = context.capacity().threadLimits(cancelled);
   }
 

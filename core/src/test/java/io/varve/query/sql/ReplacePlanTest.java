@@ -9,7 +9,7 @@ import io.varve.base.Interval;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.SqlQuery;
-import io.varve.query.sql.relation.ReplacePlan;
+import io.varve.query.sql.run.ReplacePlan;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,8 +87,8 @@ class ReplacePlanTest {
         "s = 'a' OR s = 'b' OR x > 1 | s IN ('a', 'b') OR x > 1"
       })
   void equalitiesOfOneColumnArePlannedAsAList(String alternatives, String list) {
-    assertThat(plan("DELETE FROM t WHERE " + alternatives).edit())
-        .isEqualTo(plan("DELETE FROM t WHERE " + list).edit());
+    assertThat(plan("DELETE FROM t WHERE " + alternatives).edit().matches().query())
+        .isEqualTo(plan("DELETE FROM t WHERE " + list).edit().matches().query());
   }
 
   @Test

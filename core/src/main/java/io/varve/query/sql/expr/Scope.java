@@ -107,7 +107,7 @@ public record Scope(
     List<Expr> own = new ArrayList<>();
     for (Expr expr : exprs) {
       boolean stays = Exprs.isConstant(expr) && !constants.contains(names.get(own.size()));
-      own.add(stays ? expr : Labels.standIn(expr, first + own.size()));
+      own.add(stays ? expr : Typed.standIn(expr, first + own.size()));
     }
     List<Scope> sides = new ArrayList<>();
     BitSet taken = new BitSet();
@@ -142,7 +142,7 @@ public record Scope(
     for (int id = 0; id < columns.size(); id++) {
       if (!columns.get(id).dropped()) {
         names.add(columns.get(id).name());
-        references.add(Labels.reference(id, columns.get(id)));
+        references.add(Typed.reference(id, columns.get(id)));
       }
     }
     return new Scope(qualifier, names, references);

@@ -2,10 +2,7 @@ package io.varve.query.sql.parse;
 
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Expr;
-import io.varve.query.plan.Select;
-import io.varve.query.plan.SortKey;
 import java.util.IdentityHashMap;
-import java.util.stream.Stream;
 
 /**
  * Bounds a statement's expressions. Short SQL can mean a vast tree, because an alias or a
@@ -35,6 +32,7 @@ public final class ExprSize {
   private final IdentityHashMap<Expr, Size> measured = new IdentityHashMap<>();
   private int work;
   private int nesting;
+  private int deepest;
   private final int maxWork;
   private final QueryMemory.Charge charge;
 
@@ -54,15 +52,32 @@ public final class ExprSize {
   }
 
   /** For the stages of all that a statement runs. */
-  public static ExprSize ofAllParts() {
-    return new ExprSize(MAX_TERMS_OF_PARTS, QueryMemory.UNCOUNTED);
+  public static ExprSize ofAllParts(QueryMemory memory) {
+    return new ExprSize(MAX_TERMS_OF_PARTS, memory);
   }
 
   /** Called on the way into a syntax node, before the stack can overflow. */
   public void enter() {
-    if (++nesting > MAX_DEPTH) {
+    nesting++;
+    reach(0);
+  }
+
+  /** Counts something of this height as nested at the present place. */
+  public void reach(int height) {
+    deepest = Math.max(deepest, nesting + height);
+    if (deepest > MAX_DEPTH) {
       throw SqlErrors.pastLimit("nesting of expressions", MAX_DEPTH);
     }
+  }
+
+  /** How far some binding nests below the present place. */
+  public int heightOf(Runnable binding) {
+    int before = deepest;
+    deepest = nesting;
+    binding.run();
+    int height = deepest - nesting;
+    deepest = Math.max(deepest, before);
+    return height;
   }
 
   public void leave() {
@@ -88,25 +103,12 @@ public final class ExprSize {
     return work;
   }
 
-  /** Counts each expression of a stage. */
-  public void check(Select stage) {
-    Stream.of(
-            Stream.ofNullable(stage.filter()),
-            stage.groupBy().stream(),
-            stage.aggregates().stream().flatMap(aggregate -> aggregate.exprs().stream()),
-            Stream.ofNullable(stage.having()),
-            stage.outputs().stream(),
-            stage.order().stream().map(SortKey::expr))
-        .flatMap(exprs -> exprs)
-        .forEach(this::checked);
-  }
-
   private Size measure(Expr expr) {
     Size size = measured.get(expr);
     if (size == null) {
-      int terms = 1;
+      int terms = checkTerms(expr instanceof Expr.Planned planned ? 1 + planned.innerTerms() : 1);
       int depth = 0;
-      boolean constant = !(expr instanceof Expr.ColumnRef);
+      boolean constant = terms == 1 && !(expr instanceof Expr.ColumnRef);
       for (Expr child : expr.children()) {
         Size part = measure(child);
         boolean listed =
