@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.BackfillRequest;
@@ -63,14 +62,6 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
                               each.file(), files.request().allowed().nullColumns())),
               context.jobs().executor());
     }
-    boolean cutsBeforeItsLock = job.cut() != 0 && (job.attempts() == 1 || job.cut() <= job.id());
-    if (cutsBeforeItsLock && !files.request().overwrite()) {
-      return CompletableFuture.failedFuture(
-          new VarveException(
-              ErrorCode.CONFLICT,
-              "Rows were appended to %s while the job waited, and the files may hold them too"
-                  .formatted(job.spec().interval())));
-    }
     return work.hidden()
         .thenComposeAsync(
             hidden -> {
@@ -102,7 +93,7 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
         .thenRunAsync(files::requireUnchanged, context.jobs().executor());
   }
 
-  private CompletableFuture<?> requireNoneFiltered(SubqueryRunner hidden, TableView table) {
+  private CompletableFuture<?> requireNoneFiltered(JobScans hidden, TableView table) {
     String doubted = survey.doubtedRows().orElse(null);
     if (doubted == null) {
       return CompletableFuture.completedFuture(true);
@@ -123,7 +114,7 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
   }
 
   /** The hidden rows are read only if a column would be left without values. */
-  private CompletableFuture<?> requireNothingLost(SubqueryRunner hidden, TableView table) {
+  private CompletableFuture<?> requireNothingLost(JobScans hidden, TableView table) {
     BackfillGuards.Allowed allowed = files.request().allowed();
     List<String> gaps =
         survey.gaps().keySet().stream()
