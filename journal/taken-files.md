@@ -21,6 +21,12 @@ A backfill of an interval notes only paths and versions. It never skips a file, 
 A known path with other bytes is ambiguous: a log that grew, a correction, or tomorrow's `latest.csv`. The job fails, and the request must say.
 Equal files in one request all count, as they do for every other reader of the directory. Spark's empty parts are such files.
 
+On four cores of an overloaded machine, five appends of a Parquet file of 71 MB and 5 million rows took 5.9 to 6.7 s under 0.5.0, and 5.2 to 8.2 s with the digest.
+The runs did not alternate, so they show only that the pass is small beside that noise. On S3 it doubles the bytes fetched for a new file, which was not measured.
+Four jobs that were sent at once gave 400 rows for a file of 100 under 0.5.0. Now one took the file, and three started again and skipped it.
+
+The simulation's unique tables repeat events, so two of its loads could be equal byte for byte. The second was skipped, and the ledger missed its rows. Its files now differ.
+
 ## Where it is decided
 
 The router could filter the listing, but two requests at once would both pass. So the worker asks after it has its lock, and the commit that shows
