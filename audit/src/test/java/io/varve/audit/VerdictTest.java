@@ -65,6 +65,7 @@ class VerdictTest {
               Question.CENSUS.to(),
               asked,
               lock,
+              lock,
               LOCKED,
               committed));
     }
