@@ -46,7 +46,7 @@ final class BrokenAgeRulesTest {
         "table.schema().hasIdentity()",
         "false"),
     A_PARTIAL_ANSWER_HAS_AN_AGE(
- Promise.OLD_ANSWERS_ARE_MARKED_OR_REFUSED,
+        Promise.OLD_ANSWERS_ARE_MARKED_OR_REFUSED,
         "router/scatter/Attempt",
         "partial ? Ages.ofPartial(plan.table()) : plan.age()",
         "plan.age()"),
