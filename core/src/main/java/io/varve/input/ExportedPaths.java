@@ -54,7 +54,7 @@ public final class ExportedPaths {
     int digest = 0;
     for (Column column : table.columns()) {
       String path = column.input() == null ? null : column.input().path();
-      if (path != null) {
+      if (path != null && !column.dropped()) {
         digest += (int) Digests.of(column.field(), path);
       }
       endings.add(digest == 0 ? "" : " " + HexFormat.of().toHexDigits(digest));

@@ -278,6 +278,9 @@ final class HeaderColumns {
     for (int index = 0; index < fields.size(); index++) {
       SourceField field = fields.get(index);
       FieldPaths start = starts.get(index);
+      if (!usedFields.contains(index) && layout.wasDropped(layout.paths(), field.name())) {
+        continue;
+      }
       if (!usedFields.contains(index)) {
         String words = ColumnNames.wordsOf(field.name());
         for (int i = 0; i < lacked.length; i++) {

@@ -107,7 +107,7 @@ record InputLayout(
    * result as well as events.
    */
   void requireNoRivalAmong(List<String> keys) {
-    for (Column column : verdict == Verdict.UNKNOWN ? input.columns() : List.<Column>of()) {
+    for (Column column : verdict == Verdict.UNKNOWN ? input.liveColumns() : List.<Column>of()) {
       String field = column.field();
       if (!field.equals(column.name()) && keys.contains(field) && table.indexOf(field) >= 0) {
         throw VarveException.badInput(
@@ -191,6 +191,18 @@ record InputLayout(
 
   private Stream<FieldPaths> places(IntPredicate wanted, IntFunction<FieldPaths> place) {
     return IntStream.of(input.liveIds()).filter(wanted).mapToObj(place);
+  }
+
+  /** Whether a key of an object is one that a dropped column read. */
+  boolean wasDropped(FieldPaths object, String key) {
+    String path = object.path() + "." + key;
+    return !holdsStoredRows()
+        && IntStream.of(table.droppedIds())
+            .anyMatch(id ->
+                path.equals("$." + table.columns().get(id).field())
+                    || FieldPaths.of(table, id)
+                        .leaves()
+                        .anyMatch(leaf -> leaf.path().equals(path)));
   }
 
   boolean holdsStoredRows() {

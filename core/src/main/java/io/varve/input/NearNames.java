@@ -119,11 +119,13 @@ final class NearNames {
     String words = ColumnNames.wordsOf(name);
     List<Miss> misses = new ArrayList<>();
     List<Target> begun = new ArrayList<>();
+    boolean mayBeMisspelled = !layout.wasDropped(object, name);
     for (Target target : targetsIn(object)) {
       int column = target.place.column();
-      if (words.equals(target.words)) {
+      if (mayBeMisspelled && words.equals(target.words)) {
         misses.addFirst(new Miss(name, target, Likeness.SAME_WORDS));
-      } else if ((target.isOneKey() || name.contains("."))
+      } else if (mayBeMisspelled
+          && (target.isOneKey() || name.contains("."))
           && ColumnNames.isSlip(words, target.words)) {
         misses.add(new Miss(name, target, Likeness.SLIP));
       } else if (column != FieldPaths.NO_COLUMN

@@ -100,8 +100,9 @@ public final class Alteration {
     if (user != null) {
       throw refused("Column %s cannot be dropped, since %s needs it", name, user);
     }
+    // Producers may go on sending its field, which must not be taken for a misspelled one.
     return old.named(Column.gapName(id), new ColumnPast(givingUp(old, commit), 0, true))
-        .readFrom(InputField.PLAIN);
+        .readFrom(new InputField(InputField.of(schema, id).path(), false, old.field()));
   }
 
   /** Stored bits must mean the same values afterwards. */

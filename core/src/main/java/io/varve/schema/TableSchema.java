@@ -209,7 +209,8 @@ public record TableSchema(
 
   /** Whether events call some column by another name than its own. */
   public boolean readsOtherFields() {
-    return columns.stream().anyMatch(column -> !column.field().equals(column.name()));
+    return columns.stream()
+        .anyMatch(column -> !column.dropped() && !column.field().equals(column.name()));
   }
 
   /** For rows that come from the table, and so have its columns' own names. */

@@ -92,6 +92,20 @@ final class ColumnChangesTest extends ApiSetting {
   }
 
   @Test
+  void aDroppedFieldIsNoSlipForAnother() throws IOException {
+    define(
+        N_S
+            + ", {'name': 'user_id', 'type': 'long'}, {'name': 'user_ip', 'type': 'long'}"
+            + ", {'name': 'p', 'type': 'long', 'path': '$.geo.city_id'}, {'name': 'q', 'type': 'long', 'path': '$.geo.city_ix'}",
+        "");
+    alter("{'drop': 'user_ip'}, {'drop': 'q'}");
+
+    push("ts,user_ip\n1,1\n", CSV);
+    push("{'ts': 2, 'user_ip': 1, 'geo': {'city_ix': 1}}", NDJSON);
+    assertRefused(400, "user_id", appendPath(), "ts,user_it\n1,1\n", CSV);
+  }
+
+  @Test
   void aRepeatTakesEffectOnce() throws IOException {
     define(N_S + "," + M, "");
     push("ts,n,m\n1,1,2\n", CSV);
