@@ -25,6 +25,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 ## Metadata
 
+- [A column's id is its position](column-ids.md)
 - [The commit holds each file's checksum](committed-checksums.md)
 - [Deciding that a file is dead](file-references.md)
 - [Duplicates that were not, and a catalog without bounds](catalog-bounds.md)

@@ -36,3 +36,5 @@ Keeping the first shapes of a period would let a flood of one-off statements hid
 and 100 stay when the period ends. Totals by tenant and table stay exact. Shapes are not labels of metrics, since clients choose them.
 
 A balancer spreads one client over the routers, so the table joins all their counters, and fails if a live one is silent. A router's counts end with its process. The metrics outlast it.
+
+Logging a query took 173, 152 and 166 ns of CPU time before, and 318, 344 and 279 ns with the counters. Four threads that do nothing else count 1.7 million a second under the one lock, against 7.5 million before.
