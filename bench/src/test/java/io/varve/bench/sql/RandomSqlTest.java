@@ -19,11 +19,11 @@ import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.LocalStages;
-import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.run.PlanRunner;
 import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
@@ -95,7 +95,8 @@ class RandomSqlTest {
             segments("in plain segments", Events.schema(Granularity.DAY, List.of(), List.of())),
             segments("in hours by k with projections", byKey),
             new Layout(
-                "in a summary of hours by k", List.of(new Summarized(byKey, write(byKey))::addTo)),
+                "in a summary of hours by k",
+                List.of(new Summarized(byKey, write(byKey, ROWS))::addTo)),
             segments("through time indexes of hours by k", byKey, RandomSqlTest::addThroughIndex),
             segments(
                 "in days by u with projections",
@@ -248,13 +249,13 @@ class RandomSqlTest {
 
   private static Layout segments(String name, TableSchema schema, BiConsumer<Scan, Segment> add) {
     List<BiConsumer<Scan, CompiledSelect>> parts = new ArrayList<>();
-    write(schema).forEach(segment -> parts.add((scan, _) -> add.accept(scan, segment)));
+    write(schema, ROWS).forEach(segment -> parts.add((scan, _) -> add.accept(scan, segment)));
     return new Layout(name, parts);
   }
 
-  private static List<Segment> write(TableSchema schema) {
+  static List<Segment> write(TableSchema schema, List<List<Object>> all) {
     List<Segment> segments = new ArrayList<>();
-    ROWS.stream()
+    all.stream()
         .collect(
             groupingBy(
                 row -> schema.segmentGranularity().floor((Long) row.getFirst()),

@@ -1,0 +1,29 @@
+package io.varve.query.sql.run;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.util.function.Supplier;
+
+/**
+ * A plan that computes early can meet errors that the query as written does not: in rows that are
+ * excluded later, or in a partial sum that overflows though the total fits. Only the plain plan's
+ * errors count.
+ */
+final class Shortcut {
+  private Shortcut() {}
+
+  static <T> T orElse(Supplier<T> shortcut, Supplier<T> plain) {
+    try {
+      return shortcut.get();
+    } catch (VarveException early) {
+      if (!early.code().isOfValues()) {
+        throw early;
+      }
+      try {
+        return plain.get();
+      } catch (VarveException late) {
+        throw late.code() == ErrorCode.TOO_LARGE ? early : late;
+      }
+    }
+  }
+}
