@@ -58,6 +58,20 @@ These came from reading the other rules beside it. The simulation has each.
 - After a 503, other jobs of those hours wait for up to 30 s.
 - Version 5's way stays in `StrandingRules` and `WaitingBackfill`, for old logs and for upgrades.
 
+## How long the first step takes
+
+Two runs on 4 shared cores raced backfills, locks, edits and undos against a stream of four partitions and two producers. Every answer held the file of its hour's last backfill, and an unbroken run of each source from that backfill's positions.
+
+| Table | Faults | Backfills | Answers | The latest event that was replaced |
+| --- | --- | --- | --- | --- |
+| Unique | None | 97 | 3,800 | Under 0.6 s after the request, but for the first three that waited for the stream: 4.1, 4.7 and 5.4 s |
+| Plain | 13 writers and workers killed, stopped or paused | 147 | 5,307 | Under 5 s, away from the faults |
+
+The script allows 5 s, so the first run failed. Its nodes had just started beside a run of the simulation, and plain queries took 4 s too.
+Looking into that showed a real hole. We had taken the router's 6 s for the bound, but a retry after a 503 has the first try's cut, and could have given it Kafka's ends of minutes later. The catalog now ends a cut whose ends come over 10 s after it.
+
+Beside those 244, another 17 got 409 because a request for the same hours ignored the streams while they waited for them.
+
 ## Checks
 
 `CutRequest` in the simulation plays the router, and holds every row to the promise by Kafka's own ends and the positions that users see. `BrokenCutRulesTest` patches the rules out.

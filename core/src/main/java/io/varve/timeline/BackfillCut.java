@@ -9,6 +9,7 @@ import io.varve.base.Since;
  *
  * @param position the arrival's commit, or a later one if no late row lies in between
  * @param awaitsStreams whether all that Kafka held is early, or only what queries may have shown
+ * @param beganMillis by the leader's calendar, since Kafka takes events during an outage too
  * @param holdsUntil on the lease clock, how long later cuts wait while it fills. From 0 on, they
  *     end it.
  * @param filledAt the commit that filled it, or 0
@@ -16,20 +17,25 @@ import io.varve.base.Since;
  */
 @Since(6)
 public record BackfillCut(
-    long position, boolean awaitsStreams, long holdsUntil, long filledAt, long lock) {
+    long position,
+    boolean awaitsStreams,
+    long beganMillis,
+    long holdsUntil,
+    long filledAt,
+    long lock) {
   public BackfillCut movedTo(long commit) {
-    return new BackfillCut(commit, awaitsStreams, holdsUntil, filledAt, lock);
+    return new BackfillCut(commit, awaitsStreams, beganMillis, holdsUntil, filledAt, lock);
   }
 
   public BackfillCut holdingUntil(long time) {
-    return new BackfillCut(position, awaitsStreams, time, filledAt, lock);
+    return new BackfillCut(position, awaitsStreams, beganMillis, time, filledAt, lock);
   }
 
   public BackfillCut filledIn(long commit) {
-    return new BackfillCut(position, awaitsStreams, 0, commit, lock);
+    return new BackfillCut(position, awaitsStreams, beganMillis, 0, commit, lock);
   }
 
   public BackfillCut lockedBy(long id) {
-    return new BackfillCut(position, awaitsStreams, holdsUntil, filledAt, id);
+    return new BackfillCut(position, awaitsStreams, beganMillis, holdsUntil, filledAt, id);
   }
 }

@@ -35,6 +35,12 @@ record BackfillRules(State state) {
   /** A little more than a router waits for streams. */
   static final long HOLD_MILLIS = Duration.ofSeconds(30).toMillis();
 
+  /** Bounds how long after its request a backfill may still replace what reaches Kafka. */
+  private static final long ENDS_DUE_MILLIS = 10_000;
+
+  private static final String ENDS_OVERDUE =
+      "Kafka did not tell in time where its topics ended, so events that came after the request would have been replaced. Send it again if the new rows hold those too";
+
   private static final int MAX_ARRIVALS = 2_048;
 
   /** In place of a table's id, for a first try that no longer counts. */
@@ -106,7 +112,9 @@ record BackfillRules(State state) {
           "Another request for some of these hours came, and did not wait for the streams");
     }
     TableView table = state.table(name);
-    var cut = new BackfillCut(arrival.id(), awaitsStreams, state.now + HOLD_MILLIS, 0, 0);
+    var cut =
+        new BackfillCut(
+            arrival.id(), awaitsStreams, state.wallMillis, state.now + HOLD_MILLIS, 0, 0);
     // A unique table shows no row before its seal.
     if (table.streams().isEmpty() || (!awaitsStreams && table.schema().hasIdentity())) {
       return arrival.with(cut.filledIn(state.commit));
@@ -153,8 +161,10 @@ record BackfillRules(State state) {
     if (named.cut() == null) {
       put(name, ending(named, name, topicId, command.offsets()));
     } else if (named.fills()) {
+      Predicate<Arrival> lacksThem = each -> each.id() <= named.id() && !each.divides(topicId);
+      var _ = endFilling(name, lacksThem.and(this::isOverdue), ENDS_OVERDUE);
       for (Arrival each : state.table(name).arrivals()) {
-        if (each.id() <= named.id() && each.fills() && !each.divides(topicId)) {
+        if (each.fills() && lacksThem.test(each)) {
           put(name, ending(each, name, topicId, command.offsets()));
         }
       }
@@ -162,6 +172,10 @@ record BackfillRules(State state) {
       new TaskRules(state).giveNotice(name);
     }
     return state.done();
+  }
+
+  private boolean isOverdue(Arrival arrival) {
+    return state.wallMillis - requireNonNull(arrival.cut()).beganMillis() > ENDS_DUE_MILLIS;
   }
 
   /** No end lies before what is committed, or before that of an earlier cut of the same hours. */

@@ -185,6 +185,17 @@ final class BackfillCutRulesTest extends BackfillCases {
   }
 
   @Test
+  void aRetryDoesNotCutWhereKafkaEndsLongAfterTheFirstTry() {
+    stream();
+    long arrival = announceRetried();
+    world.pass(Duration.ofSeconds(11));
+
+    world.done(new Command.NoteEnds(TABLE, announceRetried(), World.TOPIC_ID, Map.of(0, 0L)));
+
+    assertThat(world.refuses(lockOf(THE_HOUR, arrival), Reason.CONFLICT)).contains("Kafka");
+  }
+
+  @Test
   void retriesKeepItFromLapsing() {
     stream();
     long arrival = announceRetried();
