@@ -66,6 +66,7 @@ final class Overwrites {
       LakeUser.submit(target, request, spec, _ -> {});
       return;
     }
+    submitting++;
     target.clientMetadata.settle(
         new Command.AnnounceBackfill(target.world.random.nextLong(), Table.NAME, hours),
         outcome -> {
@@ -76,7 +77,8 @@ final class Overwrites {
           }
           Command submit = new Command.SubmitJob(request, spec, 0, List.of(), 0, cut.arrival);
           target.world.afterMillis(
-              target.world.between(0, 1_500), () -> target.clientMetadata.settle(submit, _ -> {}));
+              target.world.between(0, 1_500),
+              () -> target.clientMetadata.settle(submit, _ -> submitting--));
         });
   }
 
