@@ -72,6 +72,8 @@ Looking into that showed a real hole. We had taken the router's 6 s for the boun
 
 Beside those 244, another 17 got 409 because a request for the same hours ignored the streams while they waited for them.
 
+The command still has to start. In one run each on those cores, with a file of 6 million rows and a push every 0.1 s, the first push that it kept was sent 4.1 s after its start in 0.5.0, and 2.7 s after it now. The latter does not grow with the file.
+
 ## Checks
 
 `CutRequest` in the simulation plays the router, and holds every row to the promise by Kafka's own ends and the positions that users see. `BrokenCutRulesTest` patches the rules out.
