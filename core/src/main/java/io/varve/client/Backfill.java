@@ -340,7 +340,7 @@ public record Backfill(
               batches,
               log,
               (part, batch) ->
-                  sending.start(() -> {
+                  sending.start(batch.body().length, () -> {
                     log.sync();
                     api.postRows(lock.path("data?part=" + part), batch.body());
                     return batch;

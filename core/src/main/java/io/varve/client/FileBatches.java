@@ -121,19 +121,23 @@ final class FileBatches {
    *
    * @param files how many are being read at a time, and share the cores
    */
+  void read(Path file, Partitions folders, int files, int width, Consumer<Batch> batches) {
+    read(file, folders, files, width, _ -> {}, batches);
+  }
+
   void read(Path file, int files, int width, Consumer<Batch> batches) {
-    read(file, files, width, _ -> {}, batches);
+    read(file, Partitions.in(file.toString()), files, width, batches);
   }
 
   private void read(
-      Path file, int files, int width, Consumer<RowBatch> seen, Consumer<Batch> batches) {
+      Path file, Partitions folders, int files, int width, Consumer<RowBatch> seen, Consumer<Batch> batches) {
     long size = size(List.of(file));
     survey.add(FileSurvey.Findings.none(file.toString()));
     try (var reading =
         new InFlight<List<Batch>>(readers() / files, ready -> ready.forEach(batches))) {
       RowFile.slice(
           file,
-          Partitions.in(file.toString()),
+          folders,
           schema,
           window.replaces() ? provenance.telling(survey.doubting(file.toString())) : provenance,
           window,
@@ -219,6 +223,7 @@ final class FileBatches {
         reading.start(() -> {
           read(
               file,
+              Partitions.in(file.toString()),
               filesAtATime(files),
               width(),
               seen,

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -61,16 +62,24 @@ final class FileLoad {
     }
   }
 
-  /** A file of which the table had nothing when this command came to it. */
-  record Begun(Path file, String bytes, FirstRows firstRows) {}
+  /**
+   * A file of which the table had nothing when this command came to it. It is kept until the
+   * command ends, so it has only the digests of its first rows.
+   */
+  record Begun(Path file, String bytes, List<String> firstRows) {}
 
-  /** A file's rows, the times that they span, and whether an earlier run had sent any. */
-  record Loaded(Path file, long rows, Interval times, boolean skipped) {}
+  /**
+   * A file's rows, the times that they span, and whether an earlier run had sent any.
+   *
+   * @param lacksFolders whether that run left out values that the file's folders give
+   */
+  record Loaded(Path file, long rows, Interval times, boolean skipped, boolean lacksFolders) {}
 
   private record Numbered(int index, Batch batch) {}
 
   private final Job job;
   private final Path file;
+  private final Partitions folders;
   private final String partition;
   private final SentLog log;
   private final String producer;
@@ -88,10 +97,11 @@ final class FileLoad {
   private volatile boolean skipped;
 
   private FileLoad(
-      Job job, Path file, Attempt attempt, List<String> ofThisPath, InFlight<Boolean> sending) {
+      Job job, Path file, Partitions folders, Attempt attempt, List<String> ofThisPath, InFlight<Boolean> sending) {
     this.job = job;
     this.file = file;
-    this.partition = partitionOf(file);
+    this.folders = folders;
+    this.partition = folders.key();
     this.log = attempt.log();
     this.resumedAt = log.batches();
     this.producer = attempt.title().producer();
@@ -104,14 +114,27 @@ final class FileLoad {
   static Loaded run(Job job, Path file) {
     try (var records = new LoadRecords(job.cluster(), job.table(), file, job.label());
         var sending = new InFlight<Boolean>(Math.min(LANES, job.parallel()), _ -> {})) {
-      String own = "load-" + Disk.digest(file, job.label() + partitionOf(file));
+      Partitions folders = Partitions.in(file.toString());
+      String own = nameOf(file, job.label() + folders.key());
+      if (!folders.equals(Partitions.NONE) && !wasBegun(job, own)) {
+        // The file was moved into its partition, or loaded by 0.5.0. That load goes on as it began.
+        String outside = nameOf(file, job.label());
+        if (wasBegun(job, outside)) {
+          folders = Partitions.NONE;
+          own = outside;
+        }
+      }
       List<String> all = Stream.concat(Stream.of(own), records.producers()).distinct().toList();
-      return new FileLoad(job, file, attemptFor(job, records, own), all, sending).load();
+      return new FileLoad(job, file, folders, attemptFor(job, records, own), all, sending).load();
     }
   }
 
-  private static String partitionOf(Path file) {
-    return Partitions.in(file.toString()).key();
+  private static String nameOf(Path file, String scope) {
+    return "load-" + Disk.digest(file, scope);
+  }
+
+  private static boolean wasBegun(Job job, String bytes) {
+    return job.marks().has(lane(bytes, 0)) || job.marks().has(bytes + CONTINUED);
   }
 
   /** The attempt that the table has rows of, or else a new one with the bytes named {@code own}. */
@@ -146,7 +169,7 @@ final class FileLoad {
     if (resumedAt > 1) {
       requireUnchanged();
     }
-    job.batches().read(file, job.files(), width, this::offer);
+    job.batches().read(file, folders, job.files(), width, this::offer);
     if (count < log.batches()) {
       throw changed();
     }
@@ -185,6 +208,7 @@ final class FileLoad {
       job.batches()
           .read(
               file,
+              folders,
               job.files(),
               width,
               batch -> {
@@ -209,6 +233,7 @@ final class FileLoad {
     job.batches()
         .read(
             file,
+            folders,
             job.files(),
             width,
             batch -> {
@@ -220,7 +245,8 @@ final class FileLoad {
 
   private Loaded loaded() {
     return new Loaded(
-        file, rows, rows == 0 ? Interval.ALL : new Interval(earliest, latest), skipped);
+        file, rows, rows == 0 ? Interval.ALL : new Interval(earliest, latest), skipped,
+ partition.isEmpty() && !job.batches().givenByFolders(file).isEmpty());
   }
 
   private boolean wasContinued() {
@@ -306,7 +332,7 @@ final class FileLoad {
       markContinued(BEGUN);
       marked = true;
     }
-    sending.start(() -> send(next));
+    sending.start(next.batch().body().length, () -> send(next));
   }
 
   private void admit(Numbered next) {
@@ -337,8 +363,14 @@ final class FileLoad {
     @Override
     public boolean hasRowWith(Map<Integer, Object> values) {
       Filter filter = new Filter("TRUE", List.of());
+      // The same row may have come in without its folders' values.
+      Set<Integer> ofFolders = job.batches().givenByFolders(file);
       for (Map.Entry<Integer, Object> value : telling(values)) {
-        filter = filter.andResembles(job.batches().column(value.getKey()), value.getValue());
+        Column column = job.batches().column(value.getKey());
+        filter =
+            ofFolders.contains(value.getKey())
+                ? filter.andNullOrEquals(column, value.getValue())
+                : filter.andResembles(column, value.getValue());
       }
       return hasRow(filter);
     }
@@ -374,12 +406,12 @@ final class FileLoad {
     Begun rival =
         job.byFirstRow()
             .putIfAbsent(
-                first.digests().getFirst() + partition, new Begun(file, ofTheseBytes, first));
+                first.digests().getFirst() + partition, new Begun(file, ofTheseBytes, first.digests()));
     FirstLines lines = FirstLines.of(file);
     // A rival may yet be refused itself, so it vouches for nothing.
     if (rival != null
         && !rival.bytes().equals(ofTheseBytes)
-        && (rival.firstRows().overlaps(first) || FirstLines.of(rival.file()).overlaps(lines))) {
+        && (first.overlaps(rival.firstRows()) || FirstLines.of(rival.file()).overlaps(lines))) {
       throw repeats("it begins with the same rows as " + rival.file() + ", so they would");
     }
     var alike = new Loads(job.label() + partition);
@@ -417,11 +449,7 @@ final class FileLoad {
 
   /** The file may have been moved into its partition. Releases up to 0.5.0 saw no partitions. */
   private void requireNotLoadedOutside(FirstRows first, FirstLines lines) {
-    var outside = new Loads(job.label());
-    String bytes = "load-" + Disk.digest(file, job.label());
-    if (producer.equals(ofTheseBytes)
-        && ((job.marks().nextSeq(lane(bytes, 0)) > 0 && outside.hasRowWith(Map.of()))
-            || repeatsAFileOf(outside, first, lines))) {
+    if (producer.equals(ofTheseBytes) && repeatsAFileOf(new Loads(job.label()), first, lines)) {
       throw repeats(
           "it begins like a file that was loaded before without its folders' values, so their rows would");
     }

@@ -138,7 +138,7 @@ record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
   }
 
   /** Whether one file begins with the other's rows, as far as the digests go. */
-  boolean overlaps(FirstRows other) {
-    return digests.contains(other.digests.getLast()) || other.digests.contains(digests.getLast());
+  boolean overlaps(List<String> others) {
+    return digests.contains(others.getLast()) || others.contains(digests.getLast());
   }
 }

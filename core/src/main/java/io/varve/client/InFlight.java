@@ -7,12 +7,20 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Runs tasks in parallel, a bounded number at a time, and hands over their results in order. */
 final class InFlight<T> implements AutoCloseable {
   private static final Executor THREADS = Pools.growing("request");
+
+  private static final long HEAP = Runtime.getRuntime().maxMemory();
+
+  /** For all of a command's requests. The HTTP client holds a copy of each body besides. */
+  private static final int MAX_BODIES_BYTES = (int) Math.min(HEAP / 16, Integer.MAX_VALUE);
+
+  private static final Semaphore BODIES = new Semaphore(MAX_BODIES_BYTES, true);
 
   private int width;
   private final Consumer<T> inOrder;
@@ -27,6 +35,20 @@ final class InFlight<T> implements AutoCloseable {
   void start(Supplier<T> task) {
     makeRoom();
     running.add(CompletableFuture.supplyAsync(task, THREADS));
+  }
+
+  /** Starts a request once others have also left room in the heap for its body. */
+  void start(int bodyBytes, Supplier<T> request) {
+    int bytes = Math.min(bodyBytes, MAX_BODIES_BYTES);
+    makeRoom();
+    BODIES.acquireUninterruptibly(bytes);
+    start(() -> {
+      try {
+        return request.get();
+      } finally {
+        BODIES.release(bytes);
+      }
+    });
   }
 
   void narrow(int most) {
@@ -49,7 +71,11 @@ final class InFlight<T> implements AutoCloseable {
     try {
       inOrder.accept(running.remove().join());
     } catch (CompletionException e) {
-      throw VarveException.of(e);
+      throw e.getCause() instanceof OutOfMemoryError
+          ? VarveException.badInput(
+              "a heap of %d MiB is too small for these rows: raise -Xmx in VARVE_JAVA_OPTS_CLIENT"
+                  .formatted(HEAP >> 20))
+          : VarveException.of(e);
     }
   }
 

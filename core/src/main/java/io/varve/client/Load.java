@@ -82,6 +82,12 @@ public final class Load {
       throw failure;
     }
     batches.warnOfGaps(output);
+    loaded.stream()
+        .filter(FileLoad.Loaded::lacksFolders)
+        .forEach(each ->
+            output.note(
+                "Warning: %s was loaded before without its folders' values. Use backfill to give its rows those."
+                    .formatted(each.file())));
     output.result(
         "Loaded "
             + Output.rows(added.sum())

@@ -33,6 +33,13 @@ public final class RowFile {
   static final int SLICE_BYTES = 12 << 20;
 
   private static final int SLICE_CELLS = 1 << 20;
+
+  /** JSON spells a character in up to six bytes, so this holds the longest row that is stored. */
+  private static final int MAX_EXPORTED_LINE_BYTES = 64 << 20;
+
+  /** A long line is held as the first row, as a slice, and by its parser. */
+  private static final int COPIES_OF_A_LINE = 5;
+
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int PEEK_BYTES = 4 << 10;
   private static final String PARQUET = "PAR1";
@@ -98,7 +105,7 @@ public final class RowFile {
     }
   }
 
-  /** Bounds the heap that a Parquet file's pages take. */
+  /** Bounds the heap that a Parquet file's pages take, and a text's longest lines. */
   public interface Memory {
     /** Hears of an estimate before the first slice. It is far too high for small pages. */
     default void reserve(long bytes) {}
@@ -259,26 +266,41 @@ public final class RowFile {
       readUnzipped(bytes);
 
     } else if (JSON.matcher(start).lookingAt()) {
-      readText(
-          bytes, TextInput.ofNdjson(bytes, request, BatchReader.MAX_EXPORTED_ROW_BYTES), whole);
+      int longest =
+          Math.clamp(
+              Long.highestOneBit(memory.limit() / COPIES_OF_A_LINE),
+              BatchReader.MAX_EXPORTED_ROW_BYTES,
+              MAX_EXPORTED_LINE_BYTES);
+      readText(bytes, TextInput.ofNdjson(bytes, request, longest), longest, whole);
     } else {
       TextInput csv = TextInput.ofCsv(bytes, request, part.partitions());
       if (csv != null) {
-        readText(bytes, csv, whole);
+        readText(bytes, csv, BatchReader.MAX_EXPORTED_ROW_BYTES, whole);
       }
     }
   }
 
-  private void readText(InputStream bytes, TextInput input, RangeStream whole) throws IOException {
-    TextSlicer slicer = new TextSlicer(bytes, input.csv(), sliceRows);
+  private void readText(InputStream bytes, TextInput input, int longestStored, RangeStream whole) throws IOException {
+    boolean stored = input.layout().holdsStoredRows();
+    int rowBytes = stored ? longestStored : BatchReader.MAX_ROW_BYTES;
+    TextSlicer slicer =
+        new TextSlicer(
+            bytes, input.csv(), sliceRows, stored ? rowBytes : BatchReader.MAX_EXPORTED_ROW_BYTES);
     Decoders decoders = decodersFor(input.layout());
     for (TextSlicer.Slice slice = slicer.next(); slice != null; slice = slicer.next()) {
       InputStream text = new ByteArrayInputStream(slice.text());
       long line = slice.firstLine();
+      boolean huge = slice.text().length > SLICE_BYTES + BatchReader.MAX_ROW_BYTES;
+      if (huge) {
+        memory.hold((long) COPIES_OF_A_LINE * slice.text().length);
+      }
       decoders.accept(
-          row -> input.read(text, line, input.layout().mostRowBytes(), row),
+          row -> input.read(text, line, rowBytes, row),
           slice.lines(),
           (double) whole.position() / part.file().size());
+      if (huge) {
+        slices.finish();
+      }
     }
   }
 

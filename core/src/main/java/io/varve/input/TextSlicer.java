@@ -18,15 +18,13 @@ final class TextSlicer {
   private static final int READ_BYTES = 256 << 10;
   private static final long EACH_BYTE = 0x0101010101010101L;
 
-  /** A row that runs on for this long is too long in any script, which the parser will say. */
-  private static final int MAX_BYTES = RowFile.SLICE_BYTES + BatchReader.MAX_EXPORTED_ROW_BYTES;
-
   /** Whole rows. */
   record Slice(byte[] text, long firstLine, int lines) {}
 
   private final InputStream input;
   private final @Nullable CsvHeader csv;
   private final int maxLines;
+  private final int maxBytes;
 
   private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
   private int filled;
@@ -35,8 +33,12 @@ final class TextSlicer {
   private boolean quoted;
   private int closedAt;
 
-  /** {@code csv} is null for NDJSON. */
-  TextSlicer(InputStream input, @Nullable CsvHeader csv, int maxLines) {
+  /**
+   * @param csv null for NDJSON
+   * @param rowBytes a row that runs on for longer is cut, and the parser will call it too long
+   */
+  TextSlicer(InputStream input, @Nullable CsvHeader csv, int maxLines, int rowBytes) {
+    maxBytes = RowFile.SLICE_BYTES + rowBytes;
     this.input = input;
     this.csv = csv;
     this.maxLines = maxLines;
@@ -54,7 +56,7 @@ final class TextSlicer {
       if (end > 0) {
         return take(end);
       }
-      if (filled >= MAX_BYTES || !fill()) {
+      if (filled >= maxBytes || !fill()) {
         return filled == 0 ? null : take(filled);
       }
       from = to;
@@ -116,7 +118,7 @@ final class TextSlicer {
 
   private boolean fill() throws IOException {
     if (filled == buffer.length) {
-      buffer = Arrays.copyOf(buffer, Math.min(2 * filled, MAX_BYTES));
+      buffer = Arrays.copyOf(buffer, Math.min(2 * filled, maxBytes));
     }
     int count = input.readNBytes(buffer, filled, Math.min(READ_BYTES, buffer.length - filled));
     filled += count;

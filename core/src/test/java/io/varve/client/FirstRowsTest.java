@@ -36,7 +36,7 @@ class FirstRowsTest {
     FirstRows first = file(loaded, shared, 0);
     FirstRows second = file(next, shared, 1000);
 
-    assertThat(first.overlaps(second)).isEqualTo(overlap);
+    assertThat(first.overlaps(second.digests())).isEqualTo(overlap);
     assertThat(second.repeatsRowsOf(new Table(first.marks(), loaded))).isEqualTo(overlap);
   }
 

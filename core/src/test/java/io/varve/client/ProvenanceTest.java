@@ -481,7 +481,6 @@ final class ProvenanceTest {
   }
 
   @Test
-  @KnownBug(id = "N1605", failsWith = "longer than the limit")
   void aRowThatJsonMakesFarLongerComesBackFromItsExport() {
     byte[] csv = ("ts,email\n5,a" + "\1".repeat(3_000_000) + "z").getBytes(UTF_8);
     RowBatch row = BatchReader.read(csv, InputFormat.CSV, PLAIN, TimeWindow.ANY, _ -> {}).rows();

@@ -39,7 +39,7 @@ class TextSlicerTest {
     var text = new BufferedInputStream(new ByteArrayInputStream(csv.getBytes(UTF_8)));
     var request = new InputLayout.Request(Inputs.SCHEMA, Provenance.UNSAID, null, false);
     TextInput input = TextInput.ofCsv(text, request, Partitions.NONE);
-    TextSlicer slicer = new TextSlicer(text, input.csv(), 7);
+    TextSlicer slicer = new TextSlicer(text, input.csv(), 7, BatchReader.MAX_ROW_BYTES);
     RowAssembler row = new RowAssembler(Inputs.SCHEMA, TimeWindow.ANY);
     for (TextSlicer.Slice slice = slicer.next(); slice != null; slice = slicer.next()) {
       assertThat(slice.text()).hasSizeLessThan(200);

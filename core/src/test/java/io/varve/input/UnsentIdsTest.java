@@ -38,10 +38,21 @@ final class UnsentIdsTest {
     "id, 1000, ",
     "token, 1007, token",
     "token, 220161, ",
-    "id line, 1007, ",
-    "id line, '', line",
+    "id line, 10071801, ",
+    "id line, 1007, line",
+    "id line, 1801, id",
+    "id line, '', id",
+    "joined, 10071801, ",
+    "joined, 1801, joined",
+    "id line_or_0, 1007, ",
+    "id line_or_0, 1801, id",
+    "line_or_0, '', ",
+    "token_first, 1007, token_first",
+    "token_first, 220161, ",
+    "by_kind, 1007, ",
+    "by_kind, 2801, by_kind",
     "token line, 1801, token",
-    "token line, 220161, ",
+    "token line, 1801220161, ",
     "id kind, 2801, id",
     "id kind, 1007, ",
     "kind, '', ",
@@ -63,7 +74,11 @@ final class UnsentIdsTest {
                 new Column("token", ColumnType.STRING),
                 new Column("kind", ColumnType.STRING),
                 new Column("lowered", ColumnType.STRING),
-                new Column("either", ColumnType.STRING)),
+                new Column("either", ColumnType.STRING),
+                new Column("joined", ColumnType.LONG),
+                new Column("line_or_0", ColumnType.LONG),
+                new Column("token_first", ColumnType.STRING),
+                new Column("by_kind", ColumnType.LONG)),
             Granularity.HOUR,
             List.of("tenant"),
             List.of(),
@@ -75,7 +90,11 @@ final class UnsentIdsTest {
                 List.of(
                     new Transform.Derived("lowered", "LOWER(token)"),
                     new Transform.Derived(
-                        "either", "COALESCE(NULLIF(token, ''), CAST(id AS VARCHAR))")),
+                        "either", "COALESCE(NULLIF(token, ''), CAST(id AS VARCHAR))"),
+                    new Transform.Derived("joined", "id * 1000 + line"),
+                    new Transform.Derived("line_or_0", "COALESCE(line, 0)"),
+                    new Transform.Derived("token_first", "COALESCE(token, CAST(id AS VARCHAR))"),
+                    new Transform.Derived("by_kind", "CASE WHEN kind = 'VIEW' THEN id ELSE line END")),
                 null));
     var schema =
         new ProtobufSchema(
@@ -84,7 +103,7 @@ final class UnsentIdsTest {
     var reader = new RecordReader(table);
 
     String problem = reader.add(HexFormat.of().parseHex("0000000001000805" + fields), schema);
-    String ofTheNext = reader.add(HexFormat.of().parseHex("00000000010008051001220161"), schema);
+    String ofTheNext = reader.add(HexFormat.of().parseHex("000000000100080510011801220161"), schema);
 
     if (refusedColumn == null) {
       assertThat(problem).isNull();

@@ -42,8 +42,26 @@ final class PartitionedLoadTest extends OnToolsCluster {
     varve("load", "filed", "loose").succeeded();
     Files.move(loose, Files.createDirectories(dir.resolve("filed/name=DE")).resolve("a.csv"));
 
-    assertThat(varve("load", "filed", "filed").failed()).contains("without its folders' values");
+    assertThat(varve("load", "filed", "filed").exited(3)).contains("without its folders' values");
     assertThat(row(TOTALS + "filed")).isEqualTo(totalsOf(10));
+
+    // As a daily load of a whole tree does, whose older files 0.5.0 loaded.
+    Files.writeString(dir.resolve("filed/name=DE/b.csv"), "ts,id\n" + HOUR + ",10\n");
+    assertThat(varve("load", "filed", "filed").succeeded()).contains("Loaded 1 row", "skipped 10");
+    ids("filed/name=DE/grown.csv", 12);
+    assertThat(varve("load", "filed", "filed").failed()).contains("count twice");
+    assertThat(row(TOTALS + "filed")).isEqualTo(totalsOf(11));
+  }
+
+  /** So they are once the marks of their load have expired. */
+  @Test
+  void rowsThatTheTableHasWithoutTheirFoldersValuesAreNotLoadedAgain() throws Exception {
+    createTable("unmarked", "millis");
+    varve("backfill", "unmarked", idsIn("plain").toString(), "--interval", INTERVAL).succeeded();
+    idsIn("unmarked/name=DE");
+
+    assertThat(varve("load", "unmarked", "unmarked").failed()).contains("has its first row");
+    assertThat(row(TOTALS + "unmarked")).isEqualTo(totalsOf(10));
   }
 
   private static Path idsIn(String folder) throws IOException {
