@@ -57,6 +57,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Reading users' files](reading-input.md)
 - [Who decodes Parquet](parquet-reader.md)
 - [What input says about itself](what-input-declares.md)
+- [What a test of the input found](input-tested.md)
 - [Loading files fast](loading-files.md)
 - [A JDBC driver of our own](jdbc-driver.md)
 - [Exporting any number of rows exactly](export.md)

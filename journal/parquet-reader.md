@@ -48,4 +48,4 @@ A reservation now grows with each page. When the shared third of the heap is tak
 instead would have made all of parquet-java's files of version 2 take turns, however small their pages.
 
 That alone changed nothing. The reservation ended with the cutting, while the slices still held the pages, and a slice took 4,096 rows however long they were. It now lasts until the slices
-are read, and a slice ends at 48 MiB of text. The four files then passed `load --check` in 500 MiB. A real load of them still exhausted that heap, probably with the requests that were in flight.
+are read, and a slice ends at 48 MiB of text. The four files then passed `load --check` in 500 MiB. A real load of them still exhausted that heap, until [the requests in flight were bounded too](input-tested.md).

@@ -24,7 +24,7 @@ a JSON `payload`, and in the Avro schema that Connect's Parquet files keep in th
 listed. Both commands now find their files through `NamedFiles`, and every file takes its folders' values.
 
 A partition is a part of the names of a load's producers and marks. Treating it as an `--as` label was the first idea, and simpler. But a label overlooks all other loads, so a file that was
-loaded and then filed under `dt=.../`, or one that 0.5.0 had loaded there, would have counted twice. Such a file is refused. Only a load from another partition excuses an equal first row. Its mark leaves out the folders' values: with them, the null partition was refused, since its row looks like any other's.
+loaded and then filed under `dt=.../`, or one that 0.5.0 had loaded there, would have counted twice. Such a file was first refused, and is [now skipped](input-tested.md). Only a load from another partition excuses an equal first row. Its mark leaves out the folders' values: with them, the null partition was refused, since its row looks like any other's.
 Plain folders still do not count, since a copy or a rotated log is the same file.
 
 ## An id that proto3 did not send
@@ -36,6 +36,6 @@ The manual said so, and offered `required`, which stalls the stream. A default t
 | --- | --- |
 | Reject a record if any field of its identity is unsent | It rejects advertiser 0, the first value of each enum, and line 0 of each order. |
 | Stall the stream | One event with id 0 would stop all others. |
-| **Reject it if a text id is unsent, or if no id was sent at all** | Enums, booleans and the clustering key don't count. A derived id is unsent if all its inputs are. |
+| Reject it if a text id is unsent, or if no id was sent at all | Enums, booleans and the clustering key don't count. A derived id is unsent if all its inputs are. |
 
-The price is that a real id 0 is rejected, until its field is `optional`. And of two numbers that make an id together, one can still be forgotten unnoticed: that looks just like line 0 of an order.
+That rule let one of two numbers be forgotten unnoticed, since it looks just like line 0 of an order. [A later test](input-tested.md) replaced it: every part of an id must be sent, unless the table says otherwise.

@@ -8,9 +8,10 @@
 
 **Fix.** A file of stored rows may have 16 MiB in a line or a cell, which its slices already had room for. The limit on a row's characters bounds what is stored.
 
-**Left.** A row whose text takes over 16 MiB as JSON must be exported as CSV or Parquet. Requests keep 4 MiB, since a writer does not count those buffers.
+**Then JSON.** The longest row takes 48 MiB as JSON. Raising the limit for every slice would have multiplied the heap by the slices in flight. So `load` and `backfill` read a line of up to 64 MiB,
+and a slice that holds a long one is read alone. Requests keep 4 MiB, since a writer does not count those buffers. Refusing the export was rejected, since other programs can read it.
 
-**Test.** `ProvenanceTest.theLongestRowsComeBackFromTheirExport`.
+**Tests.** `ProvenanceTest.theLongestRowsComeBackFromTheirExport` and `aRowThatJsonMakesFarLongerComesBackFromItsExport`.
 
-**Open.** The longest row takes 48 MiB as JSON, so each slice in flight would need three times its memory. That was not tried, and neither was a refusal of the export, which other programs can read.
-If it is the first row, its mark is not found, and the error names the limit of 4 MiB. `ProvenanceTest.aRowThatJsonMakesFarLongerComesBackFromItsExport` is marked.
+**Open.** A line is held about five times: while its mark is sought, twice as a slice, and twice by its parser. A worker's thread has 128 MiB for that, so the lake keeps 16 MiB.
+It needs a parser that streams a line. If that line is the first, its mark is not found, and the error names the limit of 4 MiB. `LongLinesTest` has the marked case.
