@@ -14,6 +14,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Admission: credits at the router, one fair queue at the store](admission.md)
 - [Admission by pace and slack](pace-and-slack.md)
 - [One brake in each router](brake.md)
+- [One watermark that ages by itself](watermark.md)
 - [Layouts that a store chooses](chosen-layouts.md)
 
 ## Bugs
@@ -25,6 +26,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 ## Metadata
 
+- [A column's id is its position](column-ids.md)
 - [The commit holds each file's checksum](committed-checksums.md)
 - [Deciding that a file is dead](file-references.md)
 - [Duplicates that were not, and a catalog without bounds](catalog-bounds.md)

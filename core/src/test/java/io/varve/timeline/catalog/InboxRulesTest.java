@@ -625,6 +625,19 @@ final class InboxRulesTest {
     assertThat(world.table().inbox().asides().getLast().mark().loss()).isNotNull();
   }
 
+  @Test
+  void routersHearWhenATakeBackRaisesTheSealedOffset() {
+    resetBesideUnsealedRows(0);
+    commitRowsAndABadRecord();
+    resetTo(500);
+    long last = world.table().inbox().appends().getLast().firstOrigin();
+    world.done(new Command.DiscardAppend(TABLE, last));
+
+    assertThat(world.table().inbox().sealed().get(World.TOPIC_ID))
+        .isEqualTo(world.catalog.image().progress(TABLE, World.STREAM).committed())
+        .doesNotContainEntry(0, 0L);
+  }
+
   private void resetTo(long offset) {
     world.done(new Command.ResetStream(world.request(), TABLE, World.STREAM, Map.of(0, offset)));
   }
