@@ -340,11 +340,13 @@ public record Backfill(
               batches,
               log,
               (part, batch) ->
-                  sending.start(batch.body().length, () -> {
-                    log.sync();
-                    api.postRows(lock.path("data?part=" + part), batch.body());
-                    return batch;
-                  }));
+                  sending.start(
+                      batch.body().length,
+                      () -> {
+                        log.sync();
+                        api.postRows(lock.path("data?part=" + part), batch.body());
+                        return batch;
+                      }));
       sending.finish();
     }
     beforeCommit.run();

@@ -130,7 +130,12 @@ final class FileBatches {
   }
 
   private void read(
-      Path file, Partitions folders, int files, int width, Consumer<RowBatch> seen, Consumer<Batch> batches) {
+      Path file,
+      Partitions folders,
+      int files,
+      int width,
+      Consumer<RowBatch> seen,
+      Consumer<Batch> batches) {
     long size = size(List.of(file));
     survey.add(FileSurvey.Findings.none(file.toString()));
     try (var reading =

@@ -97,7 +97,12 @@ final class FileLoad {
   private volatile boolean skipped;
 
   private FileLoad(
-      Job job, Path file, Partitions folders, Attempt attempt, List<String> ofThisPath, InFlight<Boolean> sending) {
+      Job job,
+      Path file,
+      Partitions folders,
+      Attempt attempt,
+      List<String> ofThisPath,
+      InFlight<Boolean> sending) {
     this.job = job;
     this.file = file;
     this.folders = folders;
@@ -245,8 +250,11 @@ final class FileLoad {
 
   private Loaded loaded() {
     return new Loaded(
-        file, rows, rows == 0 ? Interval.ALL : new Interval(earliest, latest), skipped,
- partition.isEmpty() && !job.batches().givenByFolders(file).isEmpty());
+        file,
+        rows,
+        rows == 0 ? Interval.ALL : new Interval(earliest, latest),
+        skipped,
+        partition.isEmpty() && !job.batches().givenByFolders(file).isEmpty());
   }
 
   private boolean wasContinued() {
@@ -406,7 +414,8 @@ final class FileLoad {
     Begun rival =
         job.byFirstRow()
             .putIfAbsent(
-                first.digests().getFirst() + partition, new Begun(file, ofTheseBytes, first.digests()));
+                first.digests().getFirst() + partition,
+                new Begun(file, ofTheseBytes, first.digests()));
     FirstLines lines = FirstLines.of(file);
     // A rival may yet be refused itself, so it vouches for nothing.
     if (rival != null

@@ -280,7 +280,8 @@ public final class RowFile {
     }
   }
 
-  private void readText(InputStream bytes, TextInput input, int longestStored, RangeStream whole) throws IOException {
+  private void readText(InputStream bytes, TextInput input, int longestStored, RangeStream whole)
+      throws IOException {
     boolean stored = input.layout().holdsStoredRows();
     int rowBytes = stored ? longestStored : BatchReader.MAX_ROW_BYTES;
     TextSlicer slicer =

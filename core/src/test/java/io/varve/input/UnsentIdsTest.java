@@ -94,7 +94,8 @@ final class UnsentIdsTest {
                     new Transform.Derived("joined", "id * 1000 + line"),
                     new Transform.Derived("line_or_0", "COALESCE(line, 0)"),
                     new Transform.Derived("token_first", "COALESCE(token, CAST(id AS VARCHAR))"),
-                    new Transform.Derived("by_kind", "CASE WHEN kind = 'VIEW' THEN id ELSE line END")),
+                    new Transform.Derived(
+                        "by_kind", "CASE WHEN kind = 'VIEW' THEN id ELSE line END")),
                 null));
     var schema =
         new ProtobufSchema(
@@ -103,7 +104,8 @@ final class UnsentIdsTest {
     var reader = new RecordReader(table);
 
     String problem = reader.add(HexFormat.of().parseHex("0000000001000805" + fields), schema);
-    String ofTheNext = reader.add(HexFormat.of().parseHex("000000000100080510011801220161"), schema);
+    String ofTheNext =
+        reader.add(HexFormat.of().parseHex("000000000100080510011801220161"), schema);
 
     if (refusedColumn == null) {
       assertThat(problem).isNull();
