@@ -38,3 +38,5 @@ A `CASE` is trusted if one field that it reads was sent, so it can still pick an
 ## Left
 
 `load --check` of 3,000 rows that repeat a dictionary's word of 1 MB had not ended after 60 s on a busy machine. Slices count each repeat as text, and each digests its first rows.
+
+N2202 and N2203 have no test in the suite. `LoadMemoryTest` of commit 688d8431 failed before the first fix and passed once after it, but took 70 s on a busy machine.
