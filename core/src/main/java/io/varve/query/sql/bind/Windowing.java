@@ -95,7 +95,9 @@ final class Windowing {
       Select stage, @Nullable Expr qualify, boolean filtered, Function<Select, Stage> first) {
     UnaryOperator<Expr> restate = expr -> overInputs(expr, filtered);
     Select rest = Stages.ending(stage, Exprs.mapIfAny(qualify, restate), restate);
-    input(Exprs.of(0)); // A stage needs an output.
+    if (inputs.isEmpty()) {
+ inputs.add(Exprs.of(0)); // A stage needs an output.
+ }
     Stage rows = first.apply(Stages.withOutputs(stage, inputs));
     return new Stage(
         new Windowed(rows, List.copyOf(windows), List.copyOf(results)),

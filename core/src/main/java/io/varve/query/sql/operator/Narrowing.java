@@ -6,6 +6,7 @@ import io.varve.query.plan.Select;
 import io.varve.query.rows.Window;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.Terms;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.operator.Operator.Join;
 import io.varve.query.sql.operator.Operator.Scan;
@@ -22,7 +23,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -80,22 +80,21 @@ final class Narrowing {
     List<Expr> keys = groups.groupBy();
     UnaryOperator<Expr> ofGroup = term -> Exprs.substitute(term, groups.outputs()::get);
     Terms terms =
-        Terms.of(
-            select,
+        Terms.of(select.filter(),
             term ->
                 Stages.keepsAll(groups)
                     && isAlikeWithin(ofGroup.apply(term), column -> column < keys.size()));
-    if (terms.moved.isEmpty()) {
+    if (terms.moved().isEmpty()) {
       return new Stage(narrowed(inner), select);
     }
     List<Expr> filter = new ArrayList<>(Exprs.termsOf(groups.filter()));
-    for (Expr term : terms.moved) {
+    for (Expr term : terms.moved()) {
       filter.add(
           TimePredicates.simplify(size.checked(Exprs.substitute(ofGroup.apply(term), keys::get))));
     }
     return new Stage(
         narrowed(new Stage(inner.input(), Stages.withFilter(groups, Exprs.and(filter)))),
-        terms.rest);
+        terms.leftIn(select));
   }
 
   /** Whether a term has one value for all the rows that are equal in some columns. */
@@ -136,50 +135,42 @@ final class Narrowing {
   }
 
   private Stage overUnion(Union union, Select select) {
-    Terms terms = Terms.of(select, _ -> true);
-    BitSet read = Stages.columnsRead(terms.rest);
+    Terms terms = Terms.of(select.filter(), _ -> true);
+    BitSet read = Stages.columnsRead(terms.leftIn(select));
     List<Part> branches =
-        union.branches().stream().map(each -> part(each, terms.moved, read)).toList();
+        union.branches().stream().map(each -> part(each, terms.moved(), read)).toList();
     return new Stage(
         new Union(branches.stream().map(Part::rows).toList()),
-        Stages.renumbered(terms.rest, branches.getFirst()::place));
+        Stages.renumbered(terms.leftIn(select), branches.getFirst()::place));
   }
 
   private Stage overUnnest(Unnest unnest, Select select) {
     int width = unnest.input().columns().size();
-    Terms terms = Terms.of(select, term -> Exprs.readsOnly(term, 0, width) && !Exprs.mayFail(term));
-    BitSet read = Stages.columnsRead(terms.rest);
+    Terms terms = Terms.of(select.filter(), term -> Exprs.readsOnly(term, 0, width) && !Exprs.mayFail(term));
+    BitSet read = Stages.columnsRead(terms.leftIn(select));
     read.or(Exprs.columnsOf(unnest.array()));
-    Part input = part(unnest.input(), terms.moved, read.get(0, width));
+    Part input = part(unnest.input(), terms.moved(), read.get(0, width));
     return new Stage(
         new Unnest(input.rows, Exprs.renumbered(unnest.array(), input::place), unnest.element()),
-        input.followedFrom(width, terms.rest));
+        input.followedFrom(width, terms.leftIn(select)));
   }
 
   /** A term on the columns by which all the windows are partitioned drops whole partitions. */
   private Stage overWindows(Windowed windowed, Select select) {
     int width = windowed.input().columns().size();
     List<Integer> partition = Window.commonPartition(windowed.windows());
-    Terms terms = Terms.of(select, term -> isAlikeWithin(term, partition::contains));
-    BitSet read = Stages.columnsRead(terms.rest);
+    Terms terms = Terms.of(select.filter(), term -> isAlikeWithin(term, partition::contains));
+    BitSet read = Stages.columnsRead(terms.leftIn(select));
     windowed.windows().stream().flatMapToInt(Window::columns).forEach(read::set);
-    Part input = part(windowed.input(), terms.moved, read.get(0, width));
+    Part input = part(windowed.input(), terms.moved(), read.get(0, width));
     List<Window> windows =
         windowed.windows().stream().map(each -> each.renumbered(input::place)).toList();
     return new Stage(
         new Windowed(input.rows, windows, windowed.results()),
-        input.followedFrom(width, terms.rest));
+        input.followedFrom(width, terms.leftIn(select)));
   }
 
-  /** A stage's filter in two: the terms that go to its input, and the stage without them. */
-  private record Terms(List<Expr> moved, Select rest) {
-    static Terms of(Select stage, Predicate<Expr> movable) {
-      List<Expr> moved = new ArrayList<>();
-      List<Expr> kept = new ArrayList<>();
-      Exprs.termsOf(stage.filter()).forEach(term -> (movable.test(term) ? moved : kept).add(term));
-      return new Terms(moved, Stages.withFilter(stage, Exprs.andIfAny(kept)));
-    }
-  }
+  
 
   /** An operator of which only some columns were kept. */
   private record Part(Operator rows, BitSet kept) {

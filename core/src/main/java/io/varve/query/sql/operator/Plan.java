@@ -3,7 +3,10 @@ package io.varve.query.sql.operator;
 import io.varve.base.VarveException;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.operator.Operator.Join;
 import io.varve.query.sql.operator.Operator.Scan;
@@ -23,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -78,6 +82,11 @@ public record Plan(
   }
 
   private static Operator restricted(Operator operator, Map<Scan, Expr> filters) {
+    if (operator instanceof Stage(Scan scan, Select select) && filters.containsKey(scan)) {
+      // The usual case needs no rule to fuse two stages.
+      Expr both = Exprs.and(Stream.of(filters.get(scan), select.filter()).filter(Objects::nonNull).toList());
+      return Operators.mapSubqueries(new Stage(scan, Stages.withFilter(select, both)), part -> restricted(part, filters));
+    }
     return operator instanceof Scan scan && filters.containsKey(scan)
         ? Stage.projecting(scan, filters.get(scan), scan.columns())
         : Operators.mapParts(operator, part -> restricted(part, filters));

@@ -9,6 +9,7 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.Positions;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.Terms;
 import io.varve.query.sql.operator.Operator;
 import io.varve.query.sql.operator.Operator.Join;
 import io.varve.query.sql.operator.Operator.Scan;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lowers a join. It reads the smaller side, whose rows then decide how the other is joined to it.
@@ -93,19 +93,18 @@ record Joins(Executor executor) {
   /** If {@code eager}, the right side also applies the terms on it that may fail. */
   private Begun withRight(Join join, Select given, boolean eager) {
     int split = join.split();
-    List<Expr> early = new ArrayList<>();
+    
     Predicate<Expr> runsEarly =
         term ->
             Exprs.readsOnly(term, split, Integer.MAX_VALUE)
                 && (eager || !Exprs.mayFail(term))
                 // A lookup would be sent along, and be a part of what these rows are cached by.
                 && !Exprs.contains(term, part -> Positions.isOne(part) || Lookup.isCall(part));
-    Expr condition =
-        join.keepsRight() ? join.condition() : without(join.condition(), runsEarly, early);
-    Select stage =
-        join.keepsLeft()
-            ? given
-            : Stages.withFilter(given, without(given.filter(), runsEarly, early));
+    Terms on = Terms.of(join.condition(), term -> !join.keepsRight() && runsEarly.test(term));
+    Terms where = Terms.of(given.filter(), term -> !join.keepsLeft() && runsEarly.test(term));
+    List<Expr> early = Stream.concat(on.moved().stream(), where.moved().stream()).toList();
+    Expr condition = on.left();
+    Select stage = where.leftIn(given);
 
     List<Expr> largeKeys = new ArrayList<>();
     List<Expr> outputs = new ArrayList<>();
@@ -136,11 +135,5 @@ record Joins(Executor executor) {
         Stages.renumbered(stage, place));
   }
 
-  /** What is left of a condition once some of its terms have been moved to a list. */
-  private static @Nullable Expr without(
-      @Nullable Expr condition, Predicate<Expr> moves, List<Expr> moved) {
-    List<Expr> kept = new ArrayList<>();
-    Exprs.termsOf(condition).forEach(term -> (moves.test(term) ? moved : kept).add(term));
-    return Exprs.andIfAny(kept);
-  }
+  
 }

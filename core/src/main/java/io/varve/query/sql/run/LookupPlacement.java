@@ -74,7 +74,7 @@ record LookupPlacement(Executor executor) {
 
   private Select narrowed(Select stage) {
     Map<Expr, List<Expr>> allowed = new HashMap<>();
-    for (Expr term : stage.filter() == null ? List.<Expr>of() : Exprs.conjuncts(stage.filter())) {
+    for (Expr term : Exprs.termsOf(stage.filter())) {
       boolean lists =
           term instanceof Expr.In
               || (term instanceof Expr.Compare compare && compare.op() == Expr.Compare.Op.EQ);
@@ -111,7 +111,7 @@ record LookupPlacement(Executor executor) {
       Stage step, PartialAggregates split, List<Expr> keys, List<Expr> others) {
     Select stage = step.select();
     List<Expr> finer = Stream.concat(keys.stream(), others.stream()).distinct().toList();
-    List<Expr> terms = stage.filter() == null ? List.of() : Exprs.conjuncts(stage.filter());
+    List<Expr> terms = Exprs.termsOf(stage.filter());
     List<Expr> later = terms.stream().filter(LookupPlacement::looksUp).toList();
     List<Weighted> parts = split.partials().stream().map(Weighted::of).toList();
     boolean possible =

@@ -8,6 +8,7 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.PartialAggregates;
 import io.varve.query.sql.expr.Positions;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.Terms;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.operator.Operator.Scan;
 import io.varve.query.sql.operator.Operator.Stage;
@@ -16,10 +17,8 @@ import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,12 +53,9 @@ record RouterJoin(BroadcastJoin join, boolean eager) {
   private Stage joined(Select whole) {
     Executor executor = join.executor();
     Expr condition = join.condition();
-    Map<Boolean, List<Expr>> terms =
-        Stream.ofNullable(whole.filter())
-            .flatMap(filter -> Exprs.conjuncts(filter).stream())
-            .collect(Collectors.partitioningBy(term -> !join.keepsSmall() && runsEarly(term)));
-    Expr early = Exprs.andIfAny(terms.getOrDefault(true, List.of()));
-    Select stage = Stages.withFilter(whole, Exprs.andIfAny(terms.getOrDefault(false, List.of())));
+    Terms terms = Terms.of(whole.filter(), term -> !join.keepsSmall() && runsEarly(term));
+    Expr early = Exprs.andIfAny(terms.moved());
+    Select stage = terms.leftIn(whole);
     PartialAggregates split = PartialAggregates.of(stage);
     boolean groupsFirst =
         eager && split != null && split.partials().stream().allMatch(this::runsBeforeJoin);
