@@ -4,7 +4,6 @@ import io.varve.base.Interval;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
-import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.AssignmentCast;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
@@ -40,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class EditBinder {
   static final String SET = "SET";
 
-  private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
+  
 
   /** No row is that far from 1970, and the end of a bucket cannot overflow within it. */
   private static final long FARTHEST_TIME = 1L << 60;
@@ -86,10 +85,10 @@ public final class EditBinder {
         termsOf(where).stream().map(conditions::condition).map(TimePredicates::simplify).toList();
     // The lock is taken before any subquery runs, so only the other terms may narrow it.
     List<Expr> certain = terms.stream().filter(term -> !Subquery.isIn(term)).toList();
-    Expr matches = terms.isEmpty() ? TRUE : Exprs.and(terms);
+    Expr matches = terms.isEmpty() ? Exprs.TRUE : Exprs.and(terms);
     Select rewrite =
         update == null
-            ? Stages.project(either(matches, Exprs.FALSE, TRUE), unchanged(schema, scope))
+            ? Stages.project(either(matches, Exprs.FALSE, Exprs.TRUE), unchanged(schema, scope))
             : Stages.project(null, updated(update, matches, scope, schema));
     JobPlan counting = counting(rows, matches);
     return new ReplacePlan(

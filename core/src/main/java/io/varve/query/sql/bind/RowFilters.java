@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
-import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RowFilters(Binding query) {
   private static final int MAX_CACHED_CHARACTERS = 1 << 20;
-  private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
+  
 
   /** Each new shape of a tenant's queries binds its filters again. */
   private static final Cache<String, SqlNode> PARSED =
@@ -71,7 +70,7 @@ record RowFilters(Binding query) {
     }
     try {
       Expr condition = bind(filter, scopeOf(scan.definition()), query.literals());
-      return condition.equals(TRUE) ? null : condition;
+      return condition.equals(Exprs.TRUE) ? null : condition;
     } catch (VarveException misfit) {
       if (misfit.code() == ErrorCode.TIMEOUT || misfit.code() == ErrorCode.CANCELLED) {
         throw misfit;

@@ -21,7 +21,8 @@ public final class Exprs {
   /** SQL's NULL has no type. Coercion gives this one whatever type its place needs. */
   public static final Expr NULL = new Typed(nullOf(ColumnType.STRING), new SqlType.Untyped());
 
-  public static final Expr FALSE = new Expr.Literal(Value.ofBoolean(false));
+  public static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
+ public static final Expr FALSE = new Expr.Literal(Value.ofBoolean(false));
 
   private Exprs() {}
 
@@ -55,7 +56,7 @@ public final class Exprs {
   public static Expr passes(Expr filter) {
     return new Expr.Case(
         List.of(filter),
-        List.of(new Expr.Literal(Value.ofBoolean(true))),
+        List.of(TRUE),
         FALSE,
         ColumnType.BOOLEAN);
   }

@@ -32,6 +32,14 @@ public final class Positions {
     return Exprs.call(Repeater.POSITION, ColumnType.LONG, copies, Exprs.of(taken + 1));
   }
 
+  /**
+   * The same position without its number of copies, which counts only where the filter first has
+   * it. It must follow {@link #repeating}.
+   */
+  public static Expr again(Expr position) {
+    return Exprs.call(Repeater.POSITION, ColumnType.LONG, Exprs.of(0), position.children().getLast());
+  }
+
   /** The term of a filter that makes the copies. */
   public static Expr repeating(Expr position) {
     return new Expr.Not(new Expr.IsNull(position));

@@ -152,20 +152,18 @@ final class RepeatingJoin {
       Expr position = Positions.below(above, orElse(count(), Exprs.of(1)));
       return Stage.projecting(large, Positions.repeating(position), row(candidate(position)));
     }
-    // One more copy stands for no match, and passes only if none of the others does.
-    Expr position = Positions.below(above, orElse(plus(count(), Exprs.of(1)), Exprs.of(1)));
-    List<Expr> others = new ArrayList<>(List.of(Exprs.FALSE));
+    // A row that has no match gets one more copy, which stands for that.
+    List<Expr> any = new ArrayList<>(List.of(Exprs.FALSE));
     for (int nth = 0; nth < mostCandidates; nth++) {
-      others.add(Exprs.and(List.of(exists(Exprs.of(nth)), matches(Exprs.of(nth)))));
+      any.add(Exprs.and(List.of(exists(Exprs.of(nth)), matches(Exprs.of(nth)))));
     }
-    Expr passes =
-        new Expr.Case(
-            List.of(exists(position)),
-            List.of(Exprs.passes(matches(position))),
-            new Expr.Not(Exprs.passes(new Expr.Or(others))),
-            ColumnType.BOOLEAN);
+    Expr copies =
+        new Expr.Case(List.of(new Expr.Or(any)), List.of(count()), orElse(plus(count(), Exprs.of(1)), Exprs.of(1)), ColumnType.LONG);
+    Expr first = Positions.below(above, copies);
+    Expr position = Positions.again(first);
+    Expr passes = new Expr.Case(List.of(exists(position)), List.of(Exprs.passes(matches(position))), Exprs.TRUE, ColumnType.BOOLEAN);
     return Stage.projecting(
-        large, passes, row(Exprs.onlyIf(exists(position), candidate(position))));
+        large, Exprs.and(List.of(Positions.repeating(first), passes)), row(Exprs.onlyIf(exists(position), candidate(position))));
   }
 
   /** It takes a scan of its own to learn which rows have a match. */
