@@ -1,13 +1,16 @@
 package io.varve.timeline.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.base.Interval;
 import io.varve.timeline.Arrival;
-import io.varve.timeline.Bucket;
-import io.varve.timeline.Entry;
+import io.varve.timeline.BackfillCut;
+import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Job;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
+import io.varve.timeline.TaskCut;
 import io.varve.timeline.WaitingBackfill;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -16,20 +19,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
-/** A {@link WaitingBackfill} carries the rows that were appended since its request, or fails. */
-record BackfillRules(State state, JobRecords records) {
+/** The life of an {@link Arrival}, and the ends that part its streams' records. */
+record BackfillRules(State state) {
   static final String OVERTAKEN =
       "rows were appended to its hours while it waited, and another replace of them came first. It would have discarded those rows, so nothing was changed";
 
-  private static final String MIXED =
+  static final String MIXED =
       "The interval got rows while the request waited, and they can no longer be told from those that it is to replace";
 
-  /**
-   * For listing the files and waiting for streams. A dead router holds up some merges this long.
-   */
+  /** For listing the files and waiting for streams, and for a client to try again. */
   static final long PREPARATION_MILLIS = Duration.ofMinutes(2).toMillis();
+
+  /** A little more than a router waits for streams. */
+  static final long HOLD_MILLIS = Duration.ofSeconds(30).toMillis();
+
+  /** Bounds how long after its request a backfill may still replace what reaches Kafka. */
+  private static final long ENDS_DUE_MILLIS = 10_000;
+
+  private static final String ENDS_OVERDUE =
+      "Kafka did not tell in time where its topics ended, so events that came after the request would have been replaced. Send it again if the new rows hold those too";
 
   private static final int MAX_ARRIVALS = 2_048;
 
@@ -38,21 +48,191 @@ record BackfillRules(State state, JobRecords records) {
 
   /** A retry gets the first try's arrival even if that has ended, so it hides no row in between. */
   Outcome announce(Command.AnnounceBackfill command, LockRules locks) {
-    String name = command.table();
-    Interval interval = command.interval();
-    TableView table = state.table(name);
+    TableView table = state.table(command.table());
+    Interval hours = command.interval();
     if (command.contents() != 0) {
       Memory.Memo first = state.firstArrivals.find(command.contents());
-      if (first != null && first.seq() == table.id()) {
+      if (first != null && first.seq() == table.id() && resumes(table, hours, first.outcome())) {
         return first.outcome();
       }
       state.firstArrivals = state.firstArrivals.with(command.contents(), table.id(), state.done());
     }
-    LockRules.requireWholeBuckets(table, interval);
-    Refusal.limit(table.arrivals().size() + 1, MAX_ARRIVALS, "waiting backfills of a table");
-    keepPositions(table, interval, locks);
-    put(state, name, new Arrival(state.commit, interval, state.now + PREPARATION_MILLIS, 0));
+    LockRules.requireWholeBuckets(table, hours);
+    begin(table, hours, !command.ignoresStreams(), locks);
     return state.done();
+  }
+
+  /** Renews a first try's cut. One that has ended with nothing to keep gives way to a new one. */
+  private boolean resumes(TableView table, Interval hours, Outcome first) {
+    long id = first.expect(Outcome.Done.class).commit();
+    Arrival arrival = table.arrivalIndex().find(id);
+    if (arrival == null) {
+      return !state.rules.since(Rules.V6)
+          || state.failedFlushes.find(id) != null
+          || hasChangedSince(id, table, hours)
+          || table.buckets(hours).stream().anyMatch(each -> !each.pending().isEmpty());
+    }
+    BackfillCut cut = arrival.cut();
+    if (cut != null) {
+      put(
+          table.name(),
+          arrival
+              .lastingUntil(state.now + PREPARATION_MILLIS)
+              .with(arrival.fills() ? cut.holdingUntil(state.now + HOLD_MILLIS) : cut));
+    }
+    return true;
+  }
+
+  /** Adds an arrival of this commit. */
+  Arrival begin(TableView table, Interval hours, boolean awaitsStreams, LockRules locks) {
+    String name = table.name();
+    Refusal.limit(table.arrivals().size() + 1, MAX_ARRIVALS, "waiting backfills of a table");
+    keepPositions(table, hours, locks);
+    var arrival = new Arrival(state.commit, hours, state.now + PREPARATION_MILLIS, 0);
+    if (state.rules.since(Rules.V6)) {
+      for (Arrival other : table.arrivals()) {
+        if (other.interval().overlaps(hours) && other.cut() == null) {
+          withdraw(name, other.id());
+        }
+      }
+      arrival = withCut(arrival, name, awaitsStreams);
+    }
+    put(name, arrival);
+    return arrival;
+  }
+
+  private Arrival withCut(Arrival arrival, String name, boolean awaitsStreams) {
+    if (!awaitsStreams) {
+      // Their early rows would be late for this one, and yet take an earlier commit.
+      endFilling(
+          name,
+          other ->
+              other.interval().overlaps(arrival.interval())
+                  && requireNonNull(other.cut()).awaitsStreams(),
+          "Another request for some of these hours came, and did not wait for the streams");
+    }
+    TableView table = state.table(name);
+    var cut =
+        new BackfillCut(
+            arrival.id(), awaitsStreams, state.wallMillis, state.now + HOLD_MILLIS, 0, 0);
+    // A unique table shows no row before its seal.
+    if (table.streams().isEmpty() || (!awaitsStreams && table.schema().hasIdentity())) {
+      return arrival.with(cut.filledIn(state.commit));
+    }
+    Arrival begun = arrival.with(cut);
+    if (!awaitsStreams) {
+      for (StreamView stream : table.streams()) {
+        String topicId = stream.topicId();
+        if (topicId != null) {
+          begun = ending(begun, name, topicId, shownOffsets(table, stream));
+        }
+      }
+      new TaskRules(state).giveNotice(name);
+    }
+    return begun;
+  }
+
+  /** How far queries may have shown each partition's rows. */
+  private Map<Integer, Long> shownOffsets(TableView table, StreamView stream) {
+    Map<Integer, Long> shown = new TreeMap<>();
+    state.book(table.name()).offsets().stream()
+        .filter(each -> each.partition().topicId().equals(stream.topicId()))
+        .forEach(each -> shown.put(each.partition().number(), each.owedBelow()));
+    for (Task task : table.tasksOf(stream.name())) {
+      TaskCut cut = table.cut(task.id());
+      for (int i = 0; cut != null && i < task.partitions().size(); i++) {
+        shown.merge(task.partitions().get(i), cut.offsets().get(i), Math::max);
+      }
+    }
+    return shown;
+  }
+
+  /**
+   * Earlier cuts that lack these ends take them too, so that what is late for a cut is late for all
+   * before it.
+   */
+  Outcome noteEnds(Command.NoteEnds command) {
+    String name = command.table();
+    String topicId = command.topicId();
+    Arrival named = state.table(name).arrivalIndex().find(command.arrival());
+    if (named == null || named.job() != 0 || named.divides(topicId)) {
+      return state.done();
+    }
+    if (named.cut() == null) {
+      put(name, ending(named, name, topicId, command.offsets()));
+    } else if (named.fills()) {
+      Predicate<Arrival> lacksThem = each -> each.id() <= named.id() && !each.divides(topicId);
+      var _ = endFilling(name, lacksThem.and(this::isOverdue), ENDS_OVERDUE);
+      for (Arrival each : state.table(name).arrivals()) {
+        if (each.fills() && lacksThem.test(each)) {
+          put(name, ending(each, name, topicId, command.offsets()));
+        }
+      }
+      // A task that does not hear of them is replaced.
+      new TaskRules(state).giveNotice(name);
+    }
+    return state.done();
+  }
+
+  private boolean isOverdue(Arrival arrival) {
+    return state.wallMillis - requireNonNull(arrival.cut()).beganMillis() > ENDS_DUE_MILLIS;
+  }
+
+  /** No end lies before what is committed, or before that of an earlier cut of the same hours. */
+  private Arrival ending(Arrival arrival, String name, String topicId, Map<Integer, Long> offsets) {
+    Map<Integer, Long> committed = new TreeMap<>();
+    state.book(name).offsets().stream()
+        .filter(each -> each.partition().topicId().equals(topicId))
+        .forEach(each -> committed.put(each.partition().number(), each.committed()));
+    Arrival ended = arrival.reaching(topicId, offsets).reaching(topicId, committed);
+    for (Arrival other : new BackfillCuts(state.table(name)).overlapping(arrival.interval())) {
+      if (other.id() < arrival.id() && other.divides(topicId)) {
+        ended = ended.reaching(topicId, requireNonNull(other.ends().get(topicId)));
+      }
+    }
+    return ended;
+  }
+
+  /** A task may pass an arrival's ends before it hears of them, and so moves them. */
+  void noteAppend(String name, Task task, Command.CommitAppend command) {
+    TableView table = state.table(name);
+    StreamView stream = table.stream(task.stream());
+    String topicId = stream == null ? null : stream.topicId();
+    for (Arrival arrival : table.arrivals()) {
+      if (topicId == null || !arrival.divides(topicId)) {
+        continue;
+      }
+      if (command.lateFor() == null || !command.lateFor().contains(arrival.id())) {
+        Map<Integer, Long> passed = new TreeMap<>();
+        command.advances().stream()
+            .filter(each -> each.from() <= arrival.endOf(topicId, each.partition()))
+            .forEach(each -> passed.put(each.partition(), each.to().offset()));
+        put(name, arrival.reaching(topicId, passed));
+      } else if (arrival.cut() == null || table.schema().hasIdentity()) {
+        put(name, arrival.withLateCommit(state.commit));
+      }
+    }
+  }
+
+  /** Gives this commit the producers' positions of an arrival, and no offset beyond its ends. */
+  LockPositions positionsAt(Arrival arrival, LockPositions then, TableView table) {
+    return requireNonNull(state.lockPositions.find(state.commit))
+        .withProducersOf(then)
+        .endingAt(arrival, table);
+  }
+
+  static void keepPositions(TableView table, Interval interval, LockRules locks) {
+    locks.keepPositions(table, AsideRules.whyNoPositions(table, interval) == null, 0);
+  }
+
+  boolean hasChangedSince(long commit, TableView table, Interval hours) {
+    return isReplacedSince(commit, table, hours)
+        || table.buckets(hours).stream().anyMatch(each -> !each.committedAfter(commit).isEmpty());
+  }
+
+  boolean isReplacedSince(long commit, TableView table, Interval hours) {
+    return state.book(table.name()).replacedIndex().between(hours.start(), hours.end()).stream()
+        .anyMatch(replaced -> replaced.commit() > commit);
   }
 
   Outcome withdraw(Command.WithdrawBackfill command) {
@@ -64,199 +244,102 @@ record BackfillRules(State state, JobRecords records) {
     return state.done();
   }
 
-  private void withdraw(String table, long id) {
+  void withdraw(String table, long id) {
     Arrival arrival = state.table(table).arrivalIndex().find(id);
-    if (arrival != null && arrival.job() == 0) {
-      forget(table, id);
+    if (arrival != null && !arrival.taken()) {
+      forget(table, arrival);
       state.lockPositions = state.lockPositions.without(id);
     }
   }
 
-  Outcome noteEnds(Command.NoteEnds command) {
-    String topicId = command.topicId();
-    Arrival arrival = state.table(command.table()).arrivalIndex().find(command.arrival());
-    if (arrival != null && arrival.job() == 0 && !arrival.divides(topicId)) {
-      Map<Integer, Long> committed = new TreeMap<>();
-      state.book(command.table()).offsets().stream()
-          .filter(each -> each.partition().topicId().equals(topicId))
-          .forEach(each -> committed.put(each.partition().number(), each.committed()));
-      put(
-          state,
-          command.table(),
-          arrival.reaching(topicId, command.offsets()).reaching(topicId, committed));
-    }
-    return state.done();
-  }
-
-  /** A task may pass an arrival's ends before it hears of them, and so moves them. */
-  static void noteAppend(State state, String name, Task task, Command.CommitAppend command) {
-    TableView table = state.table(name);
-    StreamView stream = table.stream(task.stream());
-    String topicId = stream == null ? null : stream.topicId();
-    for (Arrival arrival : table.arrivals()) {
-      if (topicId == null || !arrival.divides(topicId)) {
-        continue;
-      }
-      if (command.lateFor() != null && command.lateFor().contains(arrival.id())) {
-        put(state, name, arrival.withLateCommit(state.commit));
-      } else {
-        Map<Integer, Long> passed = new TreeMap<>();
-        command.advances().stream()
-            .filter(each -> each.from() <= arrival.endOf(topicId, each.partition()))
-            .forEach(each -> passed.put(each.partition(), each.to().offset()));
-        put(state, name, arrival.reaching(topicId, passed));
-      }
-    }
-  }
-
   /**
-   * Ties the job that this commit queues to its arrival.
-   *
-   * @param announced 0 if the request came before the upgrade was finalized
+   * Call it before something takes the entries through a commit for complete. It waits for the cuts
+   * that still fill, or ends those whose requests have gone quiet.
    */
-  void queue(TableView table, Interval interval, long announced, LockRules locks) {
-    Arrival arrival = table.arrivalIndex().find(announced);
-    LockPositions then = state.lockPositions.find(announced);
-    keepPositions(table, interval, locks);
-    if (arrival != null && then != null) {
-      put(state, table.name(), arrival.queuedAs(state.commit));
-      turnBackPositions(arrival, then, table);
-    } else if (announced != 0 && hasChangedSince(announced, table, interval)) {
-      throw Refusal.conflict("No job was started. " + MIXED);
+  void makeWay(String name, Predicate<Interval> touches, long commit) {
+    Predicate<Arrival> before = each -> each.id() <= commit && touches.test(each.interval());
+    if (new BackfillCuts(state.table(name))
+        .all()
+        .filter(before)
+        .anyMatch(each -> requireNonNull(each.cut()).holdsUntil() != 0)) {
+      throw new Refusal(
+          Outcome.Reason.NOT_READY,
+          "Another replace of some of those hours is waiting for the streams: try again");
     }
+    var _ = endFilling(name, before, "Another job took some of these hours between its tries");
   }
 
-  /** Grants a lock from outside that carries what came since its arrival, and ends that. */
-  Outcome lock(Command.LockReplace command, long leaseMillis, LockRules locks) {
-    TableView table = state.table(command.table());
-    Interval hours = command.interval();
-    Arrival arrival = table.arrivalIndex().find(command.arrival());
-    LockPositions then = state.lockPositions.find(command.arrival());
-    withdraw(table.name(), command.arrival());
-    if (arrival == null || then == null) {
-      Outcome granted = locks.grant(table.name(), hours, null, 0, leaseMillis);
-      if (hasChangedSince(command.arrival(), table, hours)) {
-        throw Refusal.conflict("No lock was taken. " + MIXED);
-      }
-      return granted;
-    }
-    WaitingBackfill backfill = WaitingBackfill.of(arrival, table);
-    if (!backfill.hasLaterAppendsIn(table)) {
-      return locks.grant(table.name(), hours, null, 0, leaseMillis);
-    }
-    long cut = state.commit - 1;
-    Outcome granted = locks.grant(table.name(), hours, cut, 0, leaseMillis);
-    rescueStranded(backfill, state.table(table.name()), cut);
-    // If this lock were given up, a queued backfill would take those rows for later ones.
-    overtake(state.table(table.name()), hours);
-    locks.pinTables();
-    turnBackPositions(arrival, then, table);
-    return granted;
+  /** Call it when a stream's offsets cease to lead on from those that the cuts know. */
+  void streamMoved(String table, String stream) {
+    endFilling(
+        table, _ -> true, "Stream " + stream + " was changed or reset while the request waited");
   }
 
-  /** Makes this commit's positions those of an arrival. */
-  private void turnBackPositions(Arrival arrival, LockPositions then, TableView table) {
-    LockPositions now = Objects.requireNonNull(state.lockPositions.find(state.commit));
-    state.lockPositions =
-        state.lockPositions.with(now.withProducersOf(then).endingAt(arrival, table));
+  /** Ends some of the cuts that still fill, and says whether there were any. */
+  boolean endFilling(String name, Predicate<Arrival> chosen, String why) {
+    List<Arrival> ended =
+        state.table(name).arrivals().stream().filter(Arrival::fills).filter(chosen).toList();
+    ended.forEach(arrival -> end(name, arrival, why));
+    return !ended.isEmpty();
   }
 
-  private static void keepPositions(TableView table, Interval interval, LockRules locks) {
-    locks.keepPositions(table, AsideRules.whyNoPositions(table, interval) == null, 0);
+  /** Ends a cut that has no job or lock, and remembers what to tell its request. */
+  void end(String name, Arrival arrival, String why) {
+    withdraw(name, arrival.id());
+    Outcome refusal = Refusal.conflict(why).outcome();
+    state.failedFlushes = state.failedFlushes.with(arrival.id(), 0, refusal, Sizes.of(refusal));
   }
 
-  private boolean hasChangedSince(long commit, TableView table, Interval hours) {
-    return isReplacedSince(commit, table, hours)
-        || table.buckets(hours).stream().anyMatch(each -> !each.committedAfter(commit).isEmpty());
-  }
-
-  private boolean isReplacedSince(long commit, TableView table, Interval hours) {
-    return state.book(table.name()).replacedIndex().between(hours.start(), hours.end()).stream()
-        .anyMatch(replaced -> replaced.commit() > commit);
-  }
-
-  void expire(TableView table) {
-    for (Arrival arrival : table.arrivals()) {
-      Job job = state.jobs.find(arrival.job());
-      if (arrival.job() == 0 && state.now >= arrival.deadline()) {
-        withdraw(table.name(), arrival.id());
-      } else if (arrival.job() != 0 && (job == null || !WaitingBackfill.isWaiting(job))) {
-        forget(table.name(), arrival.id());
+  void expire(String name) {
+    for (Arrival arrival : state.table(name).arrivals()) {
+      BackfillCut cut = arrival.cut();
+      if (arrival.taken()) {
+        Job job = state.jobs.find(arrival.job());
+        if (cut == null && (job == null || !WaitingBackfill.isWaiting(job))) {
+          forget(name, arrival);
+        }
+      } else if (state.now >= arrival.deadline()) {
+        if (arrival.fills()) {
+          end(
+              name,
+              arrival,
+              "It was first sent minutes ago, and streams may have got events since");
+        } else {
+          withdraw(name, arrival.id());
+        }
+      } else if (cut != null && cut.holdsUntil() != 0 && state.now >= cut.holdsUntil()) {
+        put(name, arrival.with(cut.holdingUntil(0)));
       }
     }
   }
 
-  private static void put(State state, String name, Arrival arrival) {
+  /** Ends the cut of a lock from outside, or of a job, which has ended. */
+  void forgetCutOf(String name, long lock, long job) {
+    TableView table = state.tables.find(name);
+    Arrival arrival = table == null ? null : new BackfillCuts(table).ofLock(lock, job);
+    if (arrival != null) {
+      forget(name, arrival);
+    }
+  }
+
+  /** Whether positions are those of a cut that has yet to hand them on. */
+  boolean needsPositions(long commit) {
+    return state.tables.stream()
+        .map(table -> table.arrivalIndex().find(commit))
+        .filter(Objects::nonNull)
+        .anyMatch(arrival -> arrival.cut() != null && arrival.cut().lock() == 0);
+  }
+
+  void put(String name, Arrival arrival) {
     TableView table = state.table(name);
     state.put(table.withArrivals(table.arrivalIndex().with(arrival)));
   }
 
-  private void forget(String name, long arrival) {
+  private void forget(String name, Arrival arrival) {
     TableView table = state.table(name);
-    state.put(table.withArrivals(table.arrivalIndex().without(arrival)));
-  }
-
-  @Nullable WaitingBackfill waiting(Job job) {
-    TableView table = state.table(job.spec().table());
-    return state.rules.since(Rules.V5)
-            && job.attempts() == 0
-            && WaitingBackfill.isOne(job.spec(), table)
-        ? WaitingBackfill.of(job, table)
-        : null;
-  }
-
-  /**
-   * A lock's tables and positions are filed under its cut. A unique table's replace may have
-   * dropped a later row as a repeat of its own output.
-   */
-  boolean canCut(WaitingBackfill backfill, TableView table) {
-    long cut = backfill.cutIn(table);
-    return backfill.canCutAt(cut, table)
-        && (cut == backfill.cut() || (state.lockPositions.has(cut) && !state.pinned.has(cut)))
-        && !(table.schema().hasIdentity()
-            && isReplacedSince(backfill.cut(), table, backfill.interval()));
-  }
-
-  /**
-   * Moves what came while the request waited for streams just past the cut. Any further, and it
-   * would seem to have come after the requests that have followed.
-   */
-  void rescueStranded(WaitingBackfill backfill, TableView table, long cut) {
-    // Another backfill would not know them for stranded afterwards.
-    overtake(table, backfill.interval());
-    FileRules files = new FileRules(state);
-    BucketEditor buckets = new BucketEditor(state, table.name());
-    for (Bucket bucket : table.buckets(backfill.interval())) {
-      List<Entry> stranded = backfill.strandedIn(bucket);
-      if (!stranded.isEmpty()) {
-        stranded.forEach(entry -> files.refer(entry.stored().file()));
-        buckets.postdate(bucket.start(), stranded, cut + 1);
-        files.hide(stranded);
-      }
-    }
-    buckets.save();
-  }
-
-  static List<WaitingBackfill> waitingIn(State state, TableView table) {
-    return state.rules.since(Rules.V5) ? WaitingBackfill.of(state.jobs, table) : List.of();
-  }
-
-  /** Those whose later rows a replace of these hours may mix with their earlier ones. */
-  List<WaitingBackfill> endangeredBy(TableView table, Interval hours) {
-    return waitingIn(state, table).stream()
-        .filter(each -> each.interval().overlaps(hours))
-        .filter(each -> each.within(hours).hasLaterAppendsIn(table))
-        .toList();
-  }
-
-  void overtake(TableView table, Interval hours) {
-    for (WaitingBackfill backfill : endangeredBy(table, hours)) {
-      Job job = state.jobs.find(backfill.job());
-      if (job == null) {
-        withdraw(table.name(), backfill.arrival());
-      } else {
-        records.put(job.stopped(Job.State.FAILED, OVERTAKEN));
-      }
+    state.put(table.withArrivals(table.arrivalIndex().without(arrival.id())));
+    if (arrival.cut() != null) {
+      new SpareRules(state, new FileRules(state)).dropUnneeded(name, arrival.interval());
     }
   }
 }
