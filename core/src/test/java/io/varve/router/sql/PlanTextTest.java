@@ -16,8 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class PlanTextTest {
   @Test
   void operatorsShowWhatEachSideReads() {
-    String sql = "SELECT COUNT(*) FROM t a LEFT JOIN t b ON a.k = b.k WHERE a.k = 3 + 4 AND b.s IN (SELECT s FROM t)";
-    List<Column> columns = List.of(Column.TIME, new Column("k", ColumnType.LONG), new Column("s", ColumnType.STRING));
+    String sql =
+        "SELECT COUNT(*) FROM t a LEFT JOIN t b ON a.k = b.k WHERE a.k = 3 + 4 AND b.s IN (SELECT s FROM t)";
+    List<Column> columns =
+        List.of(Column.TIME, new Column("k", ColumnType.LONG), new Column("s", ColumnType.STRING));
     Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
 
     assertThat(OperatorText.linesOf(new SqlPlanner().operators(query, _ -> columns), query))

@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class EditBinder {
   static final String SET = "SET";
 
-  
-
   /** No row is that far from 1970, and the end of a bucket cannot overflow within it. */
   private static final long FARTHEST_TIME = 1L << 60;
 

@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 record RowFilters(Binding query) {
   private static final int MAX_CACHED_CHARACTERS = 1 << 20;
-  
 
   /** Each new shape of a tenant's queries binds its filters again. */
   private static final Cache<String, SqlNode> PARSED =

@@ -96,8 +96,8 @@ final class Windowing {
     UnaryOperator<Expr> restate = expr -> overInputs(expr, filtered);
     Select rest = Stages.ending(stage, Exprs.mapIfAny(qualify, restate), restate);
     if (inputs.isEmpty()) {
- inputs.add(Exprs.of(0)); // A stage needs an output.
- }
+      inputs.add(Exprs.of(0)); // A stage needs an output.
+    }
     Stage rows = first.apply(Stages.withOutputs(stage, inputs));
     return new Stage(
         new Windowed(rows, List.copyOf(windows), List.copyOf(results)),

@@ -22,7 +22,7 @@ public final class Exprs {
   public static final Expr NULL = new Typed(nullOf(ColumnType.STRING), new SqlType.Untyped());
 
   public static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
- public static final Expr FALSE = new Expr.Literal(Value.ofBoolean(false));
+  public static final Expr FALSE = new Expr.Literal(Value.ofBoolean(false));
 
   private Exprs() {}
 
@@ -54,11 +54,7 @@ public final class Exprs {
    * does.
    */
   public static Expr passes(Expr filter) {
-    return new Expr.Case(
-        List.of(filter),
-        List.of(TRUE),
-        FALSE,
-        ColumnType.BOOLEAN);
+    return new Expr.Case(List.of(filter), List.of(TRUE), FALSE, ColumnType.BOOLEAN);
   }
 
   /** A value where a condition is true, and otherwise null. */

@@ -37,7 +37,8 @@ public final class Positions {
    * it. It must follow {@link #repeating}.
    */
   public static Expr again(Expr position) {
-    return Exprs.call(Repeater.POSITION, ColumnType.LONG, Exprs.of(0), position.children().getLast());
+    return Exprs.call(
+        Repeater.POSITION, ColumnType.LONG, Exprs.of(0), position.children().getLast());
   }
 
   /** The term of a filter that makes the copies. */

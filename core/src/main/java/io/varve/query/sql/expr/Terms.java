@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A condition in two: the terms that are applied elsewhere, and what is left of it, if anything. */
+/**
+ * A condition in two: the terms that are applied elsewhere, and what is left of it, if anything.
+ */
 public record Terms(List<Expr> moved, @Nullable Expr left) {
   public static Terms of(@Nullable Expr condition, Predicate<Expr> moves) {
     List<Expr> moved = new ArrayList<>();

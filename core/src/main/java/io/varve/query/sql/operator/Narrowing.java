@@ -80,7 +80,8 @@ final class Narrowing {
     List<Expr> keys = groups.groupBy();
     UnaryOperator<Expr> ofGroup = term -> Exprs.substitute(term, groups.outputs()::get);
     Terms terms =
-        Terms.of(select.filter(),
+        Terms.of(
+            select.filter(),
             term ->
                 Stages.keepsAll(groups)
                     && isAlikeWithin(ofGroup.apply(term), column -> column < keys.size()));
@@ -146,7 +147,8 @@ final class Narrowing {
 
   private Stage overUnnest(Unnest unnest, Select select) {
     int width = unnest.input().columns().size();
-    Terms terms = Terms.of(select.filter(), term -> Exprs.readsOnly(term, 0, width) && !Exprs.mayFail(term));
+    Terms terms =
+        Terms.of(select.filter(), term -> Exprs.readsOnly(term, 0, width) && !Exprs.mayFail(term));
     BitSet read = Stages.columnsRead(terms.leftIn(select));
     read.or(Exprs.columnsOf(unnest.array()));
     Part input = part(unnest.input(), terms.moved(), read.get(0, width));
@@ -169,8 +171,6 @@ final class Narrowing {
         new Windowed(input.rows, windows, windowed.results()),
         input.followedFrom(width, terms.leftIn(select)));
   }
-
-  
 
   /** An operator of which only some columns were kept. */
   private record Part(Operator rows, BitSet kept) {

@@ -84,8 +84,11 @@ public record Plan(
   private static Operator restricted(Operator operator, Map<Scan, Expr> filters) {
     if (operator instanceof Stage(Scan scan, Select select) && filters.containsKey(scan)) {
       // The usual case needs no rule to fuse two stages.
-      Expr both = Exprs.and(Stream.of(filters.get(scan), select.filter()).filter(Objects::nonNull).toList());
-      return Operators.mapSubqueries(new Stage(scan, Stages.withFilter(select, both)), part -> restricted(part, filters));
+      Expr both =
+          Exprs.and(
+              Stream.of(filters.get(scan), select.filter()).filter(Objects::nonNull).toList());
+      return Operators.mapSubqueries(
+          new Stage(scan, Stages.withFilter(select, both)), part -> restricted(part, filters));
     }
     return operator instanceof Scan scan && filters.containsKey(scan)
         ? Stage.projecting(scan, filters.get(scan), scan.columns())

@@ -93,7 +93,7 @@ record Joins(Executor executor) {
   /** If {@code eager}, the right side also applies the terms on it that may fail. */
   private Begun withRight(Join join, Select given, boolean eager) {
     int split = join.split();
-    
+
     Predicate<Expr> runsEarly =
         term ->
             Exprs.readsOnly(term, split, Integer.MAX_VALUE)
@@ -134,6 +134,4 @@ record Joins(Executor executor) {
             join.keepsRight()),
         Stages.renumbered(stage, place));
   }
-
-  
 }

@@ -158,12 +158,23 @@ final class RepeatingJoin {
       any.add(Exprs.and(List.of(exists(Exprs.of(nth)), matches(Exprs.of(nth)))));
     }
     Expr copies =
-        new Expr.Case(List.of(new Expr.Or(any)), List.of(count()), orElse(plus(count(), Exprs.of(1)), Exprs.of(1)), ColumnType.LONG);
+        new Expr.Case(
+            List.of(new Expr.Or(any)),
+            List.of(count()),
+            orElse(plus(count(), Exprs.of(1)), Exprs.of(1)),
+            ColumnType.LONG);
     Expr first = Positions.below(above, copies);
     Expr position = Positions.again(first);
-    Expr passes = new Expr.Case(List.of(exists(position)), List.of(Exprs.passes(matches(position))), Exprs.TRUE, ColumnType.BOOLEAN);
+    Expr passes =
+        new Expr.Case(
+            List.of(exists(position)),
+            List.of(Exprs.passes(matches(position))),
+            Exprs.TRUE,
+            ColumnType.BOOLEAN);
     return Stage.projecting(
-        large, Exprs.and(List.of(Positions.repeating(first), passes)), row(Exprs.onlyIf(exists(position), candidate(position))));
+        large,
+        Exprs.and(List.of(Positions.repeating(first), passes)),
+        row(Exprs.onlyIf(exists(position), candidate(position))));
   }
 
   /** It takes a scan of its own to learn which rows have a match. */
