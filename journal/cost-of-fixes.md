@@ -106,3 +106,22 @@ bin/varve bench --variant month --history-rows 20000000 --warmup 40 --duration 3
 
 A limit of 500 s, which we had set too low, ended all six. Only one run, of 0.4.0, got as far as queries. In it, 11,837 of 58,329 failed in the warm-up, none in the timed part,
 and 11,957 of 29,808 as a store started on an empty disk.
+
+## The watermark, the cut and the typed plan, at d106b802
+
+`bin/varve bench --history-rows 20000 --warmup 25 --duration 20` ran alternately on 0.5.0 and d106b802, on an idle machine with 32 AMD EPYC cores.
+All six runs count. No answer of about 69,000 a run was wrong, and none in a timed part was refused, failed or marked.
+
+| | 0.5.0 | d106b802 |
+| --- | --- | --- |
+| Query p50, ms | 1.16, 1.01, 1.00 | 1.24, 1.17, 1.20 |
+| Query p99, ms | 5.81, 5.19, 4.98 | 5.79, 5.49, 5.75 |
+| CPU a query, ms | 1.78, 1.54, 1.51 | 1.76, 1.72, 1.75 |
+| Writers' CPU seconds | 34, 31, 30 | 38, 36, 36 |
+| Stores' | 43, 36, 35 | 41, 39, 41 |
+| Routers' | 11, 10, 10 | 12, 12, 12 |
+| Replicas' | 16, 17, 16 | 19, 17, 20 |
+| Kafka's | 11, 8, 9 | 11, 11, 11 |
+
+The host disturbed 0.5.0's first run, whose cores waited 42 s for it, against 2 to 7 s in the others. By the medians, the new code takes 13% more cores, and its p50 is 0.2 ms longer.
+Nothing was profiled, and the changes were not timed apart. Sightings, heartbeats to every replica and offsets in the feed would explain the writers, Kafka and the replicas, but not the stores.

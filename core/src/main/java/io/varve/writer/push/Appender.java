@@ -28,18 +28,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Takes pushed batches from text to acknowledgement, within a bound on memory. */
 public final class Appender {
-  /** While a batch has waited this long for a thread, others are refused and do not queue up. */
-  private static final Duration MAX_DECODE_WAIT = Duration.ofMillis(200);
-
   /**
    * What an appender may hold, and when batches share segments.
    *
@@ -74,10 +69,7 @@ public final class Appender {
   private final PushThrottle throttle;
   private final AppendWindows windows;
   private final RepeatedBatches repeats;
-
-  /** When each batch that waits for a decoder began to. */
-  private final Queue<Long> undecoded = new ConcurrentLinkedQueue<>();
-
+  private final DecodeQueue undecoded;
   private final Elsewhere elsewhere;
   private final int scatteredBuckets;
   private final Timer ackTime;
@@ -109,6 +101,7 @@ public final class Appender {
     this.latest = latest;
     this.retentionMillis = retentionMillis;
     this.decoders = decoders;
+    this.undecoded = new DecodeQueue(decoders, loop::nanos);
     this.random = random;
     windows = new AppendWindows(loop);
     repeats = new RepeatedBatches(env.metadata(), decoders);
@@ -177,8 +170,7 @@ public final class Appender {
   }
 
   private void admit(Append append, MemoryBudget.Share share) {
-    Long oldest = undecoded.peek();
-    if (oldest != null && loop.nanos() - oldest > MAX_DECODE_WAIT.toNanos()) {
+    if (undecoded.isBehind()) {
       throw new VarveException(
           ErrorCode.OVERLOADED, "The writer is busy with other batches: retry shortly");
     }
@@ -198,20 +190,16 @@ public final class Appender {
         table.schema().retention() == null
             ? CompletableFuture.completedFuture(0L)
             : retentionMillis.get();
-    return now.thenApply(
-            millis -> {
-              undecoded.add(loop.nanos());
-              return TimeWindow.retained(table.schema(), millis);
-            })
-        .thenComposeAsync(
-            window -> {
-              undecoded.remove();
+    return now.thenCompose(millis ->
+        undecoded.decode(
+            append.body().length,
+            () -> {
+              TimeWindow window = TimeWindow.retained(table.schema(), millis);
               String place =
                   append.producer() == null ? null : append.seq() + " " + append.producer();
               return new SuspectBody("batch", table.id(), place, append.body())
                   .read(env.suspects(), () -> take(append, timeline, window, share, other));
-            },
-            decoders);
+            }));
   }
 
   private CompletableFuture<Appended> take(
