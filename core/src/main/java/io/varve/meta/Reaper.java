@@ -15,7 +15,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,7 @@ final class Reaper {
   private final UnfinishedUploads unfinished;
   private final Unaccounted unaccounted;
   private final NodeDisks disks;
+  private final Set<Round> doneEarly = new HashSet<>();
   private volatile @Nullable String awaitedDisks;
   private @Nullable Sweep sweep;
   private long turn;
@@ -93,42 +97,54 @@ final class Reaper {
   }
 
   private void finishErasures() {
-    List<Job> due = leader.image().erasuresDue();
-    if (sweep == null || due.stream().noneMatch(sweep::serves)) {
-      sweep = due.isEmpty() ? null : new Sweep(due);
+    CatalogImage image = leader.image();
+    Map<Round, Job> due = new LinkedHashMap<>();
+    image.erasuresDue().forEach(job -> due.put(new Round(job.id(), image.awaitsSnapshots(job)), job));
+    doneEarly.retainAll(due.keySet());
+    due.keySet().removeAll(doneEarly);
+    if (sweep == null || due.keySet().stream().noneMatch(sweep::serves)) {
+      sweep = due.isEmpty() ? null : new Sweep(due.keySet());
     }
     if (due.isEmpty()) {
       awaitedDisks = null;
     }
     if (sweep != null && sweep.advance()) {
-      for (Job erasure : due) {
-        if (sweep.serves(erasure)
-            && clearDisks(erasure)
-            && clearLog(erasure)
-            && clearBeginnings(erasure)) {
-          leader.submit(new Command.ConfirmErased(erasure.id()));
+      for (Round round : due.keySet().stream().filter(sweep::serves).toList()) {
+        Job erasure = Objects.requireNonNull(due.get(round));
+        if (clearDisks(erasure) && clearLog(erasure) && clearBeginnings(erasure)) {
+          if (round.early()) {
+            doneEarly.add(round);
+          } else {
+            leader.submit(new Command.ConfirmErased(erasure.id()));
+          }
         }
       }
     }
   }
 
   /**
+   * One clearing for an erasure. A snapshot may stay for years, so all else is cleared {@code
+   * early}, and once more when the snapshot has gone.
+   */
+  private record Round(long erasure, boolean early) {}
+
+  /**
    * Follows all that storage held outside the catalog when some erasures were due, until it is
    * committed, condemned or aborted. Unfinished uploads come first, since they may become orphans.
    */
   private final class Sweep {
-    private final List<Long> erasures;
+    private final Set<Round> rounds;
     private final Set<String> uploads = new HashSet<>(unfinished.abortSeenFor(PATIENCE_OF_ERASURE));
     private @Nullable List<String> orphans;
     private long listedNanos;
     private boolean done;
 
-    Sweep(List<Job> due) {
-      erasures = due.stream().map(Job::id).toList();
+    Sweep(Set<Round> due) {
+      rounds = Set.copyOf(due);
     }
 
-    boolean serves(Job erasure) {
-      return erasures.contains(erasure.id());
+    boolean serves(Round round) {
+      return rounds.contains(round);
     }
 
     /** True once nothing is left. */

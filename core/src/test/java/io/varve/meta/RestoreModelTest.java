@@ -41,6 +41,12 @@ class RestoreModelTest {
         .contains("forced", "hiccup", "accepted a loss", "sealed", "lost metadata", "erased");
   }
 
+  @Test
+  void anErasureWaitsForItsSnapshotThroughARestore(@TempDir Path dir) {
+    assertThat(live(dir, Long.getLong("varve.seeds", 4), 1, StorageLife::eraseBesideASnapshot))
+        .contains("restored", "copied", "erased");
+  }
+
   /** B29 */
   @Test
   void aForcedRestoreSucceedsWheneverTheLeaderTakesABackup(@TempDir Path dir) {

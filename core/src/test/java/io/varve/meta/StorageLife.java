@@ -129,7 +129,7 @@ final class StorageLife {
       case 2 -> acceptALoss();
       case 3 -> finishAnOldRestore();
       case 4 -> loseMetadataForAWhile();
-      default -> erase();
+      default -> erase(() -> {});
     }
   }
 
@@ -235,8 +235,19 @@ final class StorageLife {
     note("snapshot");
   }
 
-  /** Afterwards, no catalog in storage tells of the erased segment. A snapshot holds that up. */
-  private void erase() {
+  /** An erasure waits for a snapshot, which keeps its files, through the loss of every disk. */
+  void eraseBesideASnapshot() {
+    push();
+    nameOrDropSnapshot();
+    erase(() -> {
+      loseDiskAndRestore();
+      copy();
+      pass(20 * 60_000);
+    });
+  }
+
+  /** Afterwards, no catalog in storage tells of the erased segment, unless a snapshot has it. */
+  private void erase(Runnable whileASnapshotHoldsItUp) {
     push();
     Entry erased = lastEntry();
     leader.backUp();
@@ -265,6 +276,8 @@ final class StorageLife {
 
     if (!now().snapshots().isEmpty()) {
       pass(20 * 60_000);
+      assertNoStoredTableHas(key);
+      whileASnapshotHoldsItUp.run();
       assertThat(requireNonNull(leader.image().timeline().job(job)).purging()).isTrue();
       check();
       done(new Command.DropSnapshot(job, "s"));
@@ -274,6 +287,11 @@ final class StorageLife {
       assertThat(minutes).as("minutes until the erasure is complete").isLessThan(20);
       pass(60_000);
     }
+    assertNoStoredTableHas(key);
+    note("erased");
+  }
+
+  private void assertNoStoredTableHas(String key) {
     for (ObjectInfo object : objects.list("meta/")) {
       if (new String(objects.get(object.key()), ISO_8859_1).startsWith("VVCA")) {
         assertThat(keysIn(ImageObjects.read(objects, object.key()).timeline()))
@@ -281,7 +299,6 @@ final class StorageLife {
             .doesNotContain(key);
       }
     }
-    note("erased");
   }
 
   private Entry lastEntry() {

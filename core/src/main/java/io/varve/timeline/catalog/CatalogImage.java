@@ -326,15 +326,16 @@ public final class CatalogImage {
         obstacles);
   }
 
-  /**
-   * The final jobs whose hidden files have all been condemned. Rules before version 6 except named
-   * snapshots'.
-   */
+  /** Whether a final job cannot be confirmed until a named snapshot has gone. */
+  public boolean awaitsSnapshots(Job erasure) {
+    return ErasureRules.awaitsSnapshots(state, erasure);
+  }
+
+  /** The final jobs whose hidden files have all been condemned, except named snapshots'. */
   public List<Job> erasuresDue() {
     FileRules files = new FileRules(state);
     return state.jobs.stream()
         .filter(job -> job.purging() && files.hasLetGoThrough(job.spec().table(), job.commit()))
-        .filter(job -> !ErasureRules.awaitsSnapshots(state, job))
         .filter(job -> job.awaitedIn(state.jobs) == null && !files.keepsRequestFrom(job.commit()))
         .toList();
   }

@@ -190,7 +190,7 @@ final class HistoryTest {
   }
 
   @Test
-  void anErasureIsDueOnceNoBackupAndNoSnapshotHoldsItsRows() {
+  void anErasureIsDueOnceOnlySnapshotsHoldItsRowsAndIsConfirmedOnceNoneDoes() {
     long replace = replaceWith(10L, 11L);
     world.done(new PutSnapshot(world.request(), "march"));
     long backup = world.follower.commit();
@@ -219,8 +219,7 @@ final class HistoryTest {
     assertThat(world.catalog.image().erasuresDue()).isEmpty();
     world.done(new DropBackup(backup));
     world.collectAfterGrace();
-    long job = world.follower.jobs().getLast().id();
-    assertThat(world.catalog.image().erasuresDue()).isEmpty();
+    long job = world.catalog.image().erasuresDue().getFirst().id();
     world.done(new Command.ConfirmErased(job));
     assertThat(world.follower.job(job).shownState()).isEqualTo(Job.State.RUNNING);
     assertThat(world.follower.job(job).erasure().snapshots()).containsExactly("march");
@@ -233,6 +232,8 @@ final class HistoryTest {
     world.collectAfterGrace();
     assertThat(world.catalog.image().erasuresDue()).hasSize(1);
     assertThat(world.objects).hasSize(1);
+    world.done(new Command.ConfirmErased(job));
+    assertThat(world.follower.job(job).shownState()).isEqualTo(Job.State.SUCCEEDED);
     assertThat(world.rows()).containsExactly(11L);
   }
 
