@@ -173,6 +173,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Following the manual as a new user](first-use.md)
 - [A table remembers its files](taken-files.md)
 - [An erasure that lasts](tombstones.md)
+- [Trying the safe defaults](trying-the-defaults.md)
 
 ## Past figures
 

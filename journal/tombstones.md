@@ -32,3 +32,25 @@ timeline. Files in object storage would have no bound, but a stream's loop would
 
 A batch that lies outside the erased buckets, as new events do, costs two comparisons. For the others, SHA-256 of each row would rival the parsing. So 24 bits of a digest
 are a quick hash, and the other 40 are computed only where those match. With a million tombstones, a stranger's row in those buckets matches one in 2 * 10^13 times.
+
+## When columns change (N2240)
+
+The first design digested the live columns, and the manual admitted the gap. A row from before a column was added has null there, and its event fills the column when it comes again.
+After a drop, the event no longer gives a value that the digest needs. In both cases a plain table stored the erased event again.
+
+| Option for a drop | Verdict |
+| --- | --- |
+| Go on reading the dropped field, for the check alone | Exact. But every reader would need a lenient mode, since a field whose type has changed is a usual reason for a drop, and `load` parses on the client. Not built. |
+| Refuse every drop while the table has tombstones | Safe, but one privacy request would freeze the table's columns. |
+| A second digest, of the time and the columns that the `WHERE` reads | After a final `DELETE` of an hour and any drop, it would block the hour's corrected rows. |
+| A hash for each column | Each value could be guessed by itself. |
+| **Sums from which the catalog can cancel a column** | Chosen, as `RowSums`. Each drop uses up one sum. A tombstone has four to spare, which take 32 bytes, and those give way first under the unchanged bounds. |
+
+Leaving a column out is dangerous the other way round: a spared row may then equal an erased one, and a backfill would lose it. One rule prevents that in both cases: a tombstone
+fits only rows that its statement would have matched. So a column that the statement read cannot be dropped. And an added column is left out only if the `WHERE` holds with every term that reads
+it taken as false. `id = 7 OR email = 'a'` leaves a later `email` out for id 7, and `email IS NULL` does not.
+
+A segment's width tells which columns its rows predate, but only until it is rewritten, and a rewrite gives its entries new commits too. So an added column records the end of the table's last bucket, or of the present one.
+Treating every trailing null as unknown would need no record, but it drops a new event that fills an original column which the erased one left empty.
+
+**Still open.** Columns that 0.5.0 added have no such record. And an ordinary `UPDATE` before the erasure hides the values that the event gives. Only a table's identity, which is what `unique` declares, would cover that.

@@ -10,6 +10,7 @@ import io.varve.base.VarveException;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.RowBatch;
+import io.varve.timeline.RowSums;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Tombstones;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -18,17 +19,16 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the rows that a table has {@link Tombstones} for from coming back. Any thread may use it.
  *
- * <p>A row's digest is 24 bits of a quick hash, and then 40 of SHA-256, which few rows need. The
- * catalog keeps digests, so the formula may not change.
+ * <p>Each cell has a quick hash, and one by SHA-256, which few rows need. The catalog keeps their
+ * {@link RowSums}, so the formulas may not change.
  */
 public record ErasedRows(List<Tombstones> all) {
   public static final ErasedRows NONE = new ErasedRows(List.of());
-
-  private static final long SLOW_BITS = (1L << 40) - 1;
 
   private static final LoadingCache<Tombstones, long[]> SORTED =
       Caffeine.newBuilder()
@@ -54,7 +54,7 @@ public record ErasedRows(List<Tombstones> all) {
     BitSet erased = new BitSet();
     for (Tombstones tombstones : all) {
       BitSet found = find(tombstones, rows);
-      if (replaces && tombstones.changed() && !found.isEmpty()) {
+      if (replaces && !tombstones.form().changed().isEmpty() && !found.isEmpty()) {
         throw new VarveException(
             ErrorCode.BAD_INPUT,
             "A row has values that a final UPDATE has erased: make that change in the input too");
@@ -77,55 +77,74 @@ public record ErasedRows(List<Tombstones> all) {
       return found;
     }
     long[] sorted = SORTED.get(tombstones);
-    long[] quick = quickParts(rows, tombstones.columns());
+    long[] quick = quickParts(rows, tombstones.form());
+    MessageDigest sha = Digests.sha256();
     for (int row = 0; row < quick.length; row++) {
       int place = Arrays.binarySearch(sorted, quick[row]);
       int next = place < 0 ? -place - 1 : place;
       if (next < sorted.length
-          && (sorted[next] & ~SLOW_BITS) == quick[row]
-          && Arrays.binarySearch(sorted, quick[row] | slowPart(rows, tombstones.columns(), row))
-              >= 0) {
+          && RowSums.quickPart(sorted[next]) == RowSums.quickPart(quick[row])
+          && Arrays.binarySearch(sorted, sums(rows, tombstones.form(), row, sha)[0]) >= 0) {
         found.set(row);
       }
     }
     return found;
   }
 
-  /** The digest of each row. */
-  public static long[] digests(Block rows, List<Integer> columns) {
-    long[] digests = quickParts(rows, columns);
-    Arrays.setAll(digests, row -> digests[row] | slowPart(rows, columns, row));
-    return digests;
+  /** The digest of each row, followed by its spares. */
+  public static List<long[]> sums(Block rows, Tombstones.Form form) {
+    MessageDigest sha = Digests.sha256();
+    return IntStream.range(0, rows.rows()).mapToObj(row -> sums(rows, form, row, sha)).toList();
   }
 
-  private static long[] quickParts(Block rows, List<Integer> columns) {
-    long[] hashes = new long[rows.rows()];
-    for (int column : columns) {
-      for (int row = 0; row < hashes.length; row++) {
-        long value =
-            rows.isNull(column, row)
-                ? 0
-                : isText(rows, column) ? text(rows, column, row).hashCode() : rows.get(column, row);
-        hashes[row] = HashCommon.murmurHash3(31 * hashes[row] + value);
+  private static long[] sums(Block rows, Tombstones.Form form, int row, MessageDigest sha) {
+    long[] sums = new long[form.spares() + 1];
+    for (int column : form.columns()) {
+      long hash = RowSums.of(quickHash(rows, column, row), slowHash(rows, column, row, sha));
+      long term = RowSums.firstTerm(column, hash, form.dropped());
+      for (int nth = 0; nth < sums.length; nth++) {
+        sums[nth] = RowSums.plus(sums[nth], term);
+        term = RowSums.nextTerm(column, term);
       }
     }
-    Arrays.setAll(hashes, row -> hashes[row] & ~SLOW_BITS);
-    return hashes;
+    return sums;
   }
 
-  private static long slowPart(Block rows, List<Integer> columns, int row) {
-    MessageDigest digest = Digests.sha256();
-    for (int column : columns) {
-      if (rows.isNull(column, row)) {
-        digest.update((byte) 0);
-        continue;
+  /** Each row's digest, with 0 for its slow part. */
+  private static long[] quickParts(Block rows, Tombstones.Form form) {
+    long[] sums = new long[rows.rows()];
+    for (int column : form.columns()) {
+      long factor = RowSums.quickPart(RowSums.firstTerm(column, RowSums.of(1, 0), form.dropped()));
+      for (int row = 0; row < sums.length; row++) {
+        sums[row] += factor * quickHash(rows, column, row);
       }
-      byte[] text = isText(rows, column) ? text(rows, column, row).getBytes(UTF_8) : new byte[0];
-      long number = isText(rows, column) ? text.length : rows.get(column, row);
-      digest.update(ByteBuffer.allocate(1 + Long.BYTES).put((byte) 1).putLong(number).array());
-      digest.update(text);
     }
-    return ByteBuffer.wrap(digest.digest()).getLong() & SLOW_BITS;
+    Arrays.setAll(sums, row -> RowSums.of(sums[row], 0));
+    return sums;
+  }
+
+  /** It has 24 bits, so the terms of a row add up without overflow. */
+  private static long quickHash(Block rows, int column, int row) {
+    long value =
+        rows.isNull(column, row)
+            ? 0
+            : isText(rows, column) ? text(rows, column, row).hashCode() : rows.get(column, row);
+    return HashCommon.murmurHash3(HashCommon.mix(rows.get(0, row) + column) + value) >>> 40;
+  }
+
+  /** With the time in it, what is guessed of one row tells nothing of another. */
+  private static long slowHash(Block rows, int column, int row, MessageDigest sha) {
+    ByteBuffer cell = ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES + 1);
+    cell.putLong(rows.get(0, row)).putInt(column);
+    if (!rows.isNull(column, row)) {
+      cell.put((byte) 1);
+      if (isText(rows, column)) {
+        sha.update(text(rows, column, row).getBytes(UTF_8));
+      } else {
+        cell.putLong(rows.get(column, row));
+      }
+    }
+    return ByteBuffer.wrap(sha.digest(cell.array())).getLong();
   }
 
   private static boolean isText(Block rows, int column) {

@@ -76,7 +76,7 @@ public final class Alteration {
         (schema.transform() != null && schema.transform().sqlOf(old.name()) != null)
             || old.field().equals(schema.time().field());
     String field = readsNoName || old.field().equals(to) ? null : old.field();
-    return old.named(to, new ColumnPast(givingUp(old, commit), schema.generationFor(to, id), false))
+    return old.named(to, old.history().with(givingUp(old, commit), schema.generationFor(to, id), false))
         .readFrom(new InputField(input.path(), input.required(), field));
   }
 
@@ -100,7 +100,7 @@ public final class Alteration {
     if (user != null) {
       throw refused("Column %s cannot be dropped, since %s needs it", name, user);
     }
-    return old.named(Column.gapName(id), new ColumnPast(givingUp(old, commit), 0, true))
+    return old.named(Column.gapName(id), old.history().with(givingUp(old, commit), 0, true))
         .readFrom(InputField.PLAIN);
   }
 

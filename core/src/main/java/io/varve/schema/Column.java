@@ -88,7 +88,12 @@ public record Column(
 
   /** The same under a name that has passed between columns so many times, and with no other. */
   public Column ofGeneration(int generation) {
-    return named(name, new ColumnPast(List.of(), generation, false));
+    return added(generation, null);
+  }
+
+  /** As it joins a table whose rows all lie before a time. */
+  public Column added(int generation, @Nullable Long olderRowsEnd) {
+    return named(name, new ColumnPast(List.of(), generation, false, olderRowsEnd));
   }
 
   /** All that it has had, oldest first. */

@@ -5,16 +5,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What has become of a column's name. A name and its generation stand for one column of a table for
+ * What has become of a column. A name and its generation stand for one column of a table for
  * good, though a name alone may pass to another.
  *
  * @param former the names that it has given up, oldest first
  * @param generation how often its present name has passed from one column to another
  * @param dropped whether only its id is left
+ * @param olderRowsEnd if it was added to its table, a time beyond all the rows from before that
  */
 @Since(6)
-public record ColumnPast(List<Name> former, int generation, boolean dropped) {
-  public static final ColumnPast NONE = new ColumnPast(List.of(), 0, false);
+public record ColumnPast(List<Name> former, int generation, boolean dropped, @Nullable Long olderRowsEnd) {
+  public static final ColumnPast NONE = new ColumnPast(List.of(), 0, false, null);
 
   /**
    * A name, for as long as one column had it.
@@ -33,6 +34,15 @@ public record ColumnPast(List<Name> former, int generation, boolean dropped) {
     public String unique() {
       return generation == 0 ? text : numbered();
     }
+  }
+
+  ColumnPast with(List<Name> otherFormer, int otherGeneration, boolean isDropped) {
+    return new ColumnPast(otherFormer, otherGeneration, isDropped, olderRowsEnd);
+  }
+
+  /** Whether a row of that time may have been stored before the column was added. */
+  public boolean mayBeLaterThan(long time) {
+    return olderRowsEnd != null && time < olderRowsEnd;
   }
 
   @Nullable ColumnPast orNull() {

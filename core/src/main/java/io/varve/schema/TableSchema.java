@@ -194,7 +194,7 @@ public record TableSchema(
                 other.text().equals(then.text()) && other.generation() < then.generation());
     return column.named(
         taken ? then.numbered() : then.text(),
-        new ColumnPast(former, taken ? 0 : then.generation(), false));
+        column.history().with(former, taken ? 0 : then.generation(), false));
   }
 
   /** With each column under a name that it keeps for life, and that no other ever has. */

@@ -118,7 +118,7 @@ final class Definitions {
   }
 
   /** The wanted definition, with its new columns after the old ones, which keep their ids. */
-  static TableSchema alter(TableSchema old, TableSchema wanted, Rules rules) {
+  static TableSchema alter(TableSchema old, TableSchema wanted, Rules rules, long rowsEnd) {
     if (!old.time().field().equals(wanted.time().field())
         || old.time().format() != wanted.time().format()) {
       throw Refusal.conflict("A table's time field and format cannot change");
@@ -138,7 +138,8 @@ final class Definitions {
     }
     for (Column column : wanted.columns()) {
       if (old.indexOf(column.name()) < 0) {
-        columns.add(column.ofGeneration(old.generationFor(column.name(), columns.size())));
+        int generation = old.generationFor(column.name(), columns.size());
+        columns.add(column.added(generation, rules.since(Rules.V6) ? rowsEnd : null));
       }
     }
     if (columns.size() > MAX_COLUMNS) {

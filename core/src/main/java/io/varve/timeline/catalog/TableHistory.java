@@ -65,7 +65,7 @@ record TableHistory(
       return Sizes.of(table) / SEGMENT_BYTES
           + 4L * book.producers().size()
           + book.offsets().size()
-          + table.tombstones().stream().mapToLong(each -> each.digests().length).sum()
+          + table.tombstones().stream().mapToLong(each -> each.sums().length).sum()
               * Long.BYTES
               / SEGMENT_BYTES;
     }

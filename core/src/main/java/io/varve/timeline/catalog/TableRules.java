@@ -109,13 +109,19 @@ final class TableRules {
       state.put(new TableView(state.commit, name, wanted, List.of()));
       state.put(TableBook.empty(name));
     } else {
-      TableSchema schema = Definitions.alter(old.schema(), wanted, state.rules);
+      TableSchema schema = Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(old));
       if (mayChangeShownRows(old.schema(), schema)) {
         endTasks(old, state.rules.since(Rules.V5) && schema.keepsValuesOf(old.schema()));
       }
       redefine(old, schema);
     }
     return state.done();
+  }
+
+  /** Rows that are on their way, or that an undo may bring back, are taken to lie before now. */
+  private long rowsEnd(TableView table) {
+    long last = table.buckets().isEmpty() ? Long.MIN_VALUE : table.buckets().getLast().start();
+    return table.schema().segmentGranularity().bucketOf(Math.max(last, state.wallMillis)).end();
   }
 
   /** For a definition under which a record may give another row. */

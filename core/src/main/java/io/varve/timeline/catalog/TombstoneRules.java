@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.schema.TableSchema;
 import io.varve.timeline.Job;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
@@ -12,10 +13,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps what final erasures leave, so that writers and workers know the erased rows again. */
 record TombstoneRules(State state, TaskRules tasks) {
-  /** Of all tables. Every node holds them, in 8 MB, and those that check rows a sorted copy. */
+  /** Sums, of all tables. Every node holds them, in 8 MB, and those that check rows a copy. */
   static final int MAX_TOMBSTONES = 1_000_000;
 
   /** Takes every {@code CommitReplace}. {@code plain} commits the rows. */
@@ -26,8 +29,18 @@ record TombstoneRules(State state, TaskRules tasks) {
     if (left != null && lock != null && outcome instanceof Outcome.Done) {
       Job job = Objects.requireNonNull(state.jobs.find(lock.job()));
       Job.Erasure erasure = Objects.requireNonNull(job.erasure());
-      state.jobs = state.jobs.with(job.with(erasure.lacking(left.omitted())));
-      add(state.table(lock.table()), left.tombstones());
+      TableSchema schema = state.table(lock.table()).schema();
+      long omitted = left.omitted();
+      // A column may have been dropped while the job ran.
+      for (Tombstones each : left.tombstones()) {
+        if (obstacle(each.form(), schema) == null) {
+          add(state.table(lock.table()), fitted(each, schema));
+        } else {
+          omitted += each.rows();
+        }
+      }
+      state.jobs = state.jobs.with(job.with(erasure.lacking(omitted)));
+      tasks.giveNotice(lock.table());
       makeRoom();
     }
     return outcome;
@@ -35,40 +48,106 @@ record TombstoneRules(State state, TaskRules tasks) {
 
   private void add(TableView table, Tombstones more) {
     List<Tombstones> all = new ArrayList<>(table.tombstones());
-    Tombstones joined =
-        all.stream().filter(more::isLike).findAny().map(old -> old.followedBy(more)).orElse(more);
-    all.removeIf(more::isLike);
-    all.add(joined);
-    put(table, all);
-    tasks.giveNotice(table.name());
+    Tombstones old =
+        all.stream().filter(each -> each.form().equals(more.form())).findAny().orElse(null);
+    all.remove(old);
+    all.add(old == null ? more : old.followedBy(more));
+    state.put(withTombstones(table, all));
   }
 
-  /** The table with the most gives way. A dropped one's are counted once it is back. */
+  /** Takes the columns that a definition drops out of a table's tombstones, or refuses it. */
+  static TableView fitted(TableView table, TableSchema schema) {
+    for (Tombstones each : table.tombstones()) {
+      String obstacle = obstacle(each.form(), schema);
+      if (obstacle != null) {
+        throw Refusal.conflict(
+            obstacle
+                + ". To go ahead, and let erased rows be stored if they are sent again, first DELETE the table's /tombstones");
+      }
+    }
+    return withTombstones(
+        table, table.tombstones().stream().map(each -> fitted(each, schema)).toList());
+  }
+
+  private static Tombstones fitted(Tombstones tombstones, TableSchema schema) {
+    if (isMoot(tombstones.form(), schema)) {
+      return tombstones.withoutOldest(tombstones.rows());
+    }
+    Tombstones fitted = tombstones;
+    for (int column : tombstones.form().columns()) {
+      fitted = schema.isDropped(column) ? fitted.without(column) : fitted;
+    }
+    return fitted;
+  }
+
+  /** What an UPDATE has erased cannot come back once its columns are gone. */
+  private static boolean isMoot(Tombstones.Form form, TableSchema schema) {
+    return !form.changed().isEmpty() && form.changed().stream().allMatch(schema::isDropped);
+  }
+
+  private static @Nullable String obstacle(Tombstones.Form form, TableSchema schema) {
+    if (isMoot(form, schema)) {
+      return null;
+    }
+    for (int column : form.deciding()) {
+      if (schema.isDropped(column)) {
+        return "Column %s cannot be dropped, since a final erasure went by it, and its tombstones need it"
+            .formatted(schema.columns().get(column).names().getLast().text());
+      }
+    }
+    return form.columns().stream().filter(schema::isDropped).count() > form.spares()
+        ? "The tombstones of a final erasure allow only %d more columns to be dropped"
+            .formatted(form.spares())
+        : null;
+  }
+
+  /**
+   * Spares give way first, and then the oldest rows, each in the table that has the most. A dropped
+   * table's are counted once it is back.
+   */
   private void makeRoom() {
-    long excess = state.tables.stream().mapToLong(TombstoneRules::count).sum() - MAX_TOMBSTONES;
-    while (excess > 0) {
+    while (state.tables.stream().mapToLong(TombstoneRules::sums).sum() > MAX_TOMBSTONES) {
       TableView most =
-          Collections.max(state.tables, Comparator.comparingLong(TombstoneRules::count));
+          Collections.max(
+              state.tables,
+              Comparator.comparingLong(TombstoneRules::allSpares)
+                  .thenComparingLong(TombstoneRules::sums));
+      long excess = state.tables.stream().mapToLong(TombstoneRules::sums).sum() - MAX_TOMBSTONES;
       List<Tombstones> all = new ArrayList<>(most.tombstones());
-      int gone = (int) Math.min(excess, all.getFirst().digests().length);
-      all.set(0, all.getFirst().withoutOldest(gone));
-      put(most, all);
-      excess -= gone;
+      int at =
+          IntStream.range(0, all.size())
+              .boxed()
+              .max(Comparator.comparingLong(each -> spares(all.get(each))))
+              .orElseThrow();
+      Tombstones some = all.get(at);
+      all.set(
+          at,
+          some.form().spares() > 0
+              ? some.withSpares(some.form().spares() - 1)
+              : some.withoutOldest((int) Math.min(excess, some.rows())));
+      state.put(withTombstones(most, all));
     }
   }
 
-  private static long count(TableView table) {
-    return table.tombstones().stream().mapToLong(each -> each.digests().length).sum();
+  private static long sums(TableView table) {
+    return table.tombstones().stream().mapToLong(each -> each.sums().length).sum();
+  }
+
+  private static long allSpares(TableView table) {
+    return table.tombstones().stream().mapToLong(TombstoneRules::spares).sum();
+  }
+
+  private static long spares(Tombstones tombstones) {
+    return tombstones.sums().length - tombstones.rows();
   }
 
   Outcome drop(String table) {
-    put(state.table(table), List.of());
+    state.put(state.table(table).withTombstones(List.of()));
     tasks.giveNotice(table);
     return state.done();
   }
 
-  private void put(TableView table, List<Tombstones> all) {
-    state.put(
-        table.withTombstones(all.stream().filter(each -> each.digests().length > 0).toList()));
+  private static TableView withTombstones(TableView table, List<Tombstones> all) {
+    return table.withTombstones(all.stream().filter(each -> each.rows() > 0).toList());
   }
 }

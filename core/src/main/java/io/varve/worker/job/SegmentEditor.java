@@ -58,7 +58,6 @@ final class SegmentEditor {
   private final CompiledSelect matches;
   private final Params params;
   private final RowMapping mapping;
-  private final RowMapping matching;
   private final @Nullable TombstoneCollector tombstones;
   private final Limits limits;
   private final OldCarries carries;
@@ -80,8 +79,7 @@ final class SegmentEditor {
     params = counting.params();
     mapping =
         new RowMapping(plan.rewrite().stages().getFirst(), schema.types(), plan.rewrite().params());
-    matching = RowMapping.filtering(counting.stages().getFirst().filter(), schema.types(), params);
-    tombstones = leavesTombstones ? new TombstoneCollector(schema, !plan.deletes()) : null;
+    tombstones = leavesTombstones ? new TombstoneCollector(schema, plan, mapping) : null;
     limits = context.capacity().threadLimits(cancelled);
   }
 
@@ -182,20 +180,6 @@ final class SegmentEditor {
     return scan.finish().get(0, 0) > 0;
   }
 
-  private void noteErased(Interval bucket, Segment segment) {
-    TombstoneCollector collector = tombstones;
-    if (collector != null) {
-      matching.run(
-          List.of(BlockView.of(segment.raw(), schema.types())),
-          limits,
-          (matched, _) ->
-              mapping.run(
-                  List.of(collector.addMatched(bucket, matched)),
-                  limits,
-                  (left, _) -> collector.addResult(left)));
-    }
-  }
-
   private List<Command.Edit> rewrite(
       List<Entry> group, Inputs fetched, Predicate<Segment> changes) {
     record Outputs(long bucket, Entry input, int from, int to) {}
@@ -210,7 +194,9 @@ final class SegmentEditor {
             new ReplaceWriter(schema, bucket, context.capacity().heldBytes(), packer);
         mapping.run(List.of(BlockView.of(segment.raw(), schema.types())), limits, result::add);
         result.flush();
-        noteErased(bucket, segment);
+        if (tombstones != null) {
+          tombstones.add(bucket, segment.raw(), limits);
+        }
         carries.add(entry, segment.raw());
         rewritten.add(entry.origin());
         all.add(new Outputs(bucket.start(), entry, from, packer.segments()));

@@ -2,45 +2,104 @@ package io.varve.worker.job;
 
 import io.varve.base.Interval;
 import io.varve.cluster.ErasedRows;
+import io.varve.query.exec.Limits;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Params;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.run.ReplacePlan;
+import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
+import io.varve.segment.column.Block;
 import io.varve.segment.column.BlockView;
 import io.varve.timeline.Tombstones;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the tombstones of a final job. Any thread may add to it. */
+/**
+ * Collects the tombstones of a final job. Any thread may add to it.
+ *
+ * <p>A row that may be older than the table's last columns is known without them, since its event
+ * could fill them when it comes again. That holds only if the statement takes the row whatever is
+ * in them. So no tombstone fits a row that the statement would have spared.
+ */
 final class TombstoneCollector {
-  private final boolean changes;
-  private final List<Integer> columns;
-  private final LongSet before = new LongOpenHashSet();
-  private final LongSet after = new LongOpenHashSet();
+  private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
+
+  private final TableSchema schema;
+  private final Expr filter;
+  private final Params params;
+  private final RowMapping matching;
+  private final RowMapping rewrite;
+
+  /** A unique table knows a deleted event by its identity, whatever else a copy of it says. */
+  private final boolean byIdentity;
+
+  private final BitSet deciding;
+  private final BitSet changed = new BitSet();
+  private final Map<Integer, Group> byWidth = new ConcurrentSkipListMap<>();
   private long start = Long.MAX_VALUE;
   private long end = Long.MIN_VALUE;
   private long matched;
 
-  /** A unique table knows a deleted event by its identity, whatever else a copy of it says. */
-  TombstoneCollector(TableSchema schema, boolean changes) {
-    this.changes = changes;
-    columns =
-        IntStream.of(schema.hasIdentity() && !changes ? schema.identityColumns() : schema.liveIds())
-            .boxed()
-            .toList();
+  TombstoneCollector(TableSchema schema, ReplacePlan.EditStages plan, RowMapping rewrite) {
+    this.schema = schema;
+    this.rewrite = rewrite;
+    filter = Objects.requireNonNullElse(plan.matches().stages().getFirst().filter(), TRUE);
+    params = plan.matches().params();
+    matching = RowMapping.filtering(filter, schema.types(), params);
+    byIdentity = schema.hasIdentity() && plan.deletes();
+    deciding = Exprs.columnsOf(filter);
+    deciding.set(0);
+    IntStream.of(schema.identityColumns()).forEach(deciding::set);
+    List<Expr> outputs = plan.rewrite().stages().getFirst().outputs();
+    for (int column : schema.liveIds()) {
+      if (!(outputs.get(column) instanceof Expr.ColumnRef kept && kept.index() == column)) {
+        changed.set(column);
+        deciding.set(column);
+        deciding.or(Exprs.columnsOf(outputs.get(column)));
+      }
+    }
   }
 
-  /** Notes rows that the job matched, and gives those of them for which there was room. */
-  BlockView addMatched(Interval bucket, BlockView rows) {
-    BlockView fitting = rows.slice(0, reserve(bucket, rows.rows()));
-    add(before, fitting);
-    return fitting;
+  /** Notes the rows of a segment that the job matches, as far as there is room. */
+  void add(Interval bucket, Block segment, Limits limits) {
+    List<Group> groups = groupsFor(bucket, segment.width());
+    matching.run(
+        List.of(BlockView.of(segment, schema.types())),
+        limits,
+        (all, _) -> {
+          List<BlockView> fitting = List.of(all.slice(0, reserve(bucket, all.rows())));
+          for (Group group : groups) {
+            (group == groups.getFirst() ? group.all : group.widest)
+                .run(fitting, limits, (rows, _) -> group.addErased(rows));
+          }
+          rewrite.run(fitting, limits, (rows, _) -> groups.forEach(each -> each.addResult(rows)));
+        });
   }
 
-  /** A row that an UPDATE leaves in the table must stay welcome there. */
-  void addResult(BlockView rows) {
-    add(after, rows);
+  /** Narrowest first. A merge widens a segment, and release 0.5.0 did not date added columns. */
+  private List<Group> groupsFor(Interval bucket, int storedWidth) {
+    int width = schema.columns().size();
+    List<Group> groups = new ArrayList<>(List.of(byWidth.computeIfAbsent(width, Group::new)));
+    while (!byIdentity
+        && (--width >= storedWidth
+            || schema.isDropped(width)
+            || schema.columns().get(width).history().mayBeLaterThan(bucket.start()))) {
+      groups.addFirst(byWidth.computeIfAbsent(width, Group::new));
+    }
+    return groups;
   }
 
   private synchronized int reserve(Interval bucket, int rows) {
@@ -51,21 +110,104 @@ final class TombstoneCollector {
     return room;
   }
 
-  private void add(LongSet target, BlockView rows) {
-    long[] digests = ErasedRows.digests(rows, columns);
-    synchronized (this) {
-      target.addAll(LongList.of(digests));
-    }
-  }
-
   /** Null if the job has matched no row. The order of the digests tells nothing. */
   synchronized Tombstones.@Nullable Left finish() {
     if (matched == 0) {
       return null;
     }
-    long[] gone = before.longStream().filter(each -> !after.contains(each)).sorted().toArray();
+    var buckets = new Interval(start, end);
+    List<Tombstones> all = byWidth.values().stream().map(each -> each.finish(buckets)).toList();
+    int rows = all.stream().mapToInt(Tombstones::rows).sum();
+    int room = Tombstones.MAX_OF_AN_ERASURE / Math.max(1, rows) - 1;
     return new Tombstones.Left(
-        new Tombstones(columns, changes, new Interval(start, end), gone),
+        all.stream()
+            .filter(each -> each.rows() > 0)
+            .map(each -> each.withSpares(Math.min(room, each.form().spares())))
+            .toList(),
         Math.max(0, matched - Tombstones.MAX_OF_AN_ERASURE));
+  }
+
+  /** True of the matched rows that can be known by their first columns alone. */
+  private Expr knownBy(int width) {
+    List<Expr> terms = new ArrayList<>(List.of(TRUE));
+    IntStream.of(schema.liveIds())
+        .filter(column -> column >= width)
+        .mapToObj(column -> new Expr.ColumnRef(column, schema.columns().get(column).type()))
+        .forEach(column -> terms.add(new Expr.IsNull(column)));
+    if (readsBeyond(width, filter)) {
+      terms.add(whateverLiesBeyond(width, filter));
+    }
+    return Exprs.and(terms);
+  }
+
+  /** A term that may fail goes too, since its guard may have gone. */
+  private static Expr whateverLiesBeyond(int width, Expr condition) {
+    if (condition instanceof Expr.And || condition instanceof Expr.Or) {
+      return Exprs.mapChildren(condition, term -> whateverLiesBeyond(width, term));
+    }
+    return readsBeyond(width, condition) || Exprs.mayFail(condition) ? Exprs.FALSE : condition;
+  }
+
+  private static boolean readsBeyond(int width, Expr condition) {
+    return Exprs.columnsOf(condition).length() > width;
+  }
+
+  /** The rows that are known by so many columns. */
+  private final class Group {
+    private final Tombstones.Form form;
+    private final RowMapping all;
+
+    /** Gives those of them that cannot be known by fewer. */
+    private final RowMapping widest;
+
+    private final Long2ObjectMap<long[]> before = new Long2ObjectOpenHashMap<>();
+    private final LongSet after = new LongOpenHashSet();
+
+    Group(int width) {
+      List<Integer> columns =
+          IntStream.of(byIdentity ? schema.identityColumns() : schema.liveIds())
+              .filter(column -> column < width)
+              .boxed()
+              .toList();
+      List<Integer> needed = columns.stream().filter(deciding::get).toList();
+      form =
+          new Tombstones.Form(
+              columns,
+              needed,
+              columns.stream().filter(changed::get).toList(),
+              List.of(),
+              Math.min(Tombstones.MAX_SPARES, columns.size() - needed.size()));
+      all = RowMapping.filtering(knownBy(width), schema.types(), params);
+      widest =
+          RowMapping.filtering(
+              new Expr.Case(
+                  List.of(knownBy(width - 1)),
+                  List.of(Exprs.FALSE),
+                  knownBy(width),
+                  ColumnType.BOOLEAN),
+              schema.types(),
+              params);
+    }
+
+    void addErased(BlockView rows) {
+      List<long[]> sums = ErasedRows.sums(rows, form);
+      synchronized (this) {
+        sums.forEach(row -> before.put(row[0], row));
+      }
+    }
+
+    /** A row that an UPDATE leaves in the table must stay welcome there. */
+    void addResult(BlockView rows) {
+      List<long[]> sums = ErasedRows.sums(rows, form);
+      synchronized (this) {
+        sums.forEach(row -> after.add(row[0]));
+      }
+    }
+
+    synchronized Tombstones finish(Interval buckets) {
+      LongStream gone = before.keySet().longStream().filter(each -> !after.contains(each)).sorted();
+      return new Tombstones(
+          form, buckets, gone.flatMap(each -> LongStream.of(before.get(each))).toArray());
+    }
   }
 }

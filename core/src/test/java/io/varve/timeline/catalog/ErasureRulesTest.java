@@ -66,10 +66,10 @@ final class ErasureRulesTest {
     for (long[] range : new long[][] {{0, most}, {most, 2L * most}, {-3, 0}}) {
       var some =
           new Tombstones(
-              List.of(0), false, THE_HOUR, LongStream.range(range[0], range[1]).toArray());
+              form(0), THE_HOUR, LongStream.range(range[0], range[1]).toArray());
       long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
       world.done(
-          new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(some, 9)));
+          new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(List.of(some), 9)));
     }
     assertThat(world.follower.jobs().getLast().erasure().withoutTombstone()).isEqualTo(9);
     long drop = world.done(new Command.DropTable(world.request(), TABLE));
@@ -81,6 +81,26 @@ final class ErasureRulesTest {
     assertThat(List.of(kept[0], kept[kept.length - 1])).containsExactly(3L, -1L);
     world.done(new Command.DropTombstones(world.request(), TABLE));
     assertThat(world.follower.requireTable(TABLE).tombstones()).isEmpty();
+  }
+
+  @Test
+  void sparesGiveWayBeforeAnyRowDoes() {
+    int most = Tombstones.MAX_OF_AN_ERASURE;
+    for (int spares : new int[] {0, 4, 1}) {
+      var some = new Tombstones(form(spares), THE_HOUR, LongStream.range(0, most).toArray());
+      var left = new Tombstones.Left(List.of(some), 0);
+      long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
+      world.done(new Command.CommitReplace(lock, null, null, 0, null, left));
+    }
+
+    List<Tombstones> kept = world.follower.requireTable(TABLE).tombstones();
+    assertThat(kept).extracting(Tombstones::rows).containsExactly(most, most / 5, most / 2);
+    assertThat(kept).extracting(each -> each.form().spares()).containsExactly(0, 1, 0);
+    assertThat(kept.get(1).sums()).startsWith(0, 1, 5, 6);
+  }
+
+  private static Tombstones.Form form(int spares) {
+    return new Tombstones.Form(List.of(0), List.of(0), List.of(), List.of(), spares);
   }
 
   @Test

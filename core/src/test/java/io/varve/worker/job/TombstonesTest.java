@@ -10,7 +10,15 @@ import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.JobRequest;
 import io.varve.input.BackfillGuards;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnChange;
+import io.varve.schema.ColumnType;
+import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
+import io.varve.segment.column.BlockView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Outcome;
+import java.util.ArrayList;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
@@ -83,6 +91,88 @@ final class TombstonesTest {
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 7 null", "1 8 bob");
     assertThat(read(Kind.BACKFILL, "ts,key,text\n1,7,\n").error()).isNull();
     assertThat(people()).containsExactly("1 7 null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key = 7", "key = 7 OR later = 'z'"})
+  void aRowIsKnownThoughItsEventNowFillsAnAddedColumn(String condition) {
+    String events = "ts,key,text,later\n1,7,ann,x\n1,8,bob,x\n";
+    read(Kind.LOAD, events);
+    addColumn("later");
+    // The first erasure rewrites the segment, which then has the added column too.
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'bob'");
+    erase(Kind.DELETE, "DELETE FROM t WHERE " + condition);
+
+    read(Kind.LOAD, events + "1,7,cat,x\n");
+
+    assertThat(people()).containsExactly("1 7 cat");
+  }
+
+  @Test
+  void anAddedColumnStillTellsApartTheRowsThatAnErasureSpared() {
+    addColumn("later");
+    String events = "ts,key,text,later\n1,7,ann,\n1,7,ann,x\n1,8,bob,x\n";
+    read(Kind.LOAD, events);
+    erase(Kind.DELETE, "DELETE FROM t WHERE later IS NULL");
+    erase(Kind.DELETE, "DELETE FROM t WHERE key = 8");
+
+    read(Kind.BACKFILL, events + "1,8,bob,y\n");
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 ann", "1 8 bob");
+  }
+
+  @Test
+  void exactlyTheErasedRowsAreKnownAfterEachDrop() {
+    Random random = new Random(5);
+    RowBatch rows = SampleRows.random(random, 3_000, 0);
+    rig.append(List.of(rows));
+    erase(Kind.DELETE, "DELETE FROM t WHERE MOD(key, 3) = 0");
+    erase(Kind.DELETE, "DELETE FROM t WHERE MOD(key, 3) = 1");
+
+    for (String column : List.of("wide", "text", "real", "flag")) {
+      assertThat(drop(column)).isInstanceOf(Outcome.Done.class);
+      TableView table = rig.timeline().requireTable(Rig.TABLE);
+      var resent = RowBatch.concat(List.of(BlockView.of(rows).emptied(table.schema().droppedIds())));
+      assertThat(ErasedRows.of(table).dropFrom(resent).rows()).isEqualTo(rig.visible().rows());
+      assertThat(ErasedRows.of(table).dropFrom(rig.visible()).rows())
+          .isEqualTo(rig.visible().rows());
+    }
+    assertThat(drop("amount").toString()).contains("Refused", "tombstones");
+  }
+
+  @Test
+  void noDropMakesASparedRowLookLikeAnErasedOne() {
+    read(Kind.LOAD, PEOPLE);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    assertThat(drop("text").toString()).contains("Refused", "tombstones");
+    drop("amount");
+    read(Kind.BACKFILL, PEOPLE + "1,9,ann\n");
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "1 9 ann");
+  }
+
+  @Test
+  void theTombstonesOfAnUpdateGoWithTheColumnThatItChanged() {
+    read(Kind.LOAD, PEOPLE);
+    erase(Kind.UPDATE, "UPDATE t SET text = NULL WHERE text = 'ann'");
+
+    assertThat(drop("text")).isInstanceOf(Outcome.Done.class);
+
+    assertThat(read(Kind.BACKFILL, PEOPLE).error()).isNull();
+    assertThat(rig.visible().rows()).isEqualTo(3);
+  }
+
+  private void addColumn(String name) {
+    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
+    List<Column> columns = new ArrayList<>(schema.columns());
+    columns.add(new Column(name, ColumnType.STRING));
+    rig.define(schema.withColumns(columns));
+  }
+
+  private Outcome drop(String column) {
+    List<ColumnChange> changes = List.of(new ColumnChange.Drop(column));
+    return rig.apply(new Command.AlterColumns(++requests, Rig.TABLE, changes, null, null, 0));
   }
 
   private List<String> people() {

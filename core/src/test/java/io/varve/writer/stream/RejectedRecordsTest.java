@@ -157,8 +157,9 @@ class RejectedRecordsTest {
     var reader = new RecordReader(rig.table().schema());
     assertThat(reader.add(WriterRig.row(hour, id).getBytes(StandardCharsets.UTF_8), null)).isNull();
     List<Integer> columns = List.of(0, WriterRig.ID);
+    var form = new Tombstones.Form(columns, columns, List.of(), List.of(), 0);
     var tombstones =
-        new Tombstones(columns, false, Interval.ALL, ErasedRows.digests(reader.finish(), columns));
+        new Tombstones(form, Interval.ALL, ErasedRows.sums(reader.finish(), form).getFirst());
     var spec =
         new JobSpec(
             TABLE,
@@ -177,7 +178,7 @@ class RejectedRecordsTest {
     rig.loop.run(500);
     long lock = rig.meta.done(new Command.ClaimJob(rig.request(), job, worker));
     rig.meta.done(
-        new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(tombstones, 0)));
+        new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(List.of(tombstones), 0)));
   }
 
   @Test
