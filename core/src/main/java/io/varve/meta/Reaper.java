@@ -99,7 +99,9 @@ final class Reaper {
   private void finishErasures() {
     CatalogImage image = leader.image();
     Map<Round, Job> due = new LinkedHashMap<>();
-    image.erasuresDue().forEach(job -> due.put(new Round(job.id(), image.awaitsSnapshots(job)), job));
+    image
+        .erasuresDue()
+        .forEach(job -> due.put(new Round(job.id(), image.awaitsSnapshots(job)), job));
     doneEarly.retainAll(due.keySet());
     due.keySet().removeAll(doneEarly);
     if (sweep == null || due.keySet().stream().noneMatch(sweep::serves)) {

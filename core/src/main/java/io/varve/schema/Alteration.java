@@ -76,7 +76,8 @@ public final class Alteration {
         (schema.transform() != null && schema.transform().sqlOf(old.name()) != null)
             || old.field().equals(schema.time().field());
     String field = readsNoName || old.field().equals(to) ? null : old.field();
-    return old.named(to, old.history().with(givingUp(old, commit), schema.generationFor(to, id), false))
+    return old.named(
+            to, old.history().with(givingUp(old, commit), schema.generationFor(to, id), false))
         .readFrom(new InputField(input.path(), input.required(), field));
   }
 

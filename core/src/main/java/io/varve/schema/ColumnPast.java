@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What has become of a column. A name and its generation stand for one column of a table for
- * good, though a name alone may pass to another.
+ * What has become of a column. A name and its generation stand for one column of a table for good,
+ * though a name alone may pass to another.
  *
  * @param former the names that it has given up, oldest first
  * @param generation how often its present name has passed from one column to another
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param olderRowsEnd if it was added to its table, a time beyond all the rows from before that
  */
 @Since(6)
-public record ColumnPast(List<Name> former, int generation, boolean dropped, @Nullable Long olderRowsEnd) {
+public record ColumnPast(
+    List<Name> former, int generation, boolean dropped, @Nullable Long olderRowsEnd) {
   public static final ColumnPast NONE = new ColumnPast(List.of(), 0, false, null);
 
   /**

@@ -64,12 +64,11 @@ final class ErasureRulesTest {
         new Command.PutTable(world.request(), TABLE, World.SCHEMA.undoableFor(Duration.ofDays(1))));
     int most = Tombstones.MAX_OF_AN_ERASURE;
     for (long[] range : new long[][] {{0, most}, {most, 2L * most}, {-3, 0}}) {
-      var some =
-          new Tombstones(
-              form(0), THE_HOUR, LongStream.range(range[0], range[1]).toArray());
+      var some = new Tombstones(form(0), THE_HOUR, LongStream.range(range[0], range[1]).toArray());
       long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
       world.done(
-          new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(List.of(some), 9)));
+          new Command.CommitReplace(
+              lock, null, null, 0, null, new Tombstones.Left(List.of(some), 9)));
     }
     assertThat(world.follower.jobs().getLast().erasure().withoutTombstone()).isEqualTo(9);
     long drop = world.done(new Command.DropTable(world.request(), TABLE));

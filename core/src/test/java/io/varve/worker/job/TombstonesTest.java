@@ -16,17 +16,17 @@ import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.BlockView;
-import io.varve.timeline.TableView;
-import io.varve.timeline.command.Outcome;
-import java.util.ArrayList;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.JobSpec.Kind;
 import io.varve.timeline.JobSpec.Mode;
+import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import io.varve.worker.Rig;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -132,7 +132,8 @@ final class TombstonesTest {
     for (String column : List.of("wide", "text", "real", "flag")) {
       assertThat(drop(column)).isInstanceOf(Outcome.Done.class);
       TableView table = rig.timeline().requireTable(Rig.TABLE);
-      var resent = RowBatch.concat(List.of(BlockView.of(rows).emptied(table.schema().droppedIds())));
+      var resent =
+          RowBatch.concat(List.of(BlockView.of(rows).emptied(table.schema().droppedIds())));
       assertThat(ErasedRows.of(table).dropFrom(resent).rows()).isEqualTo(rig.visible().rows());
       assertThat(ErasedRows.of(table).dropFrom(rig.visible()).rows())
           .isEqualTo(rig.visible().rows());

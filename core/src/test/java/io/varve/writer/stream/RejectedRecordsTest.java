@@ -178,7 +178,8 @@ class RejectedRecordsTest {
     rig.loop.run(500);
     long lock = rig.meta.done(new Command.ClaimJob(rig.request(), job, worker));
     rig.meta.done(
-        new Command.CommitReplace(lock, null, null, 0, null, new Tombstones.Left(List.of(tombstones), 0)));
+        new Command.CommitReplace(
+            lock, null, null, 0, null, new Tombstones.Left(List.of(tombstones), 0)));
   }
 
   @Test
