@@ -53,4 +53,6 @@ it taken as false. `id = 7 OR email = 'a'` leaves a later `email` out for id 7, 
 A segment's width tells which columns its rows predate, but only until it is rewritten, and a rewrite gives its entries new commits too. So an added column records the end of the table's last bucket, or of the present one.
 Treating every trailing null as unknown would need no record, but it drops a new event that fills an original column which the erased one left empty.
 
+On four busy cores, in one run, erasures of 60,000 and 480,000 narrow rows took 1.5 s and 3.7 s to commit. A backfill of 600,000 rows that met all those tombstones took 3.7 s.
+
 **Still open.** Columns that 0.5.0 added have no such record. And an ordinary `UPDATE` before the erasure hides the values that the event gives. Only a table's identity, which is what `unique` declares, would cover that.

@@ -96,7 +96,7 @@ record TombstoneRules(State state, TaskRules tasks) {
       }
     }
     return form.columns().stream().filter(schema::isDropped).count() > form.spares()
-        ? "The tombstones of a final erasure allow only %d more columns to be dropped"
+        ? "That drops more columns than the tombstones of a final erasure allow, which is %d"
             .formatted(form.spares())
         : null;
   }
@@ -138,7 +138,7 @@ record TombstoneRules(State state, TaskRules tasks) {
   }
 
   private static long spares(Tombstones tombstones) {
-    return tombstones.sums().length - tombstones.rows();
+    return (long) tombstones.rows() * tombstones.form().spares();
   }
 
   Outcome drop(String table) {
