@@ -253,9 +253,9 @@ class TenantsTest {
           .isEqualTo("COLUMNS SCHEMATA TABLES clicks names queries query_costs");
     }
     as("bolt").rows("SELECT 1");
-    assertThat(column(acme, "SELECT DISTINCT asked_by AS x FROM sys.queries")).isEqualTo("acme");
-    assertThat(acme.rows("SELECT DISTINCT rows_read AS x FROM sys.queries"))
-        .hasToString("[{\"x\":null}]");
+    assertThat(acme.rows("SELECT asked_by, rows_read FROM sys.queries"))
+        .extracting(Object::toString)
+        .containsOnly("{\"asked_by\":\"acme\",\"rows_read\":null}");
     assertThat(column(acme, "SELECT DISTINCT tenant AS x FROM sys.query_costs")).isEqualTo("acme");
     assertThat(column(acme, "SELECT COUNT(rows_read) + COUNT(router) AS x FROM sys.query_costs"))
         .isEqualTo("0");

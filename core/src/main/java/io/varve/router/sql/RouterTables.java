@@ -13,6 +13,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,17 +90,37 @@ final class RouterTables {
       }
     } else if (plan.source().equals(QUERIES.name())) {
       long from = log.completeFrom(tenant);
-      Interval asked = timesOf(plan, STARTED);
       boolean counts =
           !whole
               || !plan.windows().isEmpty()
-              || plan.stages().stream().anyMatch(stage -> !stage.aggregates().isEmpty());
-      if (asked.start() < from && (counts || !asked.equals(Interval.ALL))) {
+              || plan.stages().stream().anyMatch(Select::grouped);
+      if (timesOf(plan, STARTED).start() < from && (counts || filtersBy(plan, STARTED))) {
         throw SqlErrors.invalid(
-            "sys.queries lacks some queries that started before %s, so this answer could be too low. sys.query_costs counts every query. To list the latest ones, use no aggregate and no bound on 'started'"
+            "sys.queries lacks some queries that started before %s, so this answer could be too low. sys.query_costs counts every query. To list the latest ones, use no aggregate, no DISTINCT and no filter on 'started'"
                 .formatted(Instant.ofEpochMilli(from)));
       }
     }
+  }
+
+  /** Whether a filter depends on a column. The stages must have no groups and no windows. */
+  private static boolean filtersBy(PlannedQuery plan, String column) {
+    BitSet derived = new BitSet();
+    derived.set(placeOf(plan, column));
+    for (Select stage : plan.stages()) {
+      if (stage.filter() != null && Exprs.columnsOf(stage.filter()).intersects(derived)) {
+        return true;
+      }
+      BitSet outputs = new BitSet();
+      for (int i = 0; i < stage.outputs().size(); i++) {
+        outputs.set(i, Exprs.columnsOf(stage.outputs().get(i)).intersects(derived));
+      }
+      derived = outputs;
+    }
+    return false;
+  }
+
+  private static int placeOf(PlannedQuery plan, String column) {
+    return plan.input().stream().map(Column::name).toList().indexOf(column);
   }
 
   /** The times in a column that the plan's filter can pass. Stages find those for column 0. */
@@ -108,7 +129,7 @@ final class RouterTables {
     if (filter == null) {
       return Interval.ALL;
     }
-    int at = plan.input().stream().map(Column::name).toList().indexOf(column);
+    int at = placeOf(plan, column);
     Expr time = new Expr.ColumnRef(0, ColumnType.TIMESTAMP);
     List<Expr> bounds =
         Exprs.conjuncts(filter).stream()

@@ -31,11 +31,17 @@ final class QueryCostsTest extends ApiSetting {
           "SELECT tenant, SUM(duration_ms) FROM sys.queries WHERE started" + lately + " GROUP BY 1",
           "SELECT query_id FROM sys.queries WHERE started" + lately,
           "SELECT COUNT(*) FROM (SELECT DISTINCT query_id FROM sys.queries)",
+          "SELECT DISTINCT tenant FROM sys.queries",
+          "SELECT query FROM sys.queries WHERE TIMESTAMPDIFF(MINUTE, started, CURRENT_TIMESTAMP) < 5",
+          "SELECT query FROM sys.queries WHERE is_stale = 1 OR started" + lately,
+          "SELECT q FROM (SELECT query q, started t FROM sys.queries LIMIT 9999) WHERE t" + lately,
           "SELECT (SELECT COUNT(*) FROM sys.queries)"
         }) {
       assertRefused(400, "sys.query_costs", "POST /v1/sql", "{'query': '" + undercounts + "'}");
     }
     assertThat(sql("SELECT query FROM sys.queries LIMIT 3")).hasSize(3);
+    String latest = "SELECT started, result_rows r FROM sys.queries ORDER BY 1 DESC LIMIT 99";
+    assertThat(sql("SELECT started FROM (" + latest + ") WHERE r = 1")).isNotEmpty();
     String since = "result_rows = 1 AND started >= MILLIS_TO_TIMESTAMP(%d)".formatted(quiet);
     assertThat(sql("SELECT COUNT(*) c FROM sys.queries WHERE " + since).at("/0/c").asInt()).isOne();
 
