@@ -162,6 +162,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Benchmarks for large clusters, backlogs and cold data](benchmarks-at-scale.md)
 - [The large variants at full size](large-runs.md)
 - [Random SQL is compared with DuckDB](sql-oracle.md)
+- [Testing the planner from outside](testing-the-plan.md)
 - [Workloads that the release fails](hard-workloads.md)
 - [Every workload at full size](at-full-size.md)
 - [The gate and the brake, beside the release](overload-figures.md)
