@@ -91,9 +91,7 @@ final class RouterTables {
     } else if (plan.source().equals(QUERIES.name())) {
       long from = log.completeFrom(tenant);
       boolean counts =
-          !whole
-              || !plan.windows().isEmpty()
-              || plan.stages().stream().anyMatch(Select::grouped);
+          !whole || !plan.windows().isEmpty() || plan.stages().stream().anyMatch(Select::grouped);
       if (timesOf(plan, STARTED).start() < from && (counts || filtersBy(plan, STARTED))) {
         throw SqlErrors.invalid(
             "sys.queries lacks some queries that started before %s, so this answer could be too low. sys.query_costs counts every query. To list the latest ones, use no aggregate, no DISTINCT and no filter on 'started'"
