@@ -2,9 +2,11 @@ package io.varve.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.cluster.api.Timeouts;
 import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
 import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 record AgeChecks(
     Cluster cluster, AnswerChecks.Asked asked, long arrivedAt, Answer answer, Ledger.Audit audit) {
+  static final String LATE_STORMS = "storms in which an unmarked answer lacked old events";
+
   /** The most by which a router's sightings of a task are apart in fair weather, and then 2%. */
   private static final long SLACK_MILLIS = 1_500;
 
@@ -27,8 +31,11 @@ record AgeChecks(
       cluster.world.count(age.lagging() ? "answers marked lagging" : "answers with an age");
       checkTruth(arrivedAt - age.millis() * World.MILLI);
     }
-    // The marks of 0.5.0 apply until tasks have their committed offsets.
-    if (stream() == null || !cluster.meta.wasFinalizedAt(answer.commit())) {
+    if (stream() == null) {
+      return;
+    }
+    if (!cluster.meta.wasFinalizedAt(answer.commit())) {
+      checkOlderMark();
       return;
     }
     long lateAfter = requireNonNull(stream()).spec().lateAfter().toMillis();
@@ -48,8 +55,46 @@ record AgeChecks(
     }
   }
 
+  /** The marks of 0.5.0 miss a few storms, which are only counted. */
+  private void checkOlderMark() {
+    boolean unique = cluster.ledger.repeats != null;
+    if (answer.lagging() && cluster.weather == Weather.CALM && !(unique && lacksUnsealedRows())) {
+      audit.fail(Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "is marked lagging");
+    }
+    Question question = asked.question();
+    boolean marked = answer.stale() || answer.partial() || answer.lagging();
+    if (marked || unique || !question.live() || question.kind() == Question.Kind.TOP_KEYS) {
+      return;
+    }
+    uncommittedFor(Duration.ofSeconds(5))
+        .filter(row -> question.selects(row) && !audit.has(row))
+        .findFirst()
+        .ifPresent(row -> {
+          if (cluster.weather == Weather.STORM) {
+            cluster.world.countOnce(LATE_STORMS);
+          } else {
+            audit.fail(Promise.OLD_ANSWERS_ARE_MARKED_OR_REFUSED, "lacks " + row);
+          }
+        });
+  }
+
+  private boolean lacksUnsealedRows() {
+    return !table().inbox().asides().isEmpty()
+        || uncommittedFor(Timeouts.STREAM_LAGS_AFTER).findAny().isPresent();
+  }
+
+  private Stream<Row> uncommittedFor(Duration time) {
+    return cluster.ledger.rows().stream()
+        .filter(row -> !row.pushed() && row.committedAt > answer.commit())
+        .filter(row -> row.producedAt < asked.nanos() - time.toNanos());
+  }
+
+  private TableView table() {
+    return cluster.log.timelineAt(answer.commit()).requireTable(Table.NAME);
+  }
+
   private @Nullable StreamView stream() {
-    return cluster.log.timelineAt(answer.commit()).requireTable(Table.NAME).stream(Table.STREAM);
+    return table().stream(Table.STREAM);
   }
 
   /** Seals lose files or are reset, or wait for remote storage 50 rows at a time. */

@@ -275,6 +275,35 @@ final class LaggingTest {
     assertThat(script.failureOf(ask(Duration.ofSeconds(3)))).hasMessageContaining("in-sync");
   }
 
+  /** N2220. */
+  @Test
+  void aGenerousAgeIsMetSoonAfterTheReplicasCouldNotBeAsked() {
+    Duration generous = Duration.ofMinutes(10);
+    script.commitLiveRows();
+    Network.Gate questions = script.hold(WriterApi.ENDS.name(), _ -> true);
+    assertThat(script.failureOf(ask(generous))).hasMessageContaining("in-sync");
+    world.run(30_000);
+    questions.open();
+    world.run(1_000);
+
+    Script.assertWhole(script.await(ask(generous)), 110);
+  }
+
+  /** N2220. */
+  @Test
+  void aGenerousAgeIsMetOnAStreamThatHadNoTaskAtFirst() {
+    script.commitLiveRows();
+    Network.Gate starts = script.hold("StartTask", _ -> true);
+    cluster.apply(new Command.DeleteStream(1, Table.NAME, Table.STREAM));
+    cluster.apply(cluster.putStream(1));
+    world.run(200);
+    CompletableFuture<Answer> answer = ask(Duration.ofMinutes(10));
+    world.run(500);
+    starts.open();
+
+    Script.assertWhole(script.await(answer), 110);
+  }
+
   @Test
   void aSteadyFlowOfQueriesWithAGreatestAgeNeverWaits() {
     script.commits.open();

@@ -20,6 +20,15 @@ final class OlderMarksTest {
   private final Cluster cluster = script.cluster;
   private final World world = script.world;
 
+  /** N1560 makes under 2 storms late in 1,000 seeds, and with no lagging mark about 30 are. */
+  @Test
+  void everyPromiseHoldsUnderRandomFaults() {
+    Seeds.Report report = Seeds.run(Simulation.UNFINALIZED, 400);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally().getOrDefault(AgeChecks.LATE_STORMS, 0L)).isLessThanOrEqualTo(3);
+  }
+
   @Test
   void onlyLiveAnswersAreMarkedAndOnlyWhileEventsWait() {
     Network.Gate allocations = keepEventsWaiting();

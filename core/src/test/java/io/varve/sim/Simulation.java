@@ -7,6 +7,7 @@ import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.catalog.Rules;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -52,6 +53,9 @@ final class Simulation {
   /** With this added to any seed, columns are renamed, dropped, widened and added. */
   static final long ALTERING = 1L << 35;
 
+  /** With this added to a seed that is not negative, the upgrade from 0.5.0 is never finalized. */
+  static final long UNFINALIZED = 1L << 32;
+
   private static final int GRACE_TICKS = 31;
 
   private final World world;
@@ -62,6 +66,9 @@ final class Simulation {
 
   /** Throws the first {@link Violation}. */
   void run() {
+    if (world.seed >= 0 && (world.seed & UNFINALIZED) != 0) {
+      world.rules = Rules.V5;
+    }
     Weather weather = Weather.random(world);
     Shape shape = Shape.random(world, weather == Weather.STORM);
     world.trace(() -> weather + " " + shape);

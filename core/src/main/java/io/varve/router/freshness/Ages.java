@@ -68,7 +68,10 @@ public final class Ages {
         && hasRoom(query);
   }
 
-  /** The replicas are asked again in good time, so that a steady flow of queries never waits. */
+  /**
+   * The replicas are asked again in good time, so that a steady flow of queries never waits. While
+   * one does wait they are asked often, since the last question may have failed or missed a stream.
+   */
   private boolean isCertainlyYoung(
       Served at, @Nullable TableView table, Demand query, Duration maxAge) {
     if (table == null || table.streams().isEmpty()) {
@@ -76,11 +79,13 @@ public final class Ages {
     }
     Lookout.Watch watch = lookout.of(table);
     long now = loop.nanos();
-    if (watch.askedReplicasAtNanos < now - Math.max(TICK.toNanos(), maxAge.toNanos() / 2)) {
+    boolean young = query.accepts(watch.certain.ageOf(at, table, query));
+    long gap = Math.min(maxAge.toNanos() / 2, young ? Long.MAX_VALUE : Timeouts.PAUSE.toNanos());
+    if (watch.askedReplicasAtNanos < now - Math.max(TICK.toNanos(), gap)) {
       watch.askedReplicasAtNanos = now;
       loop.execute(() -> lookout.askReplicasOf(table));
     }
-    return query.accepts(watch.certain.ageOf(at, table, query));
+    return young;
   }
 
   /**

@@ -50,6 +50,7 @@ final class ContextKeys {
   private static final Set<String> DRUIDS = Set.of("queryId");
 
   private static final Set<String> FIELDS = Set.of("context", "parameters");
+  private static final String UNIT = "millis";
   private static final int LONGEST_SHORT_KEY = 5;
   private static final int LONGEST_COMPARED = 64;
 
@@ -106,7 +107,8 @@ final class ContextKeys {
       String target = letters(key);
       int slips = target.length() > LONGEST_SHORT_KEY ? 2 : 1;
       if (new LevenshteinDistance(slips).apply(letters, target) >= 0
-          || swapsLetters(letters, target)) {
+          || swapsLetters(letters, target)
+          || differsInUnit(letters, target)) {
         return key;
       }
     }
@@ -117,6 +119,10 @@ final class ContextKeys {
   private static String letters(String key) {
     String plain = key.toLowerCase(Locale.ROOT).replace("_", "").replace("-", "").replace(".", "");
     return plain.startsWith("sql") ? plain.substring("sql".length()) : plain;
+  }
+
+  private static boolean differsInUnit(String given, String key) {
+    return key.endsWith(UNIT) && given.startsWith(key.substring(0, key.length() - UNIT.length()));
   }
 
   private static boolean swapsLetters(String one, String other) {
