@@ -22,6 +22,9 @@ A deleted stream's events no longer count, so its table's answers are young and 
 Behind an open transaction, 26 shapes of query were all marked and refused on request. Changing `lateAfter` or a consumer setting kept the age.
 A router that starts then marks its answers until the transaction ends, however long `lateAfter` is, as the manual says.
 
+We also made 36 streams that were level with Kafka in odd ways, half of them into unique tables. They ended in markers, aborted, rejected, filtered or expired records, or had been reset, trimmed, grown or made again.
+None was marked, and each met `"maxAgeMillis": 0`. The same held when 0.5.0 had made them, after a full stop and finalizing.
+
 It found [N2220 and N2221](bugs/N2220-a-generous-max-age-is-refused.md).
 
 ## Are the changed fault tests as strict?
