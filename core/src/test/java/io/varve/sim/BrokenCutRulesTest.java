@@ -43,7 +43,8 @@ final class BrokenCutRulesTest {
     long first =
         (unique ? Simulation.FIRST_UNIQUE_SEED : Simulation.FIRST_LAKE_SEED)
             + Simulation.OVERWRITING
-            + Simulation.CUTTING;
+            + Simulation.CUTTING
+            + Simulation.ALTERING;
     try (Mutant mutant = Mutant.of(new Mutant.Patch(type, original, replacement), folder)) {
       assertThat(mutant.firstViolationOf(promise, first, SEEDS)).as(what).isNotNull();
     }

@@ -44,7 +44,7 @@ final class Simulation {
   /**
    * With this added to {@link #OVERWRITING}, backfills and locks go through all a router's steps.
    */
-  static final long CUTTING = 1L << 35;
+  static final long CUTTING = 1L << 34;
 
   /** With this added to any seed, the run is long, and has {@link Delays}. */
   static final long DELAYING = 1L << 37;

@@ -21,7 +21,9 @@ final class WaitingRequestsTest {
       longs = {
         Simulation.FIRST_LAKE_SEED,
         Simulation.FIRST_UNIQUE_SEED,
-        Simulation.FIRST_MISLAYING_SEED
+        Simulation.FIRST_LAKE_SEED + Simulation.ALTERING,
+        Simulation.FIRST_UNIQUE_SEED + Simulation.ALTERING,
+        Simulation.FIRST_MISLAYING_SEED + Simulation.ALTERING
       })
   void andWhileBackfillsAndLocksFillTheirCuts(long first) {
     Seeds.Report report = Seeds.run(first + Simulation.OVERWRITING + Simulation.CUTTING, 60);
@@ -33,7 +35,7 @@ final class WaitingRequestsTest {
             "overwrites that were overtaken",
             "backfills from outside");
     assertThat(report.tally().containsKey("spares that a backfill brought back"))
-        .isEqualTo(first != Simulation.FIRST_LAKE_SEED);
+        .isEqualTo(first >= Simulation.FIRST_UNIQUE_SEED);
   }
 
   @Test
