@@ -89,7 +89,7 @@ then ran on a cluster: 7,154 queries and 135 jobs agreed with DuckDB, none diffe
 
 ## What we got wrong
 
-- We expected less code. `query/sql` grew from 11,700 lines to about 13,000, of which the rules are some 700.
+- We expected less code. `query/sql` grew from 11,700 lines to about 13,000, of which the rules are about 600.
 - A subquery was at first one term of an expression. Then `y + y` over 35 nested subqueries stands for 2³⁵ nodes, which hashing would walk. It now counts with all its terms. This was found by reading.
 
 ## Left
