@@ -76,7 +76,8 @@ public final class Alteration {
         (schema.transform() != null && schema.transform().sqlOf(old.name()) != null)
             || old.field().equals(schema.time().field());
     String field = readsNoName || old.field().equals(to) ? null : old.field();
-    return old.named(to, new ColumnPast(givingUp(old, commit), schema.generationFor(to, id), false))
+    return old.named(
+            to, old.history().with(givingUp(old, commit), schema.generationFor(to, id), false))
         .readFrom(new InputField(input.path(), input.required(), field));
   }
 
@@ -101,7 +102,7 @@ public final class Alteration {
       throw refused("Column %s cannot be dropped, since %s needs it", name, user);
     }
     // Producers may go on sending its field, which must not be taken for a misspelled one.
-    return old.named(Column.gapName(id), new ColumnPast(givingUp(old, commit), 0, true))
+    return old.named(Column.gapName(id), old.history().with(givingUp(old, commit), 0, true))
         .readFrom(new InputField(InputField.of(schema, id).path(), false, old.field()));
   }
 
