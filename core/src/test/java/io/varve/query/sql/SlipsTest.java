@@ -160,7 +160,7 @@ class SlipsTest {
         "DELETE FROM t WHERE __time >= 1798999200 - INTERVAL '1' HOUR",
         "DELETE FROM t WHERE __time >= (SELECT 20270103)",
         "DELETE FROM t WHERE __time NOT IN (SELECT 20270103)",
-"DELETE FROM t WHERE __time NOT IN (SELECT 20261101 UNION ALL SELECT 20261102)",
+        "DELETE FROM t WHERE __time NOT IN (SELECT 20261101 UNION ALL SELECT 20261102)",
         "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) > 20300105",
         "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) > '20300105'",
         "DELETE FROM t WHERE 1793491200 < CAST(__time AS BIGINT)",
@@ -259,7 +259,7 @@ class SlipsTest {
         "TIMESTAMP_TO_MILLIS(__time) / 1000 >= 02/2027",
         "EXTRACT(EPOCH FROM __time) >= 2026-11-01",
         "__time >= (SELECT 2027-01-03)",
-"__time >= (SELECT 11/2026 FROM t LIMIT 1)",
+        "__time >= (SELECT 11/2026 FROM t LIMIT 1)",
         "__time >= (SELECT MAX(d) FROM (SELECT 2027-01-03 AS d))"
       })
   void aWriteRefusesADateWithoutQuotesEvenBesideNoTime(String filter) {

@@ -32,7 +32,8 @@ record SubqueryBinder(ExprBinder exprs) {
         && select.equals(Stages.project(null, select.outputs()))) {
       return output;
     }
-    Expr value = new Subquery(Subquery.Kind.SCALAR, query.limitedTo(2).last(), List.of(), output.type());
+    Expr value =
+        new Subquery(Subquery.Kind.SCALAR, query.limitedTo(2).last(), List.of(), output.type());
     // A written number stays in sight, so that it is checked wherever it becomes a time.
     return Typed.like(
         output,
@@ -114,7 +115,8 @@ record SubqueryBinder(ExprBinder exprs) {
   private static Stream<Expr> writtenIn(Operator rows, Expr value) {
     int column = Exprs.columnOf(value);
     return switch (rows) {
-      case Union union when column >= 0 -> union.branches().stream().flatMap(branch -> writtenIn(branch, value));
+      case Union union when column >= 0 ->
+          union.branches().stream().flatMap(branch -> writtenIn(branch, value));
       case Stage stage when column >= 0 && !stage.select().grouped() ->
           writtenIn(stage.input(), stage.select().outputs().get(column));
       default -> Stream.of(value).filter(Exprs::isOwnConstant);
