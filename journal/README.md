@@ -41,6 +41,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 - [Where live rows are scanned](live-rows.md)
 - [Sightings ask for the log's end, and do not read it off fetches](sightings.md)
+- [An independent test of ages, marks and the upgrade from 0.5.0](testing-ages.md)
 - [Reading under Kafka's quotas](kafka-quotas.md)
 - [A reset knows what the table has](resets.md)
 - [Rejected records wait for a decision](rejects-stay.md)
@@ -163,6 +164,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Benchmarks for large clusters, backlogs and cold data](benchmarks-at-scale.md)
 - [The large variants at full size](large-runs.md)
 - [Random SQL is compared with DuckDB](sql-oracle.md)
+- [Testing the planner from outside](testing-the-plan.md)
 - [Workloads that the release fails](hard-workloads.md)
 - [Every workload at full size](at-full-size.md)
 - [The gate and the brake, beside the release](overload-figures.md)
