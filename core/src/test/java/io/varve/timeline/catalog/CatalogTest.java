@@ -70,7 +70,10 @@ final class CatalogTest extends RaceSetting {
     writer.commit();
     long lock = world.lock(THE_HOUR);
     world.done(put(World.schema(null, NAME, ID)));
-    assertThat(world.table().schema().columns()).containsExactly(Column.TIME, ID, NAME);
+    List<Column> columns = world.table().schema().columns();
+    Long olderRowsEnd = columns.getLast().history().olderRowsEnd();
+    assertThat(olderRowsEnd).isGreaterThanOrEqualTo(H + HOUR);
+    assertThat(columns).containsExactly(Column.TIME, ID, NAME.added(0, olderRowsEnd));
     assertThat(world.catalog.image().input(lock).requireTable(TABLE).schema())
         .isEqualTo(World.SCHEMA);
     world.refuses(put(World.SCHEMA), Reason.CONFLICT);
