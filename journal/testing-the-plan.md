@@ -23,7 +23,7 @@ Not tried: live rows from a real broker, JDBC, a cluster of mixed releases, and 
 `TIMESTAMPDIFF(MINUTE, started, CURRENT_TIMESTAMP) < 5`. The check took an unknown range for no bound. It now asks whether any stage's filter depends on the column.
 The price is that such a filter is refused even if it reaches back only a second. A plain `started >= ...` beside it makes it pass.
 
-**N2301, open.** The check for dates without quotes looks at constants, so it misses a number that has become a column of a limited subquery, a union or an outer join. It also misses epoch seconds that a subquery computes.
+**N2301, partly open.** The check for dates without quotes looks at constants, so it misses a number that has become a column of a joined union or an outer join. A limit or a union in an `IN` or scalar subquery hid one too, which [is fixed](bugs/N2120-null-trims-and-dates-in-choices.md). It also misses epoch seconds that a subquery computes.
 Release 0.5.0 missed these too, except for the outer join: it ran a side of one row first, and made constants of it.
 For the same reason, a quoted date from `LEFT JOIN (SELECT '2026-10-25' d) ON TRUE` beside a time now gets 400.
 

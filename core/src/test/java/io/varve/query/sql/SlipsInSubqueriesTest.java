@@ -14,18 +14,6 @@ final class SlipsInSubqueriesTest {
 
   @Test
   @KnownBug(id = "N2301", failsWith = NOT_REFUSED)
-  void aMonthWithoutQuotesInALimitedSubquery() {
-    assertRefused("__time >= (SELECT 11/2026 FROM t LIMIT 1)");
-  }
-
-  @Test
-  @KnownBug(id = "N2301", failsWith = NOT_REFUSED)
-  void datesAsNumbersInAUnion() {
-    assertRefused("__time NOT IN (SELECT 20261101 UNION ALL SELECT 20261102)");
-  }
-
-  @Test
-  @KnownBug(id = "N2301", failsWith = NOT_REFUSED)
   void aDateAsANumberBesideEpochSecondsFromASubquery() {
     assertRefused("(SELECT EXTRACT(EPOCH FROM MAX(__time)) FROM t) <> 20261101");
   }
