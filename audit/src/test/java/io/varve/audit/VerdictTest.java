@@ -47,6 +47,7 @@ class VerdictTest {
     int[] rows = {5500, 500, 1000};
     IntUnaryOperator copies = _ -> 1;
     IntUnaryOperator gen = _ -> 9;
+    boolean replaced = true;
 
     Draft() {
       for (int lane = 0; lane < 3; lane++) {
@@ -99,7 +100,7 @@ class VerdictTest {
               && time < question.to()
               && List.of(Question.ANY, EVENTS.advertiser(lane, n)).contains(question.advertiser())
               && List.of(Question.ANY, value).contains(question.only())) {
-            long version = n >= LOCKED[lane] ? 0 : lane == 0 ? gen.applyAsInt(n) : 9;
+            long version = !replaced || n >= LOCKED[lane] ? 0 : lane == 0 ? gen.applyAsInt(n) : 9;
             Row row =
                 new Row(
                     question.grain().floor(time),
@@ -365,6 +366,39 @@ class VerdictTest {
     assertThat(broken(draft -> draft.commit = 19)).containsExactly(Promise.OLD_OR_NEW);
     assertThat(broken(draft -> draft.replace(5, -1, 21, 30))).containsExactly(Promise.OLD_OR_NEW);
     assertThat(broken(draft -> draft.replace(5, -1, 21, 31))).isEmpty();
+  }
+
+  /** The lock was asked for at commit 10 and granted at 15, with 500 of the partition's rows. */
+  @ParameterizedTest
+  @CsvSource({
+    "COMMITTED, 10, 400, 250, true",
+    "COMMITTED, 10, 501, 250, false",
+    "COMMITTED, 10, 500, 0, false",
+    "COMMITTED, 10, 500, 500, false",
+    "COMMITTED, 15, 600, 500, true",
+    "COMMITTED, 15, 499, 500, false",
+    "LOCKED, 15, 500, 250, true",
+    "LOCKED, 15, 499, 250, false",
+    "LOCKED, 15, 501, 250, false",
+    "LOCKED, 15, 500, 0, false",
+    "LOCKED, 15, 500, 500, false"
+  })
+  void aLockThatCutsBeforeItsGrantIsHeldToItsPositions(
+      Mode mode, long commit, int streamed, int pushed, boolean allowed) {
+    List<Promise> broken =
+        broken(draft -> {
+          draft.history.replaces.clear();
+          draft.history.replaces.add(
+              new Replace(9, Question.CENSUS.from(), Question.CENSUS.to(), -1, 10, 15, LOCKED, 20));
+          draft.history.lockedRows.put(15L, LOCKED);
+          draft.mode = mode;
+          draft.commit = commit;
+          draft.call = new Call("r", 0, 100, 110, 0);
+          draft.rows = new int[] {streamed, pushed, 1000};
+          draft.replaced = false;
+        });
+
+    assertThat(broken.isEmpty()).as(broken::toString).isEqualTo(allowed);
   }
 
   @Test
