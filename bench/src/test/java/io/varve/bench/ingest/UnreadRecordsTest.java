@@ -1,12 +1,20 @@
 package io.varve.bench.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Mappers;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient.Reply;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import io.varve.bench.rig.VarveClient;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -267,6 +275,83 @@ class UnreadRecordsTest extends OnStreams {
     assertThat(ids()).containsExactly(11L, 500L, 1000L);
   }
 
+  @Test
+  void soDoesALockWhoseClientTimedOut() {
+    kafka.createTopic(name, 1);
+    startStream();
+    awaitState("running");
+    String retried = ", \"backfillId\": \"b\"";
+    try (Producer<String, String> hung = withOpenTransaction("hung")) {
+      produce(0, 10);
+      var hasty = new VarveClient(varve.base(), Duration.ofSeconds(2));
+      assertThatThrownBy(() -> lock(hasty, retried)).isInstanceOf(UncheckedIOException.class);
+      varve.append(name, "{\"ts\":1800000000000,\"id\":500}");
+      var reply = CompletableFuture.supplyAsync(() -> lock(retried));
+      hung.abortTransaction();
+      JsonNode lock = reply.join().orThrow().json();
+
+      assertThat(lock(retried).orThrow().json()).as("a retry after the grant").isEqualTo(lock);
+      commit(lock);
+    }
+    assertThat(ids()).containsExactly(500L);
+  }
+
+  @Test
+  void noStreamsCutWaitsForTheOthersToCatchUp() {
+    List<String> topics =
+        IntStream.range(10, 27).mapToObj(stream -> name + "_" + stream).toList();
+    for (String topic : topics) {
+      kafka.createTopic(topic, 1);
+      varve.putStream(name, topic, brokers(), topic, 1);
+    }
+    String catchUp = "/v1/tables/" + name + "/catch-up";
+    Processes.await("the streams", PATIENCE, () -> varve.send("POST", catchUp, "").ok());
+    try (Producer<String, String> hung = producer(Map.of("transactional.id", name));
+        Producer<String, String> later = producer(Map.of())) {
+      hung.initTransactions();
+      hung.beginTransaction();
+      topics.subList(0, 16).forEach(topic -> send(hung, topic, "{}"));
+      var reply = CompletableFuture.supplyAsync(() -> lock(""));
+      assertThat(reply).as("the request, while it waits").failsWithin(Duration.ofSeconds(10));
+      send(later, topics.getLast(), "{\"ts\":1800000000000,\"id\":500}");
+      hung.abortTransaction();
+      commit(reply.join().orThrow().json());
+    }
+    Processes.await("the later row", PATIENCE, () -> ids().equals(List.of(500L)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void aReplayBringsBackNoEventThatAUniqueTablesReplaceLeftOut(boolean keepsUnmatched, int rows) {
+    String definition =
+        """
+        {"time": {"field": "ts", "format": "millis"}, "clusterBy": ["id"], "unique": ["id"],
+         "columns": [{"name": "id", "type": "long", "path": "%s"}]}
+        """;
+    dropTable();
+    varve.putTable(name, definition.formatted("$.wrong"));
+    kafka.createTopic(name, 1);
+    startStream();
+    produce(0, 1);
+    await("the rejection", status -> status.path("rejected").asLong() == 1);
+    varve.putTable(name, definition.formatted("$.id"));
+    commit(lock(keepsUnmatched ? ", \"keep\": \"unmatched\"" : "").orThrow().json());
+
+    varve.send("POST", stream() + "/rejected/replay", "").orThrow();
+    assertThat(ids()).hasSize(rows);
+
+    varve.send("POST", stream() + "/rejected/replay?ignoreReplaces=true", "").orThrow();
+    assertThat(ids()).containsExactly(0L);
+  }
+
+  private void commit(JsonNode lock) {
+    varve.send("POST", "/v1/replaces/" + lock.path("id").asLong() + "/commit", "{}").orThrow();
+  }
+
+  private static void send(Producer<String, String> producer, String topic, String value) {
+    assertThat(producer.send(new ProducerRecord<>(topic, value))).succeedsWithin(PATIENCE);
+  }
+
   /** Replaces ten records, which the stream cannot read until the action is over, with row 1000. */
   private void backfillWhile(Runnable action) throws IOException {
     Path file = Files.createDirectories(lake).resolve(name + ".json");
@@ -308,7 +393,11 @@ class UnreadRecordsTest extends OnStreams {
   }
 
   private Reply lock(String more) {
-    return varve.send("POST", "/v1/tables/" + name + "/replaces", "{" + HOUR + more + "}");
+    return lock(varve, more);
+  }
+
+  private Reply lock(VarveClient client, String more) {
+    return client.send("POST", "/v1/tables/" + name + "/replaces", "{" + HOUR + more + "}");
   }
 
   private long rowsOfSnapshot(String snapshot) {

@@ -62,12 +62,20 @@ public final class UnreadRecords {
 
   /** The same for a backfill, whose arrival learns the goal, so that later records are kept. */
   public CompletableFuture<Optional<Behind>> awaitFor(long arrival, TableView table) {
+    if (arrival != 0) {
+      // The streams that wait for their turn must be cut now all the same.
+      tellEnds(arrival, table, table.streams().stream().skip(STREAMS_AT_ONCE).toList());
+    }
     return await(List.of(table), LONGEST_WAIT, arrival);
   }
 
   /** For a backfill of version 5 that waits for no stream, and so not for this either. */
   public void tellEnds(long arrival, TableView table) {
-    for (StreamView stream : table.streams()) {
+    tellEnds(arrival, table, table.streams().stream().toList());
+  }
+
+  private void tellEnds(long arrival, TableView table, List<StreamView> streams) {
+    for (StreamView stream : streams) {
       var name = new StreamName(table.name(), stream.name());
       Thread.startVirtualThread(new Wait(name, clock.nanos(), Duration.ZERO, arrival)::askForEnds);
     }

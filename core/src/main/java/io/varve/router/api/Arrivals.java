@@ -27,9 +27,15 @@ record Arrivals(CatalogLink catalog, UnreadRecords unread, Protocols protocols) 
    * @param contents a digest by which its retries are known, or 0
    * @param awaitsStreams whether it replaces all that Kafka holds, or only what has been read
    * @param refusal for a stream that stays behind, with a place for the reason
+   * @param abandoned completes if its client hangs up
    */
   record Request(
-      TableView table, Interval hours, long contents, boolean awaitsStreams, String refusal) {}
+      TableView table, Interval hours, long contents, boolean awaitsStreams, String refusal, CompletableFuture<Void> abandoned) {
+    /** A client that has hung up learns of no refusal, and so expects its retry to have this cut. */
+    boolean awaitsRetryAfter(Throwable failure) {
+      return contents != 0 && (abandoned.isDone() || Repeats.invitesARetry(failure));
+    }
+  }
 
   /** Whether every arrival has a cut, as it does once the upgrade from 0.5.0 is finalized. */
   boolean haveCuts() {
@@ -62,7 +68,7 @@ record Arrivals(CatalogLink catalog, UnreadRecords unread, Protocols protocols) 
           }
           return work.apply(arrival, earlyRows(request, arrival))
               .whenComplete((_, failure) -> {
-                if (failure != null && (request.contents == 0 || !Repeats.invitesARetry(failure))) {
+                if (failure != null && !request.awaitsRetryAfter(failure)) {
                   var withdraw = new Command.WithdrawBackfill(name, arrival, request.contents);
                   var _ = catalog.metadata().submit(withdraw);
                 }

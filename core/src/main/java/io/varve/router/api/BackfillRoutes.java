@@ -160,17 +160,17 @@ record BackfillRoutes(
                             contents,
                             timeline,
                             timeline.requireTable(table),
-                            http.askedBy())));
+                            http)));
     return job.thenApply(id -> HttpResponse.json(Map.of("job", id)));
   }
 
   private CompletableFuture<Long> start(
-      Asked asked, long contents, Timeline timeline, TableView table, String askedBy) {
+      Asked asked, long contents, Timeline timeline, TableView table, HttpRequest http) {
     var _ = asked.checkedUri();
     BiFunction<Long, CompletableFuture<Long>, CompletableFuture<Long>> queue =
         (arrival, flushed) ->
             CompletableFuture.supplyAsync(
-                    () -> specOf(asked, timeline, table, askedBy), CatalogLink.SLOW)
+                    () -> specOf(asked, timeline, table, http.askedBy()), CatalogLink.SLOW)
                 .thenCompose(spec ->
                     flushed.thenApply(flush ->
                         new Command.SubmitJob(
@@ -182,7 +182,7 @@ record BackfillRoutes(
     }
     Interval hours = Intervals.parse(asked.interval());
     return arrivals()
-        .announce(new Arrivals.Request(table, hours, contents, waits, STREAM_BEHIND), queue);
+        .announce(new Arrivals.Request(table, hours, contents, waits, STREAM_BEHIND, http.abandoned()), queue);
   }
 
   private Arrivals arrivals() {

@@ -115,7 +115,8 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
             interval,
             retried ? Digests.of("lock", table.name(), asked.toString()) : 0,
             Objects.requireNonNullElse(asked.caughtUp(), !keepsUnmatched),
-            STREAM_BEHIND);
+            STREAM_BEHIND,
+            request.abandoned());
     return arrivals.haveCuts() || (retried && !table.schema().hasIdentity())
         ? arrivals.announce(wanted, take)
         : take.apply(0L, arrivals.earlyRows(wanted, 0));
@@ -124,6 +125,10 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
   /** A lock whose id never reaches the client would only block its next attempt. */
   private CompletableFuture<Locked> take(
       Command.LockReplace command, TableView table, HttpRequest request) {
+    if (request.abandoned().isDone()) {
+      // To take the lock and give it up would end it for a retry that shares it.
+      throw new VarveException(ErrorCode.UNAVAILABLE, "The client has hung up");
+    }
     return catalog
         .write(command.meantFor(table))
         .thenCompose(id ->

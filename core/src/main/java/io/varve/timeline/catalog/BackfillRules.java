@@ -222,6 +222,10 @@ record BackfillRules(State state) {
   }
 
   Outcome withdraw(Command.WithdrawBackfill command) {
+    Arrival arrival = state.table(command.table()).arrivalIndex().find(command.arrival());
+    if (arrival != null && arrival.cut() != null && arrival.taken()) {
+      return state.done();
+    }
     Memory.Memo first = state.firstArrivals.find(command.contents());
     if (first != null && first.outcome().equals(new Outcome.Done(command.arrival()))) {
       state.firstArrivals = state.firstArrivals.with(first.key(), NO_TABLE, first.outcome());

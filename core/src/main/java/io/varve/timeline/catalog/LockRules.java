@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
 import io.varve.schema.Granularity;
+import io.varve.timeline.Arrival;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
@@ -80,6 +81,11 @@ final class LockRules {
     Memory.Memo failedFlush = state.failedFlushes.find(command.flush());
     if (failedFlush != null) {
       return failedFlush.outcome();
+    }
+    Arrival first = state.table(command.table()).arrivalIndex().find(command.arrival());
+    if (first != null && first.cut() != null && first.cut().lock() != 0) {
+      // An earlier try of this request was granted, and its answer may never have come.
+      return new Outcome.Done(use(first.cut().lock()).id());
     }
     long leaseMillis = Math.max(1, command.lease().toMillis());
     Outcome granted = grant(command, leaseMillis);

@@ -5,6 +5,7 @@ import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.ReplaceLock;
@@ -179,8 +180,8 @@ final class RejectRules {
 
   /** Those that have committed, and those that have a cut: a replay's rows would be carried. */
   static List<Refill> refills(State state, RejectBook book) {
-    if (state.table(book.table()).schema().hasIdentity()) {
-      return List.of(); // A row that such a replace has added wins over its replay.
+    if (state.table(book.table()).schema().hasIdentity() && !state.rules.since(Rules.V6)) {
+      return List.of(); // Those rules overlook the events that a replace voids or moves.
     }
     Stream<Refill> held =
         state.locks.stream()
@@ -198,7 +199,7 @@ final class RejectRules {
   Outcome noting(long lockId, Supplier<Outcome> commit) {
     ReplaceLock attempt = state.locks.find(lockId);
     boolean refills =
-        attempt != null && state.rules.since(Rules.V4) && isFromElsewhere(state, attempt);
+        attempt != null && state.rules.since(Rules.V4) && leavesRefill(attempt);
     Job job = attempt == null ? null : state.jobs.find(attempt.job());
     ReplaceLock lock =
         job == null || job.spec().replace() == 0 ? attempt : state.locks.find(job.spec().replace());
@@ -212,6 +213,17 @@ final class RejectRules {
           .forEach(book -> put(book.with(refill)));
     }
     return outcome;
+  }
+
+  /** A replace that keeps unmatched rows voids no event, and its own rows win over replays. */
+  private boolean leavesRefill(ReplaceLock attempt) {
+    if (!state.rules.since(Rules.V6)) {
+      return isFromElsewhere(state, attempt);
+    }
+    Job job = state.jobs.find(attempt.job());
+    return (isFromElsewhere(state, attempt)
+            || (job != null && job.spec().kind() == JobSpec.Kind.COMMIT))
+        && !CarryRules.keepsUnmatched(state, attempt.table(), attempt.id());
   }
 
   private static boolean isFromElsewhere(State state, ReplaceLock lock) {
