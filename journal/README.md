@@ -65,6 +65,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Backfills and exports as jobs on the lake](lake-jobs.md)
 - [The speed of backfills and exports](lake-speed.md)
 - [One cut for every backfill](one-cut.md)
+- [Testing the cut from outside](testing-the-cut.md)
 - [Unique tables](unique-tables.md)
 - [Taking back a unique table's unsealed appends](taking-appends-back.md)
 - [JSON, arrays and derived columns](json-arrays-and-transforms.md)
