@@ -6,28 +6,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.base.Mappers;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.Processes;
+import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import io.varve.bench.rig.VarveClient;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import tools.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Snapshots and locks do not pass over what a stream has yet to read. */
 class UnreadRecordsTest extends OnStreams {
@@ -298,8 +297,7 @@ class UnreadRecordsTest extends OnStreams {
 
   @Test
   void noStreamsCutWaitsForTheOthersToCatchUp() {
-    List<String> topics =
-        IntStream.range(10, 27).mapToObj(stream -> name + "_" + stream).toList();
+    List<String> topics = IntStream.range(10, 27).mapToObj(stream -> name + "_" + stream).toList();
     for (String topic : topics) {
       kafka.createTopic(topic, 1);
       varve.putStream(name, topic, brokers(), topic, 1);

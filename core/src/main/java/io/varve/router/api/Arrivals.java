@@ -30,8 +30,15 @@ record Arrivals(CatalogLink catalog, UnreadRecords unread, Protocols protocols) 
    * @param abandoned completes if its client hangs up
    */
   record Request(
-      TableView table, Interval hours, long contents, boolean awaitsStreams, String refusal, CompletableFuture<Void> abandoned) {
-    /** A client that has hung up learns of no refusal, and so expects its retry to have this cut. */
+      TableView table,
+      Interval hours,
+      long contents,
+      boolean awaitsStreams,
+      String refusal,
+      CompletableFuture<Void> abandoned) {
+    /**
+     * A client that has hung up learns of no refusal, and so expects its retry to have this cut.
+     */
     boolean awaitsRetryAfter(Throwable failure) {
       return contents != 0 && (abandoned.isDone() || Repeats.invitesARetry(failure));
     }

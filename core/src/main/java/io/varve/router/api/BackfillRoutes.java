@@ -155,12 +155,7 @@ record BackfillRoutes(
                 catalog
                     .latest()
                     .thenCompose(timeline ->
-                        start(
-                            asked,
-                            contents,
-                            timeline,
-                            timeline.requireTable(table),
-                            http)));
+                        start(asked, contents, timeline, timeline.requireTable(table), http)));
     return job.thenApply(id -> HttpResponse.json(Map.of("job", id)));
   }
 
@@ -182,7 +177,9 @@ record BackfillRoutes(
     }
     Interval hours = Intervals.parse(asked.interval());
     return arrivals()
-        .announce(new Arrivals.Request(table, hours, contents, waits, STREAM_BEHIND, http.abandoned()), queue);
+        .announce(
+            new Arrivals.Request(table, hours, contents, waits, STREAM_BEHIND, http.abandoned()),
+            queue);
   }
 
   private Arrivals arrivals() {

@@ -198,8 +198,7 @@ final class RejectRules {
   /** Commits a replace, and notes it if its rows come from outside its table. */
   Outcome noting(long lockId, Supplier<Outcome> commit) {
     ReplaceLock attempt = state.locks.find(lockId);
-    boolean refills =
-        attempt != null && state.rules.since(Rules.V4) && leavesRefill(attempt);
+    boolean refills = attempt != null && state.rules.since(Rules.V4) && leavesRefill(attempt);
     Job job = attempt == null ? null : state.jobs.find(attempt.job());
     ReplaceLock lock =
         job == null || job.spec().replace() == 0 ? attempt : state.locks.find(job.spec().replace());
