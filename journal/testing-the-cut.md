@@ -14,6 +14,7 @@ After each run it was given five spoiled records: a row twice, a lost event, a l
 | Plain, 14 columns added | 2 writers killed, 2 stores and 2 replicas paused | 50 | 707 | 2.5 s | 0 |
 | Plain | An upgrade from 0.5.0, finalized midway | 85 | 1,348 | 0.3 s, once finalized | 0 |
 | Unique | The same, but finalized only as the load ended | 70 | 979 | Not tried | 0 |
+| Unique, with the fixes below | An upgrade that was finalized midway, then 9 nodes killed, and 8 pauses of writers and the broker | 121 | 1,936 | 0.4 s, once finalized | 0 |
 
 The upgrades had one metadata replica, and killed each node in turn. In the plain one, three locks got 409 with "A query of replace ... names that commit". That is [N2041](bugs/N2040-N2042-backfills-without-one-cut.md), whose check only version 5's locks reach.
 
