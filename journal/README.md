@@ -152,6 +152,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [The console draws from a bounded picture](console.md)
 - [Starting hundreds of JVMs, and the profiles](launcher.md)
 - [The whole suite in under ten minutes](quick-ci.md)
+- [Cores for fault tests, and spare time for the simulation](steady-ci.md)
 - [300 processes on 32 cores](hundreds-of-processes.md)
 - [What an idle cluster spends](idle-cost.md)
 

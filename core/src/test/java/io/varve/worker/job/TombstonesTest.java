@@ -9,6 +9,7 @@ import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.JobRequest;
 import io.varve.input.BackfillGuards;
+import io.varve.known.KnownBug;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;
@@ -79,6 +80,22 @@ final class TombstonesTest {
     read(Kind.LOAD, "ts,key,text\n1,7,ann\n2,7,ann\n");
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "2 7 ann");
+  }
+
+  @Test
+  @KnownBug(id = "N2162", failsWith = "1 7 ann")
+  void anEventStaysErasedThoughItsRowHadBeenUpdated() {
+    read(Kind.LOAD, PEOPLE);
+    var update =
+        new SqlQuery(
+            "UPDATE t SET key = 9 WHERE text = 'ann'", List.of(), SqlQuery.DEFAULT_ZONE, 0);
+    String request = new JobRequest(update, false, false).toJson();
+    assertThat(run(Kind.UPDATE, Mode.COMMIT, Interval.ALL, request).error()).isNull();
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.BACKFILL, PEOPLE);
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
   }
 
   @Test

@@ -1,0 +1,58 @@
+# Cores for fault tests, and spare time for the simulation
+
+**Problem.** CI took 14 minutes at a load near 60, and failed now and then. A review guessed that the simulation starved clusters that have elections of 250 ms.
+
+**What we found.** `Seeds` used all 32 cores in each of four forks. Linux shares busy cores among sessions, and the replicas of `bench`'s `meta` tests are children of their test.
+So they shared one session with the simulation, the analysis, Kafka and every test's JVM, while each detached cluster had a whole share.
+
+A run used 14,300 CPU seconds, by samples of each process taken twice a second, which miss the shortest commands.
+
+| Processes | CPU seconds |
+| --- | --- |
+| `core`'s tests, with the simulation | 4,950 |
+| Nodes with users' JVM flags | 3,800 |
+| Light nodes | 2,700 |
+| Commands, of which `load`, `backfill` and `export` took 365 | 1,150 |
+| `bench`'s tests | 790 |
+| Maven, with the analysis | 570 |
+
+The simulation's cost depends on its compiler. These are single runs beside other work, in CPU seconds.
+
+| Seeds | 32 threads, G1 | 4 threads, Parallel | 4 threads, quick compiler only |
+| --- | --- | --- | --- |
+| 16 | 50 | 28 | 15 |
+| 200 | 144 | 94 | 61 |
+| 1,200 | | 327, in 55 s | 355, in 90 s |
+
+A mutant loads the product afresh, and most are caught within 30 seeds. So most of its cost was compiling.
+
+**Chosen.**
+
+- Fault tests get three eighths of the cores, and nothing else runs there. Their limits, timing, workloads and seeds are unchanged.
+- The simulation sees a quarter of the cores. It and the analysis run at nice 5.
+- Mutants are a part of their own, with the quick compiler only.
+- The clusters of the tools' tests no longer warm up. They keep users' collectors and heaps.
+- `VARVE_CROWDED=1` gives the old fight over the cores, which has found real bugs.
+
+**What failed.**
+
+- *Nice 19, and then 10.* On a machine that other work kept busy, the simulation became the longest part, at 820 to 1,080 s. A mutant's JVM got two thirds of a core.
+- *The quick compiler for all of the simulation.* We extrapolated from 200 seeds. At 1,200 the optimizing compiler has already repaid itself.
+- *Two forks for the mutants.* They soon had four classes.
+
+**Not done.**
+
+- *Commands in the test's process.* The three that functional tests run most take under 3% of the CPU time, and read their environment, folder and heap limit from the process.
+  They are to become jobs of the workers, and their tests will change with that.
+- *Scheduling methods and not classes.* `FrozenClusterTest` is now the longest class of `bench`, and grows with each release.
+- *Two cores.* `RollingRestartTest` fails there because of [cold starts](cold-starts.md#two-cores-again), and was not run again.
+
+**Every run.** Eight other builds and their clusters shared the machine in these.
+
+| Run | Load | Seconds | Failures |
+| --- | --- | --- | --- |
+| Before | 65 | 850 | A test that named protocol 4 |
+| Nice 19 | 95 | 999 | [N2160](bugs/N2160-rehearsal-skips-a-table.md) |
+| Nice 10 | 120 | 1,215 | Four from new changes. One test timed out, since `RawClient` waited 40 ms in each request for a delayed acknowledgement. |
+| Mutants apart | 140 | 1,307 | One seed, which the simulation ended while a request was under way |
+| Nice 5, four forks of mutants | 110 | 983 | [N2161](bugs/N2161-pause-refuses-small-pushes.md) |
