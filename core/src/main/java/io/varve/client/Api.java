@@ -6,6 +6,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.input.ColumnBatch;
 import io.varve.schema.Column;
+import io.varve.schema.ColumnPast;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.Granularity;
@@ -26,7 +27,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -110,8 +110,7 @@ public final class Api {
                       column.get("path").textOrNull(),
                       "true".equals(column.get("required").textOrNull()),
                       column.get("field").textOrNull()))
-              .ofGeneration(
-                  Integer.parseInt(Objects.toString(column.get("generation").textOrNull(), "0"))));
+              .named(column.get("name").text(), pastOf(column)));
     }
     Json time = shown.get("time");
     Json retention = shown.get("retention");
@@ -127,6 +126,19 @@ public final class Api {
             retention.value() == null ? null : Duration.parse(retention.text()))
         .uniqueBy(shown.get("unique").list().stream().map(Json::text).toList())
         .transformedBy(Transform.of(unstored, derived, shown.get("where").textOrNull()));
+  }
+
+  /** A former name gets its latest generation, which is all that a definition shows. */
+  private static ColumnPast pastOf(Json column) {
+    List<ColumnPast.Name> former = new ArrayList<>();
+    if (column.get("formerly").value() instanceof Map<?, ?> names) {
+      for (Object name : names.keySet()) {
+        String text = String.valueOf(name);
+        former.add(new ColumnPast.Name(text, (int) column.get("formerly").get(text).number(), 0));
+      }
+    }
+    Json generation = column.get("generation");
+    return new ColumnPast(former, generation.value() == null ? 0 : (int) generation.number(), false);
   }
 
   private static Column typed(String name, Json type) {

@@ -305,12 +305,14 @@ public record Backfill(
         BackfillGuards.Advice.COMMAND);
   }
 
-  /** A column that is newer than the lock has none. */
+  /** The lock knows a column by one of its names, or by none if the column is newer. */
   private long hiddenValues(Lock lock, Column column) {
     TableQueries locked = new TableQueries(api, table, lock.context());
-    return locked.columnNames().contains(column.name())
-        ? locked.countValues(column, Filter.of(lock.interval()))
-        : 0;
+    return locked.columnNames().stream()
+        .filter(column::hasHad)
+        .mapToLong(name -> locked.countValues(name, Filter.of(lock.interval())))
+        .max()
+        .orElse(0);
   }
 
   /** Gives the number of rows that were stored. */

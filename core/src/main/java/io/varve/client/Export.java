@@ -5,6 +5,7 @@ import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.client.ExportFile.Encoded;
 import io.varve.client.Pager.Page;
+import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
@@ -52,6 +53,7 @@ public final class Export {
       lock.write(lockFile, true);
       Disk.delete(Path.of(lockFile + ".sent"));
       output.note("Holding lock " + lock.id() + ". To give it up: varve unlock " + lock.id());
+      requireSameColumns();
       long rows = new Copy(new TableQueries(api, table, lock.context()), file).of(interval, true);
       file.publish();
       lock.write(lockFile, false);
@@ -123,12 +125,26 @@ public final class Export {
     Copy copy = new Copy(queries, file);
     long rows = copy.of(interval, false);
     BucketVersions after = versions();
+    requireSameColumns();
     if (after.replacedSince(before, interval) || !after.buckets().keySet().containsAll(copy.read)) {
       throw new VarveException(
           ErrorCode.CONFLICT,
           "Some of the rows were replaced during the export, or the cluster was restored. Run it again, or give --lock");
     }
     return rows;
+  }
+
+  /** Pages are asked for by name, and a name with its generation stands for one column for good. */
+  private void requireSameColumns() {
+    TableSchema now = api.schema(table);
+    for (Column column : schema.columns()) {
+      if (now.indexOf(column.name()) < 0
+          || now.passesOf(column.name()) != schema.passesOf(column.name())) {
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            "Column " + column.name() + " was renamed or dropped during the export. Run it again");
+      }
+    }
   }
 
   private static Interval span(TableQueries queries) {

@@ -40,8 +40,8 @@ record TableQueries(Api api, String table, Map<String, Object> context, LongCons
     return select("COUNT(*)", filter, "").at(0).at(0).number();
   }
 
-  long countValues(Column column, Filter filter) {
-    return select("COUNT(" + quoted(column.name()) + ")", filter, "").at(0).at(0).number();
+  long countValues(String column, Filter filter) {
+    return select("COUNT(" + quoted(column) + ")", filter, "").at(0).at(0).number();
   }
 
   /** The columns that this context knows. No time is asked for, so no file is read. */

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Column;
+import io.varve.schema.ColumnPast;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.InputField;
@@ -20,14 +21,12 @@ import io.varve.segment.column.Vector;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Rows that a client has already fitted to a table's columns, so that nobody spells or parses them.
@@ -44,7 +43,8 @@ import java.util.stream.IntStream;
  * boolean, 0 or 1; and 4 for epoch milliseconds.
  *
  * <p>The names are those of the table's first columns, beginning with {@code __time}, whose width
- * is at least 1. A scale is 0 but for a decimal. Reading trusts none of it: it applies the rules
+ * is at least 1. A name that has passed between columns is followed by a NUL and its generation in
+ * decimal digits. A scale is 0 but for a decimal. Reading trusts none of it: it applies the rules
  * that text is held to. JSON and arrays are strings, as a {@link NestedWriter} spells them.
  */
 public final class ColumnBatch {
@@ -65,7 +65,7 @@ public final class ColumnBatch {
     ByteBuf out = Unpooled.buffer(rows.rows() * rows.width() * 3);
     out.writeInt(MAGIC).writeByte(VERSION).writeInt(rows.width());
     for (Column column : schema.columns().subList(0, rows.width())) {
-      byte[] name = column.name().getBytes(UTF_8);
+      byte[] name = headingOf(column.names().getLast()).getBytes(UTF_8);
       out.writeInt(name.length).writeBytes(name).writeByte(scaleOf(column));
     }
     rows.write(out);
@@ -103,26 +103,33 @@ public final class ColumnBatch {
     return byId;
   }
 
-  /** A client may have fitted its rows to the table before columns were renamed or dropped. */
+  /**
+   * A client may have fitted its rows to the table before columns were renamed or dropped. One of
+   * release 0.5.0 gives no generation, so it may mean the column that has a dropped one's name.
+   */
   private static int[] idsOf(List<Heading> names, TableSchema schema) {
-    int[] ids = Arrays.copyOf(schema.liveIds(), names.size());
-    if (IntStream.range(0, ids.length)
-        .allMatch(at ->
-            schema.columns().get(ids[at]).name().equals(names.get(at).name())
-                && (at == 0 || ids[at] > 0))) {
-      return ids;
-    }
+    int[] ids = new int[names.size()];
     for (int at = 0, id = 0; at < ids.length; at++, id++) {
       String name = names.get(at).name();
-      while (schema.isDropped(id) && !schema.columns().get(id).hasHad(name)) {
+      while (schema.isDropped(id) && !hasHad(schema.columns().get(id), name)) {
         id++;
       }
-      if (id >= schema.columns().size() || !schema.columns().get(id).hasHad(name)) {
+      if (id >= schema.columns().size()
+          || !hasHad(schema.columns().get(id), name)
+          || (schema.isDropped(id) && schema.indexOf(name) >= 0)) {
         throw differs(at, name);
       }
       ids[at] = id;
     }
     return ids;
+  }
+
+  private static boolean hasHad(Column column, String heading) {
+    return column.names().stream().anyMatch(name -> headingOf(name).equals(heading));
+  }
+
+  private static String headingOf(ColumnPast.Name name) {
+    return name.generation() == 0 ? name.text() : name.text() + "\0" + name.generation();
   }
 
   /** The rows of a batch that is known to be well formed. */
@@ -185,7 +192,7 @@ public final class ColumnBatch {
   private static VarveException differs(int index, String name) {
     return VarveException.badInput(
         "Column %d of the batch, %s, differs from the table's in its name or type"
-            .formatted(index, BadValue.quote(name)));
+            .formatted(index, BadValue.quote(name.replace('\0', '#'))));
   }
 
   private static void requireValues(

@@ -2,24 +2,27 @@ package io.varve.input;
 
 import io.varve.base.Digests;
 import io.varve.base.VarveException;
-import io.varve.schema.Column;
+import io.varve.schema.ColumnPast;
 import io.varve.schema.TableSchema;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An export goes by names, which may pass to other columns before it is read. So once any has
  * passed, the table's name in the mark is followed by {@code @} and a digest of their generations.
  */
 final class ExportedNames {
+  private static final int GIVEN_UP = -1;
+
   private ExportedNames() {}
 
   static String endingOf(TableSchema table) {
     int digest = 0;
-    for (Column column : table.columns()) {
-      int generation = column.history().generation();
-      if (generation > 0) {
-        digest += (int) Digests.of(column.name(), Integer.toString(generation));
-      }
+    for (String name : passedNames(table)) {
+      int holder = table.indexOf(name);
+      int generation = holder < 0 ? GIVEN_UP : table.columns().get(holder).history().generation();
+      digest += (int) Digests.of(name, Integer.toString(generation));
     }
     return digest == 0 ? "" : "@" + HexFormat.of().toHexDigits(digest);
   }
@@ -34,12 +37,27 @@ final class ExportedNames {
     String ending = endingOf(table);
     if (!ending.isEmpty() && !ExportedPaths.removeFrom(mark).endsWith(ending)) {
       throw VarveException.badInput(
-          "it was exported before one of the names %s passed to another column, so its values may not be that column's. Correct the file's names, and give --rows stored"
-              .formatted(
-                  table.columns().stream()
-                      .filter(column -> column.history().generation() > 0)
-                      .map(Column::name)
-                      .toList()));
+          "it was exported before one of the names %s passed to another column or was given up, so its values may reach the wrong column. Correct the file's names, and give --rows stored"
+              .formatted(passedNames(table)));
     }
+  }
+
+  /** What earlier exports may call a column. No other column has had those names. */
+  static Stream<String> formerNames(TableSchema table, int column) {
+    return table.columns().get(column).history().former().stream()
+        .map(ColumnPast.Name::text)
+        .filter(name -> table.passesOf(name) == 0)
+        .distinct();
+  }
+
+  /** Those that a column has or had, and that another has had too. */
+  private static List<String> passedNames(TableSchema table) {
+    return table.liveColumns().stream()
+        .filter(column -> column.past() != null)
+        .flatMap(column -> column.names().stream())
+        .map(ColumnPast.Name::text)
+        .distinct()
+        .filter(name -> table.passesOf(name) > 0)
+        .toList();
   }
 }

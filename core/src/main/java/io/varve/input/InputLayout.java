@@ -156,14 +156,21 @@ record InputLayout(
             column ->
                 FieldPaths.at(column, Transform.DERIVED_KEY, input.columns().get(column).name()));
     Stream<FieldPaths> onceNamed =
-        places(
-            this::isStored, column -> FieldPaths.at(column, input.columns().get(column).field()));
+        IntStream.of(table.liveIds())
+            .boxed()
+            .flatMap(column ->
+                ExportedNames.formerNames(table, column)
+                    .filter(name -> input.indexOf(name) < 0)
+                    .flatMap(name ->
+                        Stream.of(
+                            FieldPaths.at(column, name),
+                            FieldPaths.at(column, Transform.DERIVED_KEY, name))));
     return readingFrom(
         Stream.of(
                 first,
                 second,
                 onceDerived,
-                input.readsOtherFields() ? onceNamed.skip(1) : Stream.<FieldPaths>empty(),
+                onceNamed,
                 byPath(column -> !isStored(column)))
             .flatMap(places -> places));
   }

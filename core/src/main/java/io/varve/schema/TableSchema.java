@@ -152,6 +152,16 @@ public record TableSchema(
     return IntStream.range(0, columns.size()).filter(this::isDropped).toArray();
   }
 
+  /** How often a name has passed from one column to another. */
+  public int passesOf(String name) {
+    return columns.stream()
+        .flatMap(column -> column.names().stream())
+        .filter(each -> each.text().equals(name))
+        .mapToInt(ColumnPast.Name::generation)
+        .max()
+        .orElse(0);
+  }
+
   /** The generation that a name would have if the column of an id took it now. */
   public int generationFor(String name, int id) {
     int generation = 0;

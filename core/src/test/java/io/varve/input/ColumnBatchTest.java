@@ -8,11 +8,20 @@ import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.schema.Alteration;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnChange.Drop;
+import io.varve.schema.ColumnChange.Rename;
+import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
 import io.varve.segment.SegmentWriter;
 import io.varve.segment.column.RowBatch;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ColumnBatchTest {
@@ -30,6 +39,39 @@ class ColumnBatchTest {
         .isEqualTo("1b7956489dc1032b");
     assertThat(Inputs.cells(Inputs.read(body(), InputFormat.COLUMNS).rows()))
         .isEqualTo(Inputs.csv(CSV));
+  }
+
+  @Test
+  void aBatchReachesTheColumnsThatItWasFittedTo() {
+    TableSchema first = table(new Column("a", ColumnType.LONG), new Column("b", ColumnType.LONG));
+    TableSchema reused = Alteration.apply(first, List.of(new Drop("a"), new Rename("b", "a")), 5);
+    TableSchema renamed = Alteration.apply(reused, List.of(new Rename("a", "c")), 6);
+    byte[] body = batchOf(table(new Column("a", ColumnType.LONG).ofGeneration(1)));
+
+    for (TableSchema now : List.of(reused, renamed)) {
+      RowBatch rows = ColumnBatch.read(body, now, TimeWindow.ANY, _ -> {});
+      assertThat(rows.isNull(1, 0)).isTrue();
+      assertThat(rows.get(2, 0)).isEqualTo(7);
+    }
+    byte[] ofTheDropped = batchOf(table(new Column("a", ColumnType.LONG)));
+    assertThatThrownBy(() -> ColumnBatch.read(ofTheDropped, reused, TimeWindow.ANY, _ -> {}))
+        .hasMessageContaining("differs from the table's");
+  }
+
+  private static TableSchema table(Column... columns) {
+    return new TableSchema(
+        new TimeSpec("ts", TimeSpec.Format.MILLIS),
+        Stream.concat(Stream.of(Column.TIME), Stream.of(columns)).toList(),
+        Granularity.HOUR,
+        List.of(),
+        List.of(),
+        null);
+  }
+
+  private static byte[] batchOf(TableSchema table) {
+    byte[] csv = "ts,a\n5,7\n".getBytes(UTF_8);
+    return ColumnBatch.write(
+        table, BatchReader.read(csv, InputFormat.CSV, table, TimeWindow.ANY, _ -> {}).rows());
   }
 
   @Test

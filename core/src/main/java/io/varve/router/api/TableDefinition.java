@@ -19,8 +19,10 @@ import java.time.Duration;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,11 @@ public record TableDefinition(
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Time(@Nullable String field, @Nullable String format, @Nullable String path) {}
 
-  /** A {@code generation} is only shown, and ignored in a PUT. */
+  /**
+   * The last two are only shown, and ignored in a PUT.
+   *
+   * @param formerly its earlier names, and how often each has passed between columns
+   */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Field(
       @Nullable String name,
@@ -53,8 +59,11 @@ public record TableDefinition(
       @Nullable Boolean required,
       @Nullable String expr,
       @Nullable Boolean stored,
-      @Nullable Integer generation) {
-    static Field of(Column column, Transform transform) {
+      @Nullable Integer generation,
+      @Nullable Map<String, Integer> formerly) {
+    static Field of(Column column, TableSchema table, Transform transform) {
+      Map<String, Integer> formerly = new LinkedHashMap<>();
+      column.history().former().forEach(name -> formerly.put(name.text(), table.passesOf(name.text())));
       InputField input = requireNonNullElse(column.input(), InputField.PLAIN);
       return new Field(
           column.name(),
@@ -64,7 +73,8 @@ public record TableDefinition(
           input.required() ? true : null,
           transform.sqlOf(column.name()),
           transform.unstored().contains(column) ? false : null,
-          column.history().generation() == 0 ? null : column.history().generation());
+          column.history().generation() == 0 ? null : column.history().generation(),
+ formerly.isEmpty() ? null : formerly);
     }
   }
 
@@ -81,7 +91,7 @@ public record TableDefinition(
     return new TableDefinition(
         new Time(schema.time().field(), label(schema.time().format()), schema.time().path()),
         Stream.concat(schema.liveColumns().stream().skip(1), transform.unstored().stream())
-            .map(column -> Field.of(column, transform))
+            .map(column -> Field.of(column, schema, transform))
             .toList(),
         transform.where(),
         label(schema.segmentGranularity()),

@@ -116,22 +116,26 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
   /** The hidden rows are read only if a column would be left without values. */
   private CompletableFuture<?> requireNothingLost(JobScans hidden, TableView table) {
     BackfillGuards.Allowed allowed = files.request().allowed();
-    List<String> gaps =
+    List<Column> locked = table.schema().columns();
+    List<Integer> gaps =
         survey.gaps().keySet().stream()
             .map(Column::name)
-            .filter(
-                name -> table.schema().indexOf(name) >= 0 && !allowed.nullColumns().contains(name))
+            .filter(name -> !allowed.nullColumns().contains(name))
+            .map(files.schema()::indexOf)
+            .filter(id -> id >= 0 && id < locked.size())
             .toList();
+    // The lock may know them by other names.
+    List<String> names = gaps.stream().map(id -> locked.get(id).name()).toList();
     CompletableFuture<RowBatch> counting =
         gaps.isEmpty()
             ? CompletableFuture.completedFuture(RowBatch.empty(List.of()))
             : hidden.start(
                 SqlPlanner.planValueCounts(
-                    table.name(), job.spec().interval(), gaps, hidden.tables()));
+                    table.name(), job.spec().interval(), names, hidden.tables()));
     return counting.handle((counts, failure) -> {
       ToLongFunction<Column> values =
           column -> {
-            int gap = gaps.indexOf(column.name());
+            int gap = gaps.indexOf(files.schema().indexOf(column.name()));
             if (gap >= 0 && failure != null) {
               throw VarveException.of(failure);
             }

@@ -9,7 +9,9 @@ import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.input.BatchReader;
+import io.varve.input.InputFormat;
 import io.varve.input.Provenance;
+import io.varve.input.RowKind;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.ReplaceLock;
@@ -67,6 +69,9 @@ public final class PartStager {
   }
 
   private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock, TableView table) {
+    if (part.rows() != RowKind.EVENTS && part.format() != InputFormat.COLUMNS) {
+      requireSameNames(lock.schema(), table.schema());
+    }
     return new SuspectBody("part", table.id(), Long.toString(part.part()), part.body())
         .read(context.suspects(), () -> upload(part, lock, table.schema(), ErasedRows.of(table)));
   }
@@ -102,6 +107,19 @@ public final class PartStager {
           ErrorCode.TOO_LARGE, "The part has too many buckets for its width: split it by time");
     }
     return staging;
+  }
+
+  /** A query under the lock has the names of that time, while a part is read by today's. */
+  private static void requireSameNames(TableSchema locked, TableSchema now) {
+    for (int id : now.liveIds()) {
+      String name = now.columns().get(id).name();
+      if (locked.indexOf(name) >= 0 && locked.indexOf(name) != id) {
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            "The name %s has passed to another column since the lock. Take a new lock, or give rows=events if these rows are events"
+                .formatted(name));
+      }
+    }
   }
 
   private static CompletableFuture<Outcome.Staged> refuse(ErrorCode code, String message) {
