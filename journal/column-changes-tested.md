@@ -14,6 +14,7 @@ The cluster goes by ids, and held. Every find was in a program that holds names 
 | N2263 | Stored rows fell back on a column's `field`. So a dropped column's values reached a new column with that field, and a CSV from between two renames gave nulls. | They fall back on the names that only this column has had. |
 | N2264 | After a rename under a lock, a backfill that lacked the column passed its guard, and emptied the column. | The lake job goes by id, and the command by all of the column's names. |
 | N2265 | Rows that were queried under a lock came back swapped, if a swap came between the lock and the part. | The part gets 409. |
+| N2266 | After a rename, a query under an earlier lock could use neither name, since it was planned on the present and then on the lock. The test of N2264 showed it. | If the present refuses it, the lock decides. |
 
 For N2265, refusing the swap would let a lock of seven days block it. Reading parts by the lock's names would surprise whoever knows of the swap.
 For N2262 to N2264 the command needs former names, so a definition shows `formerly`.

@@ -75,7 +75,7 @@ public record QueryOptions(
   }
 
   /** Whether it reads committed rows of an earlier commit, which stores no longer follow. */
-  boolean readsThePast() {
+  public boolean readsThePast() {
     return replace != null || snapshot != null;
   }
 

@@ -25,6 +25,9 @@ public interface QueryRunner {
   /** The tables that a query on a named snapshot reads, or {@code NOT_FOUND}. */
   CompletableFuture<Timeline> named(String snapshot);
 
+  /** The tables that a query with a {@link QueryOptions#replace} reads. */
+  CompletableFuture<Timeline> locked(QueryOptions options);
+
   /** What {@link #serving} gives, once a scan would be run on it. It fails as that scan would. */
   CompletableFuture<Timeline> served(QueryOptions options);
 

@@ -323,6 +323,11 @@ public final class Scatter implements QueryRunner {
   }
 
   @Override
+  public CompletableFuture<Timeline> locked(QueryOptions options) {
+    return past(options).thenApply(Snapshot::timeline);
+  }
+
+  @Override
   public @Nullable Timeline serving() {
     Snapshot snapshot = snapshots.serving();
     return snapshot == null ? null : snapshot.timeline();

@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Clock;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
@@ -89,7 +90,7 @@ final class SqlService {
   }
 
   private @Nullable Tenant checked(@Nullable Tenant tenant, QueryOptions options) {
-    Timeline present = tenant == null || options.snapshot() == null ? null : runner.serving();
+    Timeline present = tenant == null || !options.readsThePast() ? null : runner.serving();
     return tenant == null || present == null ? tenant : SnapshotFilters.checked(tenant, present);
   }
 
@@ -160,7 +161,13 @@ final class SqlService {
     }
     CompletableFuture<?> chanceToCatchUp =
         runner.stale() ? runner.observe(0) : CompletableFuture.completedFuture(null);
-    return chanceToCatchUp.thenCompose(_ -> planOnLastKnown(execution));
+    // A lock keeps the columns of its time, which may have been renamed or dropped since.
+    return chanceToCatchUp
+        .thenCompose(_ -> planOnLastKnown(execution))
+        .exceptionallyCompose(failure ->
+            options.replace() != null && VarveException.of(failure).code() == ErrorCode.SQL_INVALID
+                ? runner.locked(options).thenCompose(past -> plan(execution, past))
+                : CompletableFuture.failedFuture(failure));
   }
 
   /**

@@ -70,7 +70,7 @@ public final class PartStager {
 
   private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock, TableView table) {
     if (part.rows() != RowKind.EVENTS && part.format() != InputFormat.COLUMNS) {
-      requireSameNames(lock.schema(), table.schema());
+      requireSameNames(lock.schema(), table.schema(), part.rows() == RowKind.STORED);
     }
     return new SuspectBody("part", table.id(), Long.toString(part.part()), part.body())
         .read(context.suspects(), () -> upload(part, lock, table.schema(), ErasedRows.of(table)));
@@ -109,11 +109,16 @@ public final class PartStager {
     return staging;
   }
 
-  /** A query under the lock has the names of that time, while a part is read by today's. */
-  private static void requireSameNames(TableSchema locked, TableSchema now) {
+  /**
+   * A query under the lock has the names of that time, while a part is read by today's.
+   *
+   * @param stored otherwise a column that has a field of its own does not go by its name
+   */
+  private static void requireSameNames(TableSchema locked, TableSchema now, boolean stored) {
     for (int id : now.liveIds()) {
       String name = now.columns().get(id).name();
-      if (locked.indexOf(name) >= 0 && locked.indexOf(name) != id) {
+      boolean byName = stored || now.columns().get(id).field().equals(name);
+      if (byName && locked.indexOf(name) >= 0 && locked.indexOf(name) != id) {
         throw new VarveException(
             ErrorCode.CONFLICT,
             "The name %s has passed to another column since the lock. Take a new lock, or give rows=events if these rows are events"

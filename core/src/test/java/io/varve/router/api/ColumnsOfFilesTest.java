@@ -100,6 +100,15 @@ final class ColumnsOfFilesTest extends ApiSetting {
   }
 
   @Test
+  void aQueryUnderALockHasTheNamesOfItsTime() throws IOException {
+    String lock = ok("POST " + table + "/replaces", FIRST_HOUR).path("id").toString();
+    alter("{'rename': 'n', 'to': 'total'}");
+
+    String query = "{'query': 'SELECT n FROM %s', 'context': {'replace': %s}}";
+    assertThat(ok("POST /v1/sql", query.formatted(name, lock))).hasToString("[{\"n\":1}]");
+  }
+
+  @Test
   void aBackfillMissesAColumnThatWasRenamedUnderItsLock() throws IOException {
     export().locked(HOUR, dir.resolve("rows.csv"), Duration.ofHours(1));
     alter("{'rename': 's', 'to': 'second'}");

@@ -178,6 +178,11 @@ final class SqlServiceTest implements QueryRunner {
   }
 
   @Override
+  public CompletableFuture<Timeline> locked(QueryOptions options) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Void> awaitVisible(long commit) {
     throw new UnsupportedOperationException();
   }
