@@ -42,6 +42,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 - [Where live rows are scanned](live-rows.md)
 - [Sightings ask for the log's end, and do not read it off fetches](sightings.md)
+- [An independent test of ages, marks and the upgrade from 0.5.0](testing-ages.md)
 - [Reading under Kafka's quotas](kafka-quotas.md)
 - [A reset knows what the table has](resets.md)
 - [Rejected records wait for a decision](rejects-stay.md)
@@ -60,6 +61,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Reading users' files](reading-input.md)
 - [Who decodes Parquet](parquet-reader.md)
 - [What input says about itself](what-input-declares.md)
+- [What a test of the input found](input-tested.md)
 - [Loading files fast](loading-files.md)
 - [A JDBC driver of our own](jdbc-driver.md)
 - [Exporting any number of rows exactly](export.md)
@@ -176,6 +178,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Following the manual as a new user](first-use.md)
 - [A table remembers its files](taken-files.md)
 - [An erasure that lasts](tombstones.md)
+- [Trying the safe defaults](trying-the-defaults.md)
 
 ## Past figures
 
