@@ -138,7 +138,8 @@ public final class Api {
       }
     }
     Json generation = column.get("generation");
-    return new ColumnPast(former, generation.value() == null ? 0 : (int) generation.number(), false);
+    return new ColumnPast(
+        former, generation.value() == null ? 0 : (int) generation.number(), false);
   }
 
   private static Column typed(String name, Json type) {

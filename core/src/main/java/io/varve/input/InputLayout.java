@@ -166,12 +166,7 @@ record InputLayout(
                             FieldPaths.at(column, name),
                             FieldPaths.at(column, Transform.DERIVED_KEY, name))));
     return readingFrom(
-        Stream.of(
-                first,
-                second,
-                onceDerived,
-                onceNamed,
-                byPath(column -> !isStored(column)))
+        Stream.of(first, second, onceDerived, onceNamed, byPath(column -> !isStored(column)))
             .flatMap(places -> places));
   }
 

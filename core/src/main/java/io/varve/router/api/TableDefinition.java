@@ -63,7 +63,10 @@ public record TableDefinition(
       @Nullable Map<String, Integer> formerly) {
     static Field of(Column column, TableSchema table, Transform transform) {
       Map<String, Integer> formerly = new LinkedHashMap<>();
-      column.history().former().forEach(name -> formerly.put(name.text(), table.passesOf(name.text())));
+      column
+          .history()
+          .former()
+          .forEach(name -> formerly.put(name.text(), table.passesOf(name.text())));
       InputField input = requireNonNullElse(column.input(), InputField.PLAIN);
       return new Field(
           column.name(),
@@ -74,7 +77,7 @@ public record TableDefinition(
           transform.sqlOf(column.name()),
           transform.unstored().contains(column) ? false : null,
           column.history().generation() == 0 ? null : column.history().generation(),
- formerly.isEmpty() ? null : formerly);
+          formerly.isEmpty() ? null : formerly);
     }
   }
 

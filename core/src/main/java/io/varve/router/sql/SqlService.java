@@ -1,7 +1,7 @@
 package io.varve.router.sql;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.QueryLimits;

@@ -148,7 +148,9 @@ final class ColumnsOfFilesTest extends ApiSetting {
   }
 
   private void define(String others) throws IOException {
-    ok("PUT " + table, "{" + TIME + ", 'columns': [{'name': 'n', 'type': 'long'}, " + others + "]}");
+    ok(
+        "PUT " + table,
+        "{" + TIME + ", 'columns': [{'name': 'n', 'type': 'long'}, " + others + "]}");
   }
 
   private void alter(String changes) throws IOException {
@@ -158,7 +160,9 @@ final class ColumnsOfFilesTest extends ApiSetting {
   }
 
   private long count(String condition) throws IOException {
-    return ok("POST /v1/sql", "{'query': 'SELECT COUNT(*) AS c FROM %s WHERE %s'}".formatted(name, condition))
+    return ok(
+            "POST /v1/sql",
+            "{'query': 'SELECT COUNT(*) AS c FROM %s WHERE %s'}".formatted(name, condition))
         .at("/0/c")
         .asLong();
   }
