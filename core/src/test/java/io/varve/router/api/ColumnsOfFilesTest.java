@@ -104,7 +104,8 @@ final class ColumnsOfFilesTest extends ApiSetting {
     String lock = ok("POST " + table + "/replaces", FIRST_HOUR).path("id").toString();
     alter("{'rename': 'n', 'to': 'total'}");
 
-    String query = "{'query': 'SELECT n FROM %s', 'context': {'replace': %s}}".formatted(name, lock);
+    String query =
+        "{'query': 'SELECT n FROM %s', 'context': {'replace': %s}}".formatted(name, lock);
     assertThat(ok("POST /v1/sql", query)).hasToString("[{\"n\":1}]");
   }
 
