@@ -11,9 +11,9 @@ a bare null, a typed null and a null from a row. Only the three trims failed it.
 
 **Fix.** Where a number becomes a time, each number that it may be becomes one, so each is checked (`Outcomes`). A constant is a date without quotes if one is anywhere in it and its value is at most 9999.
 
-**Second fix.** A tester got such numbers past the guard in `(SELECT 11/2026 FROM t LIMIT 1)` and in a union under `NOT IN`. Both are now checked.
+**Second fix.** A tester got such numbers past the guard in `(SELECT 11/2026 FROM t LIMIT 1)` in a union under `NOT IN`, and from an outer join's optional side. The last was a regression of the operator plans. All three are now checked.
 
-**Left.** A write still takes `(SELECT EXTRACT(EPOCH FROM MAX(__time)) FROM t) > 20261101`, and a written number that comes from an outer join's optional side, or out of a grouping under `IN`.
+**Left.** A write still takes `(SELECT EXTRACT(EPOCH FROM MAX(__time)) FROM t) > 20261101`, and a written number that comes out of a grouping, or of a union in `FROM` (the last two by reading).
 
 **Not chosen.** Refusing every number beside a time is what DuckDB does, but Druid's clients and our manual compare times with epoch milliseconds.
 Refusing `month/year` anywhere in a write would refuse `2048/8`.

@@ -13,13 +13,11 @@ final class SlipsInSubqueriesTest {
   private final SmallTables tables = new SmallTables().with("t", "n long", "100; 200");
 
   @Test
-  @KnownBug(id = "N2301", failsWith = NOT_REFUSED)
   void aMonthWithoutQuotesInALimitedSubquery() {
     assertRefused("__time >= (SELECT 11/2026 FROM t LIMIT 1)");
   }
 
   @Test
-  @KnownBug(id = "N2301", failsWith = NOT_REFUSED)
   void datesAsNumbersInAUnion() {
     assertRefused("__time NOT IN (SELECT 20261101 UNION ALL SELECT 20261102)");
   }
@@ -31,7 +29,6 @@ final class SlipsInSubqueriesTest {
   }
 
   @Test
-  @KnownBug(id = "N2301", failsWith = NOT_REFUSED)
   void aDateAsANumberFromAnOuterJoin() {
     assertRefused("n IN (SELECT n FROM t LEFT JOIN (SELECT 20261101 d) ON TRUE WHERE __time <> d)");
   }

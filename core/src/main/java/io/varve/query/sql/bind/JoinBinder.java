@@ -10,6 +10,7 @@ import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.operator.Operator.Join;
 import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -43,9 +44,15 @@ final class JoinBinder {
       Deferred columns = Deferred.of(given);
       Deferred padded = columns.orMissing();
       List<Expr> matched = new ArrayList<>(columns.from(first));
+      List<Expr> missing = new ArrayList<>(padded.from(first));
+      Expr present = new Expr.ColumnRef(first + padded.early().indexOf(Exprs.of(1)), ColumnType.LONG);
       for (int i = 0; i < given.size(); i++) {
         if (!Exprs.readsRow(given.get(i))) {
           matched.set(i, given.get(i));
+        }
+        // A written number stays in sight, so that it is checked wherever it becomes a time.
+        if (given.get(i).type() == ColumnType.LONG && Exprs.isOwnConstant(given.get(i))) {
+          missing.set(i, Exprs.unlessNull(present, given.get(i)));
         }
       }
       Scope names =
@@ -54,7 +61,7 @@ final class JoinBinder {
       return new Side(
           from.giving(padded.early()),
           names.with(matched),
-          optional ? names.optional().with(padded.from(first)) : names.with(matched));
+          optional ? names.optional().with(missing) : names.with(matched));
     }
 
     int width() {
