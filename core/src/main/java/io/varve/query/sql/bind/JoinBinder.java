@@ -45,7 +45,8 @@ final class JoinBinder {
       Deferred padded = columns.orMissing();
       List<Expr> matched = new ArrayList<>(columns.from(first));
       List<Expr> missing = new ArrayList<>(padded.from(first));
-      Expr present = new Expr.ColumnRef(first + padded.early().indexOf(Exprs.of(1)), ColumnType.LONG);
+      Expr present =
+          new Expr.ColumnRef(first + padded.early().indexOf(Exprs.of(1)), ColumnType.LONG);
       for (int i = 0; i < given.size(); i++) {
         if (!Exprs.readsRow(given.get(i))) {
           matched.set(i, given.get(i));
