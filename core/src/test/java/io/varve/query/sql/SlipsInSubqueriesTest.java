@@ -19,7 +19,6 @@ final class SlipsInSubqueriesTest {
   }
 
   @Test
-  @KnownBug(id = "N2301", failsWith = NOT_REFUSED)
   void aDateAsANumberFromAnOuterJoin() {
     assertRefused("n IN (SELECT n FROM t LEFT JOIN (SELECT 20261101 d) ON TRUE WHERE __time <> d)");
   }
