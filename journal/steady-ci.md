@@ -56,3 +56,8 @@ A mutant loads the product afresh, and most are caught within 30 seeds. So most 
 | Nice 10 | 120 | 1,215 | Four from new changes. One test timed out, since `RawClient` waited 40 ms in each request for a delayed acknowledgement. |
 | Mutants apart | 140 | 1,307 | One seed, which the simulation ended while a request was under way |
 | Nice 5, four forks of mutants | 110 | 983 | [N2161](bugs/N2161-pause-refuses-small-pushes.md) |
+| The same | 100 | Stopped | One from a new change |
+
+**On an idle machine** it passed in 754 s, with 14,000 CPU seconds. 0.5.0 took 805 to 876 s there, with two classes of mutants where there are now four. **The goal of ten minutes is missed.**
+The fault tests ended after 324 s, and their 12 cores then idled while `bench` went on until 588 s. The whole-machine tests took another 164 s.
+So the next steps are to hand those cores back, and to split `bench`'s longest classes. The simulation and its mutants take 2,800 CPU seconds, and the rest of `core` 1,800.
