@@ -142,7 +142,7 @@ final class FollowingStore {
   ScanRequest.Query queryOf(CompiledSelect stage, Params params, List<Long> lost) {
     byte[] select = Mappers.BINARY.writeValueAsBytes(stage.select());
     return new ScanRequest.Query(
-        0, table().id(), commit, select, params, false, true, 600_000, "", 0, List.copyOf(lost));
+        0, table().id(), commit, select, params, false, true, 600_000, "", 0, 0, List.copyOf(lost));
   }
 
   ScanReply.Scanned scan(ScanRequest request) {

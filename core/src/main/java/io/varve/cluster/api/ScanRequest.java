@@ -26,8 +26,9 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
    *
    * @param id names the query in a cancellation
    * @param select the stage in Smile, by which the store finds its compiled form
-   * @param tenant with the table and {@code key}, whose share of the store's time it takes
-   * @param key a hash of the keys that it names, or of its stage if it names none
+   * @param tenant with the table, {@code shape} and {@code key}, whose share of the store it takes
+   * @param shape a hash of its stage, and of about how far back its window starts
+   * @param key a hash of the keys that it names, or else its shape
    * @param lostRollups the cuts of the stored rollups that no request may read
    */
   public record Query(
@@ -40,8 +41,10 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
       boolean fastPaths,
       long timeoutMillis,
       String tenant,
+      int shape,
       long key,
       List<Long> lostRollups) {
+    /** One whose shape is its stage alone. */
     public Query(
         long id,
         long table,
@@ -63,13 +66,19 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
           fastPaths,
           timeoutMillis,
           tenant,
+          Arrays.hashCode(select),
           key,
           List.of());
     }
 
     public Query without(List<Long> rollups) {
       return new Query(
-          id, table, commit, select, params, live, fastPaths, timeoutMillis, tenant, key, rollups);
+          id, table, commit, select, params, live, fastPaths, timeoutMillis, tenant, shape, key, rollups);
+    }
+
+    private Query shaped(int as) {
+      return new Query(
+          id, table, commit, select, params, live, fastPaths, timeoutMillis, tenant, as, key, lostRollups);
     }
   }
 
@@ -103,6 +112,16 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
     }
   }
 
+  void writeWithShape(ByteBuf out) {
+    write(out);
+    out.writeInt(query.shape);
+  }
+
+  static ScanRequest readWithShape(ByteBuf in) {
+    ScanRequest rest = read(in);
+    return new ScanRequest(rest.query.shaped(in.readInt()), rest.range, rest.want, rest.view);
+  }
+
   static void writeCuts(List<Long> cuts, ByteBuf out) {
     Wire.writeVarInt(out, cuts.size());
     cuts.forEach(out::writeLong);
@@ -126,8 +145,8 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
             in.readBoolean(),
             in.readLong(),
             Wire.readString(in),
-            in.readLong(),
-            readCuts(in));
+            in.readLong())
+            .without(readCuts(in));
     ShardRange range = new ShardRange(in.readLong(), in.readUnsignedByte());
     Want want = WANTS.get(in.readByte());
     return new ScanRequest(query, range, want, in.readBoolean() ? VIEW.read(in) : null);

@@ -463,6 +463,8 @@ public final class Scatter implements QueryRunner {
     TableScan scan = planner.apply(snapshot.timeline());
     TableView table = snapshot.timeline().requireTable(scan.table());
     Prepared select = prepare(scan.select(), table.schema());
+    Interval range = select.compiled.timeRange(scan.params());
+    int shape = Flow.shapeOf(select.shape, range, loop.wallMillis());
     ScanRequest.Query query =
         new ScanRequest.Query(
             nextId.incrementAndGet(),
@@ -474,8 +476,9 @@ public final class Scatter implements QueryRunner {
             options.fastPaths(),
             millisLeft,
             options.tenant(),
-            select.keys.hash(scan.params(), select.shape));
-    Interval range = select.compiled.timeRange(scan.params());
+            shape,
+ select.keys.hash(scan.params(), shape),
+ List.of());
     long slots = askedSlots.of(table, select.compiled, query, range);
     Demand demand = demandOf(options, query.live(), deadline);
     Age age =
@@ -487,7 +490,7 @@ public final class Scatter implements QueryRunner {
         table,
         select.compiled,
         query,
-        Flow.of(query, select.shape),
+        Flow.of(query),
         range,
         // When no row can match, any one store gives the empty answer its shape.
         slots == 0 ? Slots.only(0) : slots,

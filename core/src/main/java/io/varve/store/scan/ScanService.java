@@ -124,7 +124,7 @@ public final class ScanService {
     Ticket ticket =
         gate.issue(
             query.id(),
-            new Flow(query.tenant(), query.table(), Arrays.hashCode(query.select()), query.key()),
+            new Flow(query.tenant(), query.table(), query.shape(), query.key()),
             request.view() != null,
             now + TimeUnit.MILLISECONDS.toNanos(query.timeoutMillis()),
             nanos -> {
