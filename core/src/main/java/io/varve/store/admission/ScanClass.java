@@ -1,43 +1,53 @@
 package io.varve.store.admission;
 
+import io.varve.cluster.api.Timeouts;
 import io.varve.store.scheduler.FairQueue;
 import java.time.Duration;
 
 /**
  * What a scan takes a place for. Each class has places of its own, so that no scan waits for much
- * longer ones. A scan begins as a short one, and moves on when it has used that class's time.
+ * longer ones. A scan only ever moves to a later class, and keeps its place between its steps.
  */
 enum ScanClass implements FairQueue.Priced {
   SHORT,
   MEDIUM,
   LONG,
 
-  /** On an image made for it alone. It may fetch every file that it reads, and keeps this place. */
-  AD_HOC,
-
-  /** Waiting for pages of a few files from object storage, and using no core. */
+  /** It lacks a few files, and mostly waits for object storage. */
   FETCHING,
-  /** The same, for a scan that lacks many. */
-  FETCHING_MANY;
+
+  /** It lacks many files, or has both fetched and run for long. It takes a place for each file. */
+  COLD,
+
+  /** On an image made for it alone. It may fetch every file that it reads. */
+  AD_HOC;
 
   private static final int FEW_FILES = 32;
 
+  /** Enough to keep busy the requests to storage. More would only evict each other's pages. */
+  private static final int COLD_FILES = 1_024;
+
   private static final long SHORT_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MEDIUM_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Unlike a core, storage gets no faster while a queue is waited out. */
+  private static final long COLD_WAIT_NANOS = Duration.ofMillis(1_500).toNanos();
 
   /** When all want more, short scans get this many times the time of another class. */
   private static final int SHORT_SHARES = 3;
 
   /** The class that a scan of this one is in once it has run for so long. */
   ScanClass after(long spentNanos) {
-    if (this == SHORT && spentNanos > SHORT_NANOS) {
-      return MEDIUM.after(spentNanos);
-    }
-    return this == MEDIUM && spentNanos > MEDIUM_NANOS ? LONG : this;
+    return switch (this) {
+      case SHORT -> spentNanos > SHORT_NANOS ? MEDIUM.after(spentNanos) : this;
+      case MEDIUM -> spentNanos > MEDIUM_NANOS ? LONG : this;
+      case FETCHING -> spentNanos > MEDIUM_NANOS ? COLD : this;
+      case LONG, COLD, AD_HOC -> this;
+    };
   }
 
-  static ScanClass fetching(int files) {
-    return files <= FEW_FILES ? FETCHING : FETCHING_MANY;
+  static ScanClass lacking(int files) {
+    return files <= FEW_FILES ? FETCHING : COLD;
   }
 
   int places(int cores) {
@@ -47,11 +57,20 @@ enum ScanClass implements FairQueue.Priced {
       case MEDIUM -> Math.max(2, cores);
       // They hold the most memory, and can each use several cores.
       case LONG -> Math.max(2, cores / 2);
-      case AD_HOC -> 16;
-      // Either is enough to keep busy the threads that fetch for queries.
       case FETCHING -> 256;
-      case FETCHING_MANY -> 32;
+      case COLD -> COLD_FILES;
+      case AD_HOC -> 16;
     };
+  }
+
+  /** How many of the places one scan takes. */
+  int placesFor(int lackedFiles) {
+    return this == COLD ? Math.clamp(lackedFiles, FEW_FILES, COLD_FILES / 4) : 1;
+  }
+
+  /** How long a scan with such a timeout may wait before that shows an overload. */
+  long patienceNanos(long timeoutNanos) {
+    return this == COLD ? COLD_WAIT_NANOS : Timeouts.waitedOutNanos(timeoutNanos);
   }
 
   @Override

@@ -42,9 +42,16 @@ final class WaveScan {
     lacked = pieces.lacking().size();
   }
 
-  /** One that {@code mayEndEarly}, at a LIMIT, begins with few files. */
+  /**
+   * It takes its place before it reads, so that no work is lost to a refusal. One that {@code
+   * mayEndEarly}, at a LIMIT, first tries what is cached, and then begins with few files.
+   */
   CompletableFuture<Scan> run(Scan scan, boolean mayEndEarly) {
-    return read.apply(scan).thenCompose(next -> readRest(next, mayEndEarly ? GROWTH : MAX_FILES));
+    if (mayEndEarly) {
+      return read.apply(scan).thenCompose(next -> readRest(next, GROWTH));
+    }
+    scan.linger();
+    return ticket.lacking(lacked, () -> read.apply(scan)).thenCompose(it -> readRest(it, MAX_FILES));
   }
 
   private CompletableFuture<Scan> readRest(Scan scan, int files) {
@@ -59,13 +66,16 @@ final class WaveScan {
     int before = pieces.lacking().size();
     List<? extends Wave.Need> needs = pieces.lacking().stream().limit(files).toList();
     CompletableFuture<Wave> wave = new CompletableFuture<>();
-    return ticket
-        .afterFetching(
+    CompletableFuture<?> fetched =
+        ticket.lacking(
             lacked,
             () ->
                 cache
                     .fetch(needs, ticket.tenant(), lacked, limits::checkWanted)
-                    .thenAccept(wave::complete),
+                    .thenAccept(wave::complete));
+    return ticket
+        .after(
+            fetched,
             () -> {
               pieces.continueWith(wave.resultNow().segments());
               return read.apply(scan);

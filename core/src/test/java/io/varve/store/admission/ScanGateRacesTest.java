@@ -60,9 +60,8 @@ final class ScanGateRacesTest implements Clock {
     CompletableFuture<String> outcome =
         ticket.start(() ->
             fetches
-                ? ticket.afterFetching(
-                    1,
-                    () -> CompletableFuture.runAsync(() -> {}, threads),
+                ? ticket.after(
+                    ticket.lacking(1 << random.nextInt(8), () -> CompletableFuture.runAsync(() -> {}, threads)),
                     () -> lanes(ticket, random))
                 : lanes(ticket, random));
     if (id % 10 == 0) {

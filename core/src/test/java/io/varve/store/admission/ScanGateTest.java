@@ -49,8 +49,8 @@ final class ScanGateTest implements Clock {
       return endWith(ticket.start(this::begin));
     }
 
-    Job startAfter(CompletableFuture<?> files) {
-      return endWith(ticket.start(() -> ticket.afterFetching(1, () -> files, this::begin)));
+    Job startAfter(int lacked, CompletableFuture<?> files) {
+      return endWith(ticket.start(() -> ticket.after(ticket.lacking(lacked, () -> files), this::begin)));
     }
 
     private Job endWith(CompletableFuture<Boolean> outcome) {
@@ -199,7 +199,7 @@ final class ScanGateTest implements Clock {
   @Test
   void scansThatWaitForStorageHoldNoCoresPlace() {
     CompletableFuture<Boolean> files = new CompletableFuture<>();
-    List<Job> cold = many(100, key -> new Job(flow(1, key), 1, MINUTE).startAfter(files));
+    List<Job> cold = many(100, key -> new Job(flow(1, key), 1, MINUTE).startAfter(1, files));
     runAll();
     Job warm = job(flow(1, 1), 1);
     runAll();
@@ -209,6 +209,42 @@ final class ScanGateTest implements Clock {
     files.complete(true);
     runAll();
     assertThat(cold).allMatch(Job::answered);
+  }
+
+  @Test
+  void aScanThatHasFetchedGoesAheadOfThoseThatHaveNotBegun() {
+    CompletableFuture<Boolean> files = new CompletableFuture<>();
+    Job begun = new Job(flow(1, 1), 1, MINUTE).startAfter(1, files);
+    runAll();
+    var _ = many(500, _ -> job(flow(1, 1), 1));
+    files.complete(true);
+    runAll();
+
+    assertThat(begun.took()).isLessThan(10);
+  }
+
+  @Test
+  void coldScansGoAFewAtATimeAndHoldUpNoneThatLacksFewFiles() {
+    CompletableFuture<Boolean> files = new CompletableFuture<>();
+    List<Job> weeks = many(20, key -> new Job(flow(1, key), 1, MINUTE).startAfter(256, files));
+    Job day = new Job(flow(1, 1), 1, MINUTE).startAfter(3, CompletableFuture.completedFuture(true));
+    runAll();
+
+    assertThat(day.answered()).isTrue();
+    assertThat(gate.line(ScanClass.COLD).placed()).isEqualTo(4);
+    files.complete(true);
+    runAll();
+    assertThat(weeks).allMatch(Job::answered);
+  }
+
+  @Test
+  void aLastingFloodOfColdScansIsRefusedWithinTwoSeconds() {
+    CompletableFuture<Boolean> files = CompletableFuture.completedFuture(true);
+    List<Job> flood = every(5, 10_000, at -> new Job(flow(1, at), 20, MINUTE).startAfter(168, files));
+    runAll();
+
+    assertThat(flood).allMatch(it -> it.answered() || (it.refused() && it.took() < 2_000));
+    assertThat(flood.stream().filter(Job::answered).count()).isGreaterThan(480);
   }
 
   @Test

@@ -121,12 +121,13 @@ final class FetchingScansTest implements Clock {
     }
     CompletableFuture<Wave> wave = new CompletableFuture<>();
     return ticket
-        .afterFetching(
+        .after(
+            ticket.lacking(
             lacked,
             () ->
                 cache
                     .fetch(WholeFile.of(files), "", lacked, checkWanted)
-                    .thenAccept(wave::complete),
+                    .thenAccept(wave::complete)),
             () -> CompletableFuture.completedFuture(wave.resultNow().segments().size()))
         .whenComplete((_, _) -> {
           if (wave.isDone()) {
