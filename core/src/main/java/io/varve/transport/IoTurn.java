@@ -3,6 +3,7 @@ package io.varve.transport;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far the calling I/O thread is into one round of its connections. It sends nothing until the
@@ -25,6 +26,7 @@ public final class IoTurn implements Runnable {
 
   private static final long BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
+  private @Nullable EventLoop loop;
   private int requests;
   private long startNanos;
   private int largeRounds;
@@ -37,9 +39,15 @@ public final class IoTurn implements Runnable {
   public static void noteRequest(EventLoop loop) {
     IoTurn turn = CURRENT.get();
     if (turn.requests++ == 0) {
+      turn.loop = loop;
       turn.startNanos = System.nanoTime();
       loop.execute(turn);
     }
+  }
+
+  /** The calling thread's loop, if it has ever read a request. */
+  public static @Nullable EventLoop loop() {
+    return CURRENT.get().loop;
   }
 
   /** How many this round has had. */

@@ -18,7 +18,7 @@ import io.varve.store.admission.Flow;
 import io.varve.store.admission.ScanGate;
 import io.varve.store.admission.Ticket;
 import io.varve.store.cache.DiskCopies;
-import io.varve.store.scheduler.InlineStart;
+import io.varve.store.scheduler.IoThread;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
@@ -123,7 +123,7 @@ final class DamagedCopyTest {
             CompletableFuture.supplyAsync(
                 () -> readsRight() ? Thread.currentThread() : null, Runnable::run);
 
-    assertThat(new InlineStart(Clock.SYSTEM, queue).tryStart(ticket, scan)).isNull();
+    assertThat(new IoThread(Clock.SYSTEM, null).tryStart(1, ticket, scan)).isNull();
     assertThat(ticket.start(scan).join()).isNotNull().isNotSameAs(Thread.currentThread());
   }
 

@@ -196,7 +196,8 @@ public final class NodeServer implements AutoCloseable {
     return switch (config.role()) {
       // They are all that a router has, and busy cores are shared by thread.
       case ROUTER -> Math.min(cores, Math.clamp(cores / 2, 8, 16));
-      case STORE -> Math.min(cores, Math.clamp(cores / 4, 2, 16));
+      // They run most scans. With as many as a router has, each of its connections gets one.
+      case STORE -> Math.clamp(16, cores / 2, cores);
       case META -> Math.clamp(cores / 4, 1, 2);
       case WRITER, WORKER -> 1;
     };

@@ -7,7 +7,13 @@ import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.store.scheduler.RunQueue;
-import java.util.Arrays;
+import io.netty.channel.EventLoop;
+import io.varve.store.scheduler.IoThread;
+import io.varve.transport.IoTurn;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToIntFunction;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,25 +25,36 @@ import java.util.function.LongConsumer;
  *
  * <p>Only scans that have a place run, so those that have begun also end, however many more come.
  * The others wait in a {@link Line} of their {@link ScanClass}. One is refused if it is late in a
- * standing queue, or has waited for half of the time that it had left. Safe for many threads.
+ * standing queue, or has waited for half of the time that it had left. Safe for many threads, and a short scan takes no lock that another I/O thread wants.
  */
 public final class ScanGate {
   /** Bounds the memory of waiting requests. Routers keep a store far below it. */
   private static final int MAX_TICKETS = 16_384;
 
+  /** An I/O thread has the places of so many cores, since some of its scans go on elsewhere. */
+  private static final int CORES_A_THREAD = 2;
+
+  /** An I/O thread, and the line of its own that its short scans wait in. */
+  private record Entrance(IoThread thread, Line line) {}
+
   final RunQueue queue;
   private final Clock clock;
-  private final List<Line> lines;
+
+  /** One for each class, and then those of the I/O threads. */
+  private final List<Line> lines = new CopyOnWriteArrayList<>();
+
+  private final Map<EventLoop, Entrance> entrances = new ConcurrentHashMap<>();
+  private final Entrance forOtherThreads;
   private final AtomicInteger tickets = new AtomicInteger();
   private final LongAdder refusals = new LongAdder();
 
   public ScanGate(Clock clock, RunQueue queue) {
     this.clock = clock;
     this.queue = queue;
-    lines =
-        Arrays.stream(ScanClass.values())
-            .map(it -> new Line(it, queue.cores(), clock, this::refusal))
-            .toList();
+    for (ScanClass scanClass : ScanClass.values()) {
+      addLine(scanClass, queue.cores());
+    }
+    forOtherThreads = new Entrance(new IoThread(clock, null), line(ScanClass.SHORT));
   }
 
   /**
@@ -52,8 +69,10 @@ public final class ScanGate {
       tickets.decrementAndGet();
       throw refusal();
     }
-    Line first = line(adHoc ? ScanClass.AD_HOC : ScanClass.SHORT);
-    return new Ticket(this, first, query, flow, deadlineNanos, meter);
+    EventLoop loop = IoTurn.loop();
+    Entrance entrance = loop == null ? forOtherThreads : entrances.computeIfAbsent(loop, this::entranceOf);
+    Line first = adHoc ? line(ScanClass.AD_HOC) : entrance.line;
+    return new Ticket(this, entrance.thread, first, query, flow, deadlineNanos, meter);
   }
 
   /** How many scans have or want a core, and nothing else. */
@@ -83,10 +102,10 @@ public final class ScanGate {
     Gauge.builder("varve.store.scans.running", tickets::get).register(metrics);
     FunctionCounter.builder("varve.store.scans.refused", refusals, LongAdder::sum)
         .register(metrics);
-    for (Line line : lines) {
-      String name = line.scanClass.name().toLowerCase(Locale.ROOT);
-      Gauge.builder("varve.store.gate.placed", line::placed).tag("class", name).register(metrics);
-      Gauge.builder("varve.store.gate.waiting", line::waiting).tag("class", name).register(metrics);
+    for (ScanClass each : ScanClass.values()) {
+      String name = each.name().toLowerCase(Locale.ROOT);
+      Gauge.builder("varve.store.gate.placed", () -> sum(each, Line::placed)).tag("class", name).register(metrics);
+      Gauge.builder("varve.store.gate.waiting", () -> sum(each, Line::waiting)).tag("class", name).register(metrics);
     }
   }
 
@@ -107,6 +126,20 @@ public final class ScanGate {
 
   void noteClosed() {
     tickets.decrementAndGet();
+  }
+
+  private Entrance entranceOf(EventLoop loop) {
+    return new Entrance(new IoThread(clock, loop), addLine(ScanClass.SHORT, CORES_A_THREAD));
+  }
+
+  private Line addLine(ScanClass scanClass, int cores) {
+    Line line = new Line(scanClass, cores, clock, this::refusal);
+    lines.add(line);
+    return line;
+  }
+
+  private int sum(ScanClass scanClass, ToIntFunction<Line> figure) {
+    return lines.stream().filter(line -> line.scanClass == scanClass).mapToInt(figure).sum();
   }
 
   private Refusal refusal() {

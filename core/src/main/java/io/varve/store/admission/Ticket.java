@@ -2,6 +2,7 @@ package io.varve.store.admission;
 
 import io.varve.base.Suspects;
 import io.varve.store.admission.Line.Claim;
+import io.varve.store.scheduler.IoThread;
 import io.varve.store.scheduler.RunQueue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
   final long deadlineNanos;
 
   private final ScanGate gate;
+  private final IoThread home;
   private final LongConsumer meter;
   private final AtomicLong spentNanos = new AtomicLong();
   private final AtomicLong waitedNanos = new AtomicLong();
@@ -28,8 +30,9 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
   private volatile Claim claim;
   private boolean closed;
 
-  Ticket(ScanGate gate, Line first, long query, Flow flow, long deadlineNanos, LongConsumer meter) {
+  Ticket(ScanGate gate, IoThread home, Line first, long query, Flow flow, long deadlineNanos, LongConsumer meter) {
     this.gate = gate;
+    this.home = home;
     this.query = query;
     this.flow = flow;
     this.deadlineNanos = deadlineNanos;
@@ -55,14 +58,29 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
         : admitted.thenCompose(_ -> moveTo(gate.likelyClass(flow), 0));
   }
 
-  /** Whether it has a place at once. If not, it is now waiting for one. */
-  public boolean tryEnter() {
-    return enter().state() == CompletableFuture.State.SUCCESS;
-  }
-
   /** Runs the scan's first step on a core, once it has a place. */
   public <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> step) {
     return after(enter(), step);
+  }
+
+  /**
+   * The same, but on the thread that read the request if the scan may be short. Call it there.
+   * {@code step} fails its future and never throws, and may have to begin again.
+   */
+  public <T> CompletableFuture<T> startHere(Supplier<CompletableFuture<T>> step) {
+    CompletableFuture<@Nullable Void> admitted = enter();
+    if (claim.scanClass() != ScanClass.SHORT || !(admitted.isDone() || home.hasLoop())) {
+      return after(admitted, step);
+    }
+    return admitted.thenComposeAsync(
+        _ -> {
+          CompletableFuture<T> begun =
+              claim.scanClass() == ScanClass.SHORT
+                  ? home.tryStart(flow.shape(), this, () -> work == null ? step.get() : work.step(step))
+                  : null;
+          return begun != null ? begun : start(step);
+        },
+        home);
   }
 
   /** Runs a step once the scan has a place for fetching so many files, which it then keeps. */

@@ -7,9 +7,10 @@ import io.varve.store.tail.TailBlock;
 import io.varve.store.tail.TailSlice;
 import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,8 @@ public final class ImageLeases {
 
   private final long capacityBytes;
   private final Supplier<Collection<TableImage>> latest;
-  private final SequencedSet<Lease> counted = new LinkedHashSet<>();
+  private final Map<Lease, Long> counted = new ConcurrentHashMap<>();
+  private final AtomicLong serials = new AtomicLong();
 
   /** The blocks of the {@code latest} images are not counted, since the tails pay for those. */
   public ImageLeases(long capacityBytes, Supplier<Collection<TableImage>> latest) {
@@ -56,11 +58,11 @@ public final class ImageLeases {
   }
 
   /** For a scan that did not end at once. */
-  public synchronized void add(Lease lease) {
-    counted.add(lease);
+  public void add(Lease lease) {
+    counted.put(lease, serials.incrementAndGet());
   }
 
-  public synchronized void remove(Lease lease) {
+  public void remove(Lease lease) {
     counted.remove(lease);
   }
 
@@ -71,8 +73,8 @@ public final class ImageLeases {
     return files;
   }
 
-  private synchronized List<Lease> newestFirst() {
-    return List.copyOf(counted.reversed());
+  private List<Lease> newestFirst() {
+    return counted.entrySet().stream().sorted(Map.Entry.comparingByValue()).map(Map.Entry::getKey).toList().reversed();
   }
 
   /** Takes back the oldest leases, until the blocks of the others fit. */

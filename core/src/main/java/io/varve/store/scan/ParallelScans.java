@@ -7,7 +7,6 @@ import io.varve.store.admission.Ticket;
 import io.varve.store.layout.LayoutMemory.Hold;
 import io.varve.store.scan.ScanWork.Piece;
 import io.varve.store.scheduler.RunQueue;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * to pay for them. Its lanes stand still while it waits for a place at the gate.
  */
 final class ParallelScans {
-  private static final Duration FIRST_SLICE = Duration.ofNanos(400_000);
-
   // Another lane must be woken, and must build groups of its own, which are then merged.
   private static final long LANE_NANOS = 400_000;
   private static final long LANE_NANOS_PER_HELD_BYTE = 2;
@@ -48,7 +45,7 @@ final class ParallelScans {
       Ticket ticket, Hold layouts, Pieces pieces, Scan scan, Supplier<Scan> more) {
     Run run = new Run(ticket, layouts, pieces, more);
     PieceRanges.Range range = run.ranges.open();
-    if (pieces.expectedNanos() < WIDE_AT_ONCE_NANOS && run.slice(scan, range, FIRST_SLICE)) {
+    if (pieces.expectedNanos() < WIDE_AT_ONCE_NANOS && run.slice(scan, range)) {
       return CompletableFuture.completedFuture(scan);
     }
     scan.linger();
@@ -105,7 +102,7 @@ final class ParallelScans {
     }
 
     /** Takes pieces until the time is up. Tells whether nothing is left to take. */
-    boolean slice(Scan scan, PieceRanges.Range range, Duration length) {
+    boolean slice(Scan scan, PieceRanges.Range range) {
       long start = clock.nanos();
       long spent;
       do {
@@ -119,7 +116,7 @@ final class ParallelScans {
         }
         pieces.get(index).addTo(scan);
         spent = clock.nanos() - start;
-      } while (spent < length.toNanos());
+      } while (spent < RunQueue.SLICE.toNanos());
       spentNanos.addAndGet(spent);
       return ranges.left() == 0;
     }
@@ -225,7 +222,7 @@ final class ParallelScans {
     private boolean work() {
       Scan own = scan == null ? run.more.get() : scan;
       scan = own;
-      boolean done = run.slice(own, range, RunQueue.SLICE);
+      boolean done = run.slice(own, range);
       if (done) {
         run.finish(own);
       } else {

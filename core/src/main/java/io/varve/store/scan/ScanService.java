@@ -22,7 +22,6 @@ import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
 import io.varve.store.layout.Layouts;
 import io.varve.store.scheduler.CoreShares;
-import io.varve.store.scheduler.InlineStart;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +47,6 @@ public final class ScanService {
   private final ScanGate gate;
   private final ImageFinder images;
   private final ImageLeases leases;
-  private final InlineStart inline;
   private final Scanner scanner;
   private final LongAdder adHocRequests = new LongAdder();
 
@@ -57,7 +55,6 @@ public final class ScanService {
     this.images = new ImageFinder(env.loop(), images, cache);
     gate = new ScanGate(env.loop(), env.cores().scans());
     leases = new ImageLeases(env.bounds().retainedBytes(), images::latest);
-    inline = new InlineStart(env.loop(), env.cores().scans());
     scanner = new Scanner(env, cache, new ResultCache(env.bounds().resultBytes()), layouts);
   }
 
@@ -175,11 +172,7 @@ public final class ScanService {
       ScanCall call, ImageLeases.Lease lease, boolean onIoThread) {
     Ticket ticket = call.ticket();
     Supplier<CompletableFuture<ScanReply>> scan = () -> scanner.scan(call, lease);
-    CompletableFuture<ScanReply> begun =
-        onIoThread && ticket.tryEnter()
-            ? inline.tryStart(ticket, () -> call.work().step(scan))
-            : null;
-    CompletableFuture<ScanReply> reply = begun != null ? begun : ticket.start(scan);
+    CompletableFuture<ScanReply> reply = onIoThread ? ticket.startHere(scan) : ticket.start(scan);
     if (!reply.isDone()) {
       leases.add(lease);
       var _ = reply.whenComplete((_, _) -> leases.remove(lease));

@@ -125,16 +125,6 @@ public final class RunQueue {
     return waiting;
   }
 
-  /** Whether a task waits and no core is free for it. */
-  public boolean full() {
-    if (waiting == 0) {
-      return false;
-    }
-    synchronized (this) {
-      return busyCores >= coresForScans();
-    }
-  }
-
   private int coresForScans() {
     return cores - Math.min(beside, cores / 2);
   }

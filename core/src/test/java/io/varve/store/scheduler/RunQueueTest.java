@@ -96,7 +96,6 @@ class RunQueueTest implements Clock {
         .forEach(key -> wide.start(key(key), () -> wokenMeanwhile.add(threads.size())));
 
     assertThat(threads).hasSize(1);
-    assertThat(wide.full()).isFalse();
     runAll();
     assertThat(wokenMeanwhile).containsExactly(1, 1, 1);
   }
