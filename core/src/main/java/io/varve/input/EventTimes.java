@@ -199,7 +199,7 @@ public final class EventTimes {
 
   private long inWindow(long millis) {
     if (!window.interval().contains(millis)) {
-      throw new BadValue(Instant.ofEpochMilli(millis) + " " + window.complaint());
+      throw new BadValue(Instant.ofEpochMilli(millis) + " " + window.complaintAbout(millis));
     }
     return millis;
   }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects rows from a stream's records, one at a time. It belongs to one thread. */
 public final class RecordReader {
+ public static final long NO_TIME = Long.MIN_VALUE;
+
   /** Buffers grow to several times the longest record, and every task has its own. */
   private static final int LONG_RECORD_BYTES = 32 << 10;
 
@@ -103,6 +105,16 @@ public final class RecordReader {
 
   List<String> suspicions() {
     return tally.suspicions();
+  }
+
+  /** Gives Kafka's timestamp of the next record, or a negative number if it has none. */
+  public void setStamp(long millis) {
+    row.setStamp(millis);
+  }
+
+  /** The event time of the record that was last added without a problem, or {@link #NO_TIME}. */
+  public long lastTime() {
+    return row.lastTime();
   }
 
   public void setWindow(TimeWindow window) {

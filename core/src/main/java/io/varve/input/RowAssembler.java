@@ -96,6 +96,10 @@ final class RowAssembler {
 
   private List<Partitions.Value> partitions = List.of();
 
+  private final int stampColumn;
+  private long stamp = RecordReader.NO_TIME;
+  private long lastTime = RecordReader.NO_TIME;
+
   RowAssembler(TableSchema schema, TimeWindow window) {
     this(InputLayout.ofEvents(schema), window, _ -> true);
   }
@@ -121,6 +125,7 @@ final class RowAssembler {
     this.layout = layout;
     TableSchema schema = layout.input();
     storedWidth = layout.table().columns().size();
+ stampColumn = schema.kafkaTimestampColumn();
     fieldNames = layout.names();
     required =
         IntStream.range(1, fieldNames.size())
@@ -156,6 +161,16 @@ final class RowAssembler {
   /** Each row gets these where it has no value of its own. */
   void setPartitions(List<Partitions.Value> values) {
     partitions = values;
+  }
+
+  /** Kafka's timestamp of the next row. It is negative if the record has none. */
+  void setStamp(long millis) {
+    stamp = millis;
+  }
+
+  /** That of the latest row, also if the filter has dropped it. */
+  long lastTime() {
+    return lastTime;
   }
 
   private void putPartitions() {
@@ -662,6 +677,11 @@ final class RowAssembler {
     if (!partitions.isEmpty()) {
       putPartitions();
     }
+    if (stampColumn > 0 && stamp >= 0 && !builder.isPut(stampColumn)) {
+      claimedBy[stampColumn] = attempt;
+      builder.putLong(stampColumn, otherTimes.fromInstant(Instant.ofEpochMilli(stamp)));
+    }
+    lastTime = builder.isPut(TIME) ? builder.valuePut(TIME) : RecordReader.NO_TIME;
     droppedLast = transformer != null && !transformer.apply(doubted);
     if (droppedLast) {
       dropped.set(builder.rows());

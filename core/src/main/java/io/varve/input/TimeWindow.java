@@ -8,27 +8,28 @@ import java.time.Instant;
 /**
  * The event times that a reader accepts.
  *
- * @param complaint finishes the sentence that starts with a time outside the interval
+ * @param complaint finishes the sentence that starts with a time before the interval
+ * @param lateComplaint the same for a time after it
  * @param checksUnit whether to refuse a number that looks like a recent time in a coarser unit
  * @param replaces whether the rows take the place of the interval's own
  */
 public record TimeWindow(
-    Interval interval, String complaint, boolean checksUnit, boolean replaces) {
+    Interval interval, String complaint, String lateComplaint, boolean checksUnit, boolean replaces) {
   public static final TimeWindow ANY =
-      new TimeWindow(Interval.ALL, "is out of range", false, false);
+      new TimeWindow(Interval.ALL, "is out of range", "is out of range", false, false);
 
   private TimeWindow(Interval interval, String complaint) {
-    this(interval, complaint, true, false);
+    this(interval, complaint, complaint, true, false);
   }
 
   /** For times that people or their programs spell. */
   public TimeWindow checkingUnit() {
-    return new TimeWindow(interval, complaint, true, replaces);
+    return new TimeWindow(interval, complaint, lateComplaint, true, replaces);
   }
 
   /** For times that are known to be milliseconds. */
   TimeWindow trustingUnit() {
-    return new TimeWindow(interval, complaint, false, replaces);
+    return new TimeWindow(interval, complaint, lateComplaint, false, replaces);
   }
 
   /** For appends: anything that is not behind the table's retention horizon. */
@@ -43,9 +44,24 @@ public record TimeWindow(
         "is behind the table's retention horizon, " + Instant.ofEpochMilli(horizon));
   }
 
+  /** The same up to the table's {@code maxFuture}. Retention's clock may lag, so it is no guide. */
+  public TimeWindow upToMaxFuture(TableSchema schema, long wallMillis) {
+    Duration future = schema.maxFuture();
+    if (future == null) {
+      return this;
+    }
+    long last = wallMillis + future.toMillis();
+    return new TimeWindow(new Interval(interval.start(), last + 1), complaint,
+        "is further ahead than the table's maxFuture allows, which is " + Instant.ofEpochMilli(last), checksUnit, replaces);
+  }
+
+  String complaintAbout(long millis) {
+    return millis < interval.start() ? complaint : lateComplaint;
+  }
+
   /** For a replace's rows. */
   public static TimeWindow replacing(Interval interval) {
-    return new TimeWindow(
-        interval, "is outside the interval being replaced, " + interval, true, true);
+    String complaint = "is outside the interval being replaced, " + interval;
+ return new TimeWindow(interval, complaint, complaint, true, true);
   }
 }

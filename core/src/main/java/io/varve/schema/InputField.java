@@ -18,6 +18,9 @@ public record InputField(
     @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String field) {
   public static final InputField PLAIN = new InputField(null, false);
 
+  /** The field that a stream fills with Kafka's timestamp, in each record that lacks it. */
+  public static final String KAFKA_TIMESTAMP = "__kafka_timestamp";
+
   public InputField(@Nullable String path, boolean required) {
     this(path, required, null);
   }

@@ -1,5 +1,6 @@
 package io.varve.schema;
 
+import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param undoFor how long a replace, a retention step or a drop can be undone
  * @param unique the columns that, with the time and the key, tell one event from another, or none
+ * @param maxFuture how far ahead of the clock an appended event may be dated
+ * @param closedBefore a correction of a bucket that starts before it must reopen the period
  */
 public record TableSchema(
     TimeSpec time,
@@ -32,7 +35,7 @@ public record TableSchema(
     @Nullable Duration retention,
     Duration undoFor,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unique,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transform transform) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transform transform,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration maxFuture,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long closedBefore) {
   public static final Duration DEFAULT_UNDO_FOR = Duration.ofDays(1);
 
   /** Release 0.1.0 stored no {@code undoFor}. */
@@ -57,9 +60,7 @@ public record TableSchema(
         projections,
         retention,
         undoFor,
-        List.of(),
-        null);
-  }
+        List.of(), null, null, null); }
 
   public TableSchema(
       TimeSpec time,
@@ -79,9 +80,7 @@ public record TableSchema(
         clusterBy,
         projections,
         retention,
-        other,
-        unique,
-        transform);
+        other, unique, transform, maxFuture, closedBefore);
   }
 
   public TableSchema uniqueBy(List<String> names) {
@@ -93,8 +92,7 @@ public record TableSchema(
         projections,
         retention,
         undoFor,
-        names,
-        transform);
+        names, transform, maxFuture, closedBefore);
   }
 
   public TableSchema transformedBy(@Nullable Transform other) {
@@ -106,8 +104,10 @@ public record TableSchema(
         projections,
         retention,
         undoFor,
-        unique,
-        other);
+        unique, other, maxFuture, closedBefore); }
+
+  public TableSchema limitedTo(@Nullable Duration future, @Nullable Long closed) {
+    return new TableSchema(time, columns, segmentGranularity, clusterBy, projections, retention, undoFor, unique, transform, future, closed);
   }
 
   /** The same with other forms of its columns. What named one now names its other form. */
@@ -125,7 +125,7 @@ public record TableSchema(
         transform == null
             ? null
             : transform.renamed(
-                names, name -> indexOf(name) >= 0 && others.get(indexOf(name)).dropped()));
+                names, name -> indexOf(name) >= 0 && others.get(indexOf(name)).dropped()), maxFuture, closedBefore);
   }
 
   /** From a column's name here to that of its id among others. */
@@ -313,7 +313,8 @@ public record TableSchema(
    * Whether the columns of an earlier definition are read as before, and no new one is required.
    */
   public boolean keepsValuesOf(TableSchema earlier) {
-    if (!Objects.equals(transform, earlier.transform)) {
+    boolean stricter = maxFuture != null && (earlier.maxFuture == null || maxFuture.compareTo(earlier.maxFuture) < 0);
+    if (stricter || !Objects.equals(transform, earlier.transform)) {
       return false;
     }
     for (int column = 0; column < columns.size(); column++) {
@@ -330,5 +331,15 @@ public record TableSchema(
       }
     }
     return true;
+  }
+
+
+  /** The index of the column that takes {@link InputField#KAFKA_TIMESTAMP}, or -1. */
+  public int kafkaTimestampColumn() {
+    return IntStream.of(liveIds())
+        .filter(id -> columns.get(id).type() == ColumnType.TIMESTAMP)
+        .filter(id -> columns.get(id).field().equals(InputField.KAFKA_TIMESTAMP))
+        .findFirst()
+        .orElse(-1);
   }
 }

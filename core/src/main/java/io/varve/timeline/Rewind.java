@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Since;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ public record Rewind(long since, List<Position> positions, List<Counts> counts) 
    *
    * @param epochStart null if that had no trace
    * @param outranked whether the partition has been reset since, and so never goes back here
+   * @param latest its greatest event time until then
    */
   public record Position(
       String topicId,
@@ -30,11 +32,11 @@ public record Rewind(long since, List<Position> positions, List<Counts> counts) 
       int epoch,
       @Nullable Long epochStart,
       int print,
-      boolean outranked) {
+      boolean outranked,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latest) {
     private Position outrankedIfIn(String topic, Set<Integer> partitions) {
       boolean reset = topicId.equals(topic) && partitions.contains(partition);
       return reset
-          ? new Position(topicId, partition, offset, epoch, epochStart, print, true)
+          ? new Position(topicId, partition, offset, epoch, epochStart, print, true, latest)
           : this;
     }
   }

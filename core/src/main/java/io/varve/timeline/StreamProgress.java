@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerSources those of the rejected records, oldest first
  * @param commit at which all this held, or 0 from release 0.4.0
  * @param heldFiles of rejected records that are not listed only because earlier rows are set aside
+ * @param latestEvents the greatest event time of each partition that has had an event
  */
 public record StreamProgress(
     Map<Integer, Long> committed,
@@ -28,10 +29,11 @@ public record StreamProgress(
     long repeated,
     List<FormerSource> formerSources,
     long commit,
-    List<RejectFile> heldFiles) {
+    List<RejectFile> heldFiles, Map<Integer, Long> latestEvents) {
   public StreamProgress {
     formerSources = Objects.requireNonNullElse(formerSources, List.of());
     heldFiles = Objects.requireNonNullElse(heldFiles, List.of());
+ latestEvents = Objects.requireNonNullElse(latestEvents, Map.of());
   }
 
   /** Whether some partition is to go on from an end of its log that no writer has found yet. */
@@ -67,7 +69,6 @@ public record StreamProgress(
         refills,
         repeated,
         formerSources,
-        commit,
-        heldFiles);
+        commit, heldFiles, latestEvents);
   }
 }

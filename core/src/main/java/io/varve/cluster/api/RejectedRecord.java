@@ -1,5 +1,7 @@
 package io.varve.cluster.api;
 
+import io.varve.base.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
@@ -17,21 +19,22 @@ import org.jspecify.annotations.Nullable;
  * @param value all {@code size} bytes, or the first {@link #MAX_KEPT_BYTES} of a record that is too
  *     long to be a row
  * @param commit the one that first rejected it. In a file, 0 stands for that file's own.
+ * @param timestamp Kafka's, if the table had a column for it
  */
 public record RejectedRecord(
-    int partition, long offset, String reason, byte[] value, int size, long commit) {
+    int partition, long offset, String reason, byte[] value, int size, long commit,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long timestamp) {
   public static final int MAX_KEPT_BYTES = 1 << 20;
 
   public RejectedRecord(int partition, long offset, String reason, byte[] value, int size) {
-    this(partition, offset, reason, value, size, 0);
+    this(partition, offset, reason, value, size, 0, null);
   }
 
   public RejectedRecord rejectedAt(long first) {
-    return new RejectedRecord(partition, offset, reason, value, size, first);
+    return new RejectedRecord(partition, offset, reason, value, size, first, timestamp);
   }
 
   public RejectedRecord because(String why) {
-    return new RejectedRecord(partition, offset, why, value, size, commit);
+    return new RejectedRecord(partition, offset, why, value, size, commit, timestamp);
   }
 
   public static byte[] toFile(List<RejectedRecord> records) {

@@ -53,6 +53,15 @@ public final class Intervals {
     }
   }
 
+  /** One time, in UTC if it has no offset. */
+  static long time(String text, String field) {
+    try {
+      return OffsetDateTime.parse(text.strip(), TIME).toInstant().toEpochMilli();
+    } catch (DateTimeException | ArithmeticException e) {
+      throw VarveException.badInput("'%s' must be a time like 2027-01-01T00:00:00Z, not '%s'".formatted(field, text));
+    }
+  }
+
   private static OffsetDateTime endOf(OffsetDateTime start, String text) {
     if (!text.startsWith("P")) {
       return OffsetDateTime.parse(text, TIME);

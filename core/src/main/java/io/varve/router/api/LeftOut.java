@@ -61,6 +61,9 @@ final class LeftOut {
     if (shown.undoFor() != null && !body.has("undoFor")) {
       lost.add("the 'undoFor' " + shown.undoFor());
     }
+    if (shown.maxFuture() != null && !body.has("maxFuture")) {
+      lost.add("the 'maxFuture' " + shown.maxFuture());
+    }
     if (!current.clusterBy().isEmpty() && !body.has("clusterBy")) {
       lost.add("the 'clusterBy' " + current.clusterBy());
     }

@@ -3,6 +3,7 @@ package io.varve.router.api;
 import static io.varve.base.VarveException.badInput;
 import static java.util.Objects.requireNonNullElse;
 
+import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -38,7 +39,7 @@ public record TableDefinition(
     @Nullable List<String> unique,
     @Nullable List<Rollup> projections,
     @Nullable String retention,
-    @Nullable String undoFor) {
+    @Nullable String undoFor, @Nullable String maxFuture, @Nullable String closedBefore) {
   private static final int MAX_NAME_LENGTH = 255;
   private static final int MAX_UNSTORED = 100;
 
@@ -110,7 +111,9 @@ public record TableDefinition(
                     p.sketches().isEmpty() ? null : p.sketches()))
             .toList(),
         schema.retention() == null ? null : spelled(schema.retention()),
-        schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor()));
+        schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor()),
+ schema.maxFuture() == null ? null : spelled(schema.maxFuture()),
+ schema.closedBefore() == null ? null : Instant.ofEpochMilli(schema.closedBefore()).toString());
   }
 
   /**
@@ -162,7 +165,8 @@ public record TableDefinition(
             List.copyOf(rollups),
             retention == null ? null : length(retention, "retention"),
             undoFor == null ? TableSchema.DEFAULT_UNDO_FOR : length(undoFor, "undoFor"))
-        .uniqueBy(uniqueColumns());
+        .uniqueBy(uniqueColumns())
+ .limitedTo(maxFuture == null ? null : length(maxFuture, "maxFuture"), closedBefore == null ? null : Intervals.time(closedBefore, "closedBefore"));
   }
 
   private List<String> uniqueColumns() {
@@ -181,6 +185,9 @@ public record TableDefinition(
       String name = columnName(required(field, where).name(), where + ".name");
       Column column = typed(name, field.type(), where + ".type");
       String key = field.field() == null ? name : columnName(field.field(), where + ".field");
+      if (InputField.KAFKA_TIMESTAMP.equals(field.field()) && column.type() != ColumnType.TIMESTAMP) {
+        throw badInput("'" + where + "' takes Kafka's timestamp, so its type must be timestamp");
+      }
       if (field.expr() != null && !key.equals(name)) {
         throw badInput("'" + where + "' can have a 'field' or an 'expr', but not both");
       }

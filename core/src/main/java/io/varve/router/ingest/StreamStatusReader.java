@@ -1,5 +1,6 @@
 package io.varve.router.ingest;
 
+import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -55,9 +56,9 @@ final class StreamStatusReader {
       Object startAt,
       String lateAfter) {}
 
-  /** Each figure is a next offset. The end is null while no writer can tell it. */
+  /** Each number is a next offset. The end is null while no writer can tell it. */
   record Partition(
-      int partition, long read, long committed, @Nullable Long end, @Nullable String writer) {}
+      int partition, long read, long committed, @Nullable Long end, @Nullable String writer, @Nullable String latestEvent) {}
 
   private final MetaClient meta;
   private final Rpc rpc;
@@ -179,12 +180,13 @@ final class StreamStatusReader {
     long committed = Math.max(0, progress.committed().getOrDefault(number, 0L));
     long read = Math.max(0, served.getOrDefault(number, 0L));
     Long end = seen.ends().get(number);
+ Long latest = progress.latestEvents().get(number);
     return new Partition(
         number,
         read,
         committed,
         end == null ? null : Math.max(end, Math.max(read, committed)),
-        writer == null ? null : writer.name());
+        writer == null ? null : writer.name(), latest == null ? null : Instant.ofEpochMilli(latest).toString());
   }
 
   static String state(StreamView stream, @Nullable String problem) {

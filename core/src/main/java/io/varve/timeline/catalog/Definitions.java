@@ -74,6 +74,10 @@ final class Definitions {
     if (schema.undoFor().isNegative() || schema.undoFor().compareTo(MAX_RETENTION) > 0) {
       throw Refusal.invalid("undoFor must be from 0 to " + MAX_RETENTION.toDays() + " days");
     }
+    Duration future = schema.maxFuture();
+    if (future != null && (!future.isPositive() || future.compareTo(MAX_RETENTION) > 0)) {
+      throw Refusal.invalid("maxFuture must be positive, and at most " + MAX_RETENTION.toDays() + " days");
+    }
     Duration retention = schema.retention();
     if (retention != null && (!retention.isPositive() || retention.compareTo(MAX_RETENTION) > 0)) {
       throw Refusal.invalid(
@@ -126,6 +130,9 @@ final class Definitions {
     if (old.segmentGranularity() != wanted.segmentGranularity()) {
       throw Refusal.conflict("A table's segmentGranularity cannot change");
     }
+    if (wanted.closedBefore() != null && !wanted.closedBefore().equals(old.closedBefore())) {
+      throw Refusal.conflict("A PUT cannot change closedBefore: leave it out, or POST to the table's /close");
+    }
     if (!old.unique().equals(wanted.unique())) {
       throw Refusal.conflict("A table's unique columns cannot change: they are " + old.unique());
     }
@@ -155,7 +162,7 @@ final class Definitions {
         wanted.retention(),
         wanted.undoFor(),
         old.unique(),
-        wanted.transform());
+        wanted.transform(), wanted.maxFuture(), old.closedBefore());
   }
 
   /** Only where it is read from may change. */

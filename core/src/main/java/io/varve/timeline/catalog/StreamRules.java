@@ -233,7 +233,7 @@ final class StreamRules {
     var key = new TableBook.Partition(topicId, partition);
     TableBook.Shown debt = old == null ? null : old.shown();
     TableBook.Past past = resets.beforeMove(table, old, next.offset());
-    state.put(book.with(new TableBook.Offset(key, next, reached, null, debt, null, past)));
+    state.put(book.with(new TableBook.Offset(key, next, reached, null, debt, null, past, null)));
   }
 
   Outcome stopPartition(Command.StopPartition command) {
@@ -256,7 +256,7 @@ final class StreamRules {
                 why,
                 old.shown(),
                 old.span(),
-                resets.afterStop(old, command.lostFrom()))));
+                resets.afterStop(old, command.lostFrom()), old.latest())));
     return state.done();
   }
 
@@ -479,6 +479,10 @@ final class StreamRules {
     }
     for (Command.Advance advance : command.advances()) {
       resets.committed(table, Objects.requireNonNull(stream(table, stream).topicId()), advance);
+      Long latest = command.latest() == null ? null : command.latest().get(advance.partition());
+      if (latest != null) {
+        keepLatest(table, stream, advance.partition(), latest);
+      }
     }
     boolean keptByAge = state.rules.since(Rules.V2);
     if (command.rejected() + command.filtered() > 0) {
@@ -486,6 +490,17 @@ final class StreamRules {
     }
     if (keptByAge) {
       rejects.committed(table, stream, command);
+    }
+  }
+
+  /** An event that is dated in the future says nothing of the times that are yet to come. */
+  private void keepLatest(String table, String stream, int partition, long millis) {
+    TableBook book = state.book(table);
+    String topicId = Objects.requireNonNull(stream(table, stream).topicId());
+    Long known = Objects.requireNonNull(book.offset(topicId, partition)).latest();
+    long latest = Math.min(millis, state.wallMillis);
+    if (known == null || latest > known) {
+      state.put(book.withLatest(topicId, partition, latest));
     }
   }
 

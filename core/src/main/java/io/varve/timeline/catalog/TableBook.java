@@ -47,6 +47,7 @@ record TableBook(
    *     that was committed before
    * @param stopped why the partition is not read until it is reset
    * @param past null under the rules before version 6
+   * @param latest the greatest event time that it has committed since its last reset
    */
   record Offset(
       Partition partition,
@@ -55,7 +56,7 @@ record TableBook(
       @Nullable String stopped,
       @Nullable Shown shown,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReadSpan span,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Past past) {
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Past past,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latest) {
     boolean owed() {
       return shown != null && next.offset() < shown.offset();
     }
@@ -85,15 +86,18 @@ record TableBook(
     }
 
     Offset with(@Nullable Shown other) {
-      return new Offset(partition, next, reached, stopped, other, span, past);
+      return new Offset(partition, next, reached, stopped, other, span, past, latest);
     }
 
     Offset withSpan(ReadSpan other) {
-      return new Offset(partition, next, reached, stopped, shown, other, past);
+      return new Offset(partition, next, reached, stopped, shown, other, past, latest);
     }
 
     Offset withPast(@Nullable Past other) {
-      return new Offset(partition, next, reached, stopped, shown, span, other);
+      return new Offset(partition, next, reached, stopped, shown, span, other, latest); }
+
+    Offset withLatest(@Nullable Long other) {
+      return new Offset(partition, next, reached, stopped, shown, span, past, other);
     }
 
     /** The log has no record from here on that the table has committed. */
@@ -263,6 +267,21 @@ record TableBook(
     return result;
   }
 
+  /** The greatest event time of each partition of a stream's topic that has had an event. */
+  Map<Integer, Long> latestEvents(StreamView stream) {
+    Map<Integer, Long> result = new TreeMap<>();
+    for (Offset offset : offsets) {
+      if (offset.latest() != null && offset.partition().topicId().equals(stream.topicId())) {
+        result.put(offset.partition().number(), offset.latest());
+      }
+    }
+    return result;
+  }
+
+  TableBook withLatest(String topicId, int partition, @Nullable Long millis) {
+    return with(Objects.requireNonNull(offset(topicId, partition)).withLatest(millis));
+  }
+
   /** Why each of those partitions that are stopped is not read. */
   Map<Integer, String> stopped(String topicId, List<Integer> partitions) {
     Map<Integer, String> stopped = new TreeMap<>();
@@ -286,7 +305,7 @@ record TableBook(
             old == null ? null : old.stopped(),
             old == null ? null : old.shown(),
             old == null ? null : old.span(),
-            old == null ? null : old.past()));
+            old == null ? null : old.past(), old == null ? null : old.latest()));
   }
 
   TableBook with(Offset offset) {

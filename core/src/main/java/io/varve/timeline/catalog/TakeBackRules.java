@@ -47,7 +47,8 @@ record TakeBackRules(State state, FileRules files) {
     for (Command.Advance advance : command.advances()) {
       LogPosition next = topicId == null ? null : book.position(topicId, advance.partition());
       if (topicId != null && next != null) {
-        positions.add(pack(topicId, advance.partition(), next));
+        Long latest = requireNonNull(book.offset(topicId, advance.partition())).latest();
+ positions.add(pack(topicId, advance.partition(), next, latest));
       }
     }
     TableBook.Rejects skipped = book.rejects(task.stream());
@@ -76,12 +77,12 @@ record TakeBackRules(State state, FileRules files) {
     if (append.read() instanceof Inbox.Read(_, String topicId, Map<Integer, Long> from)) {
       new TreeMap<>(from)
           .forEach((partition, offset) ->
-              positions.add(pack(topicId, partition, LogPosition.at(offset))));
+              positions.add(pack(topicId, partition, LogPosition.at(offset), null)));
     }
     return new Rewind(Long.MAX_VALUE, positions, List.of());
   }
 
-  private static Rewind.Position pack(String topicId, int partition, LogPosition next) {
+  private static Rewind.Position pack(String topicId, int partition, LogPosition next, @Nullable Long latest) {
     LogPosition.Trace trace = next.trace();
     return new Rewind.Position(
         topicId,
@@ -89,8 +90,11 @@ record TakeBackRules(State state, FileRules files) {
         next.offset(),
         next.epoch(),
         trace == null ? null : trace.epochStart(),
-        next.print(),
-        false);
+        next.print(), false, latest);
+  }
+
+  private static TableBook rewound(TableBook book, Rewind.Position to) {
+    return book.withPosition(to.topicId(), to.partition(), unpack(to)).withLatest(to.topicId(), to.partition(), to.latest());
   }
 
   private static LogPosition unpack(Rewind.Position kept) {
@@ -242,10 +246,10 @@ record TakeBackRules(State state, FileRules files) {
     }
     // An end of the log that no writer has found yet must still show as that.
     return now.reached() == null
-        ? book.withPosition(start.topicId(), start.partition(), unpack(start))
+        ? rewound(book, start)
         : book.with(
             new TableBook.Offset(
-                now.partition(), now.next(), start.offset(), null, null, null, null));
+                now.partition(), now.next(), start.offset(), null, null, null, null, null));
   }
 
   /** The files that users are told of. So no replay takes the others. */
@@ -278,7 +282,7 @@ record TakeBackRules(State state, FileRules files) {
       Rewind rewind = rewindOf(append);
       for (Rewind.Position then : rewind.positions()) {
         if (!then.outranked()) {
-          book = book.withPosition(then.topicId(), then.partition(), unpack(then));
+          book = rewound(book, then);
         }
       }
       for (Rewind.Counts then : rewind.counts()) {

@@ -277,6 +277,7 @@ public sealed interface Command {
    * @param filtered the number of records that the table's filter dropped within the advances
    * @param spans what has been read of the partitions that advance
    * @param lateFor the arrivals in whose hours it has rows, all of records past their ends
+   * @param latest the greatest event time that each partition has within its advance
    */
   record CommitAppend(
       long task,
@@ -291,8 +292,8 @@ public sealed interface Command {
       long lastChunk,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor)
-      implements Command {
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> latest) implements Command {
+
     public CommitAppend(
         long task,
         long seq,
@@ -316,9 +317,15 @@ public sealed interface Command {
           successors,
           flushed,
           lastChunk,
-          filtered,
-          null,
-          null);
+          filtered, null, null, null); }
+
+    public CommitAppend withLatest(@Nullable Map<Integer, Long> times) {
+      return new CommitAppend(task, seq, segments, unused, advances, rejected, rejectedFile, successors, flushed, lastChunk, filtered, spans, lateFor, times);
+    }
+
+    @Override
+    public Command beforeVersion6() {
+      return withLatest(null);
     }
 
     @Override

@@ -131,7 +131,7 @@ final class JobWork {
     TableSchema schema = table.schema();
     TimeWindow window =
         spec.kind() == JobSpec.Kind.LOAD
-            ? TimeWindow.retained(schema, request.millis())
+            ? TimeWindow.retained(schema, request.millis()).upToMaxFuture(schema, request.millis())
             : TimeWindow.replacing(spec.interval());
     return new FileReader(context, lake, request, table, window, this::checkLock);
   }

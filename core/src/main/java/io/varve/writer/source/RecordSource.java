@@ -65,7 +65,7 @@ public interface RecordSource extends AutoCloseable {
       int size,
       @Nullable WriterSchema schema,
       @Nullable String problem) {
-    private static final long UNTRACED = Long.MIN_VALUE;
+    public static final long UNTRACED = Long.MIN_VALUE;
     private static final String ABOUT_A_SCHEMA = "schema ";
 
     /** A record whose source could not find it again. */

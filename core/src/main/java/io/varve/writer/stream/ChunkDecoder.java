@@ -1,5 +1,7 @@
 package io.varve.writer.stream;
 
+import io.varve.schema.Transform;
+import io.varve.base.Clock;
 import io.varve.base.Suspects;
 import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.RejectedRecord;
@@ -34,21 +36,28 @@ final class ChunkDecoder {
   /** A value, and a string's overhead. The callers bound the cells. */
   private static final int CELL_BYTES = 72;
 
-  private record Slice(RowBatch rows, List<RejectedRecord> rejects, long filtered) {}
+  private record Slice(RowBatch rows, List<RejectedRecord> rejects, long filtered, LatestEvents latest) {}
 
   private final TableSchema schema;
   private final Executor helpers;
   private final int threads;
   private final SuspectRecords suspects;
+ private final Clock clock;
+
+ /** Whether a replay will need the timestamps of rejected records. */
+ private final boolean stamped;
+
   private final List<RecordReader> readers = new ArrayList<>();
   private final NearKeyTally nearKeys = new NearKeyTally();
   private ErasedRows erased = ErasedRows.NONE;
 
-  ChunkDecoder(TableSchema schema, Executor helpers, int threads, SuspectRecords suspects) {
+  ChunkDecoder(TableSchema schema, Executor helpers, int threads, SuspectRecords suspects, Clock clock) {
+ this.clock = clock;
     this.suspects = suspects;
     this.schema = schema;
     this.helpers = helpers;
     this.threads = threads;
+ stamped = Transform.asInput(schema).kafkaTimestampColumn() >= 0;
   }
 
   /** From now on, these count as filtered. */
@@ -70,7 +79,7 @@ final class ChunkDecoder {
     List<CompletableFuture<Optional<Slice>>> parsing = new ArrayList<>();
     for (int nth = 0; nth < count; nth++) {
       RecordReader reader = readers.get(nth);
-      reader.setWindow(TimeWindow.retained(schema, nowMillis));
+      reader.setWindow(TimeWindow.retained(schema, nowMillis).upToMaxFuture(schema, clock.wallMillis()));
       List<SourceRecord> own =
           records.subList(records.size() * nth / count, records.size() * (nth + 1) / count);
       parsing.add(
@@ -86,10 +95,9 @@ final class ChunkDecoder {
         count == 1
             ? slices.getFirst().rows()
             : RowBatch.concat(slices.stream().map(Slice::rows).toList());
-    return withoutErased(
-        rows,
-        slices.stream().flatMap(slice -> slice.rejects().stream()).toList(),
-        slices.stream().mapToLong(Slice::filtered).sum());
+    LatestEvents latest = new LatestEvents();
+ slices.forEach(slice -> latest.addAll(slice.latest()));
+ return withoutErased( rows, slices.stream().flatMap(slice -> slice.rejects().stream()).toList(), slices.stream().mapToLong(Slice::filtered).sum(), latest);
   }
 
   /** As {@link #decode}, but the later columns read nothing, and are null. */
@@ -105,22 +113,21 @@ final class ChunkDecoder {
             schema.retention(),
             schema.undoFor(),
             List.of(),
-            schema.transform());
+            schema.transform(), schema.maxFuture(), null);
     DecodedRecords narrow =
-        new ChunkDecoder(older, helpers, threads, suspects).decode(records, nowMillis);
+        new ChunkDecoder(older, helpers, threads, suspects, clock).decode(records, nowMillis);
     if (narrow == null) {
       return null;
     }
     RowBatch rows = RowBatch.concat(List.of(RowBatch.empty(schema.types()), narrow.rows().rows()));
-    return withoutErased(rows, narrow.rejects(), narrow.filtered());
+    return withoutErased(rows, narrow.rejects(), narrow.filtered(), narrow.latest());
   }
 
-  private DecodedRecords withoutErased(RowBatch rows, List<RejectedRecord> rejects, long filtered) {
-    RowBatch kept = erased.dropFrom(rows);
+  private DecodedRecords withoutErased(RowBatch rows, List<RejectedRecord> rejects, long filtered, LatestEvents latest) { RowBatch kept = erased.dropFrom(rows);
     return new DecodedRecords(
         BucketedRows.of(kept, schema.segmentGranularity()),
         rejects,
-        filtered + rows.rows() - kept.rows());
+        filtered + rows.rows() - kept.rows(), latest);
   }
 
   NearKeyTally nearKeys() {
@@ -149,6 +156,8 @@ final class ChunkDecoder {
       room += (long) GROWTH * record.value().length;
     }
     List<RejectedRecord> rejects = new ArrayList<>();
+ LatestEvents latest = new LatestEvents();
+ 
     for (SourceRecord record : records) {
       if (reader.madeBytes() > room) {
         var _ = reader.finish();
@@ -157,17 +166,19 @@ final class ChunkDecoder {
       cursor.moveTo(record);
       String blame = suspects.blameOf(record);
       String problem = blame != null ? blame : addRow(record, reader);
-      if (problem != null) {
-        byte[] kept =
+      if (problem == null) {
+ latest.add(record.partition(), reader.lastTime());
+ } else {
+ byte[] kept =
             record.size() > BatchReader.MAX_ROW_BYTES
                     && record.value().length > RejectedRecord.MAX_KEPT_BYTES
                 ? Arrays.copyOf(record.value(), RejectedRecord.MAX_KEPT_BYTES)
                 : record.value();
         rejects.add(
-            new RejectedRecord(record.partition(), record.offset(), problem, kept, record.size()));
+            new RejectedRecord(record.partition(), record.offset(), problem, kept, record.size(), 0, stamped && record.timestamp() >= 0 ? record.timestamp() : null));
       }
     }
-    return Optional.of(new Slice(reader.finish(), rejects, reader.filtered()));
+    return Optional.of(new Slice(reader.finish(), rejects, reader.filtered(), latest));
   }
 
   /** Returns null, or why the record is not a row. */
@@ -175,7 +186,8 @@ final class ChunkDecoder {
     if (record.problem() != null) {
       return record.problem();
     }
-    return record.size() > BatchReader.MAX_ROW_BYTES
+    reader.setStamp(record.timestamp());
+ return record.size() > BatchReader.MAX_ROW_BYTES
         ? BatchReader.ROW_TOO_LONG
         : reader.add(
             record.value(), record.schema(), record.offset() ^ ((long) record.partition() << 48));

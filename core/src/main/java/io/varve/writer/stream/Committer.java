@@ -77,7 +77,7 @@ final class Committer {
             plan.spans().isEmpty() ? null : plan.spans(),
             plan.generation().lateFor().isEmpty()
                 ? null
-                : List.copyOf(plan.generation().lateFor()));
+                : List.copyOf(plan.generation().lateFor()), plan.generation().latest().toMap());
     channel.submit(
         command,
         outcome -> {

@@ -32,7 +32,8 @@ final class Generation {
   private final List<BucketedRows> batches = new ArrayList<>();
   private final List<RejectedRecord> rejects = new ArrayList<>();
   private final SortedSet<Long> lateFor = new TreeSet<>();
-  private long heapBytes;
+  private final LatestEvents latest = new LatestEvents();
+ private long heapBytes;
   private long rows;
   private long filtered;
   private boolean holdsCut;
@@ -44,6 +45,7 @@ final class Generation {
     }
     rejects.addAll(chunk.rejects());
     filtered += chunk.filtered();
+ latest.addAll(chunk.latest());
     heapBytes += chunkBytes;
     rows += chunk.rows().rows().rows();
   }
@@ -84,7 +86,11 @@ final class Generation {
     return filtered;
   }
 
-  int rejected() {
+  LatestEvents latest() {
+ return latest;
+ }
+
+ int rejected() {
     return rejects.size();
   }
 

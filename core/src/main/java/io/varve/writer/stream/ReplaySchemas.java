@@ -127,9 +127,6 @@ final class ReplaySchemas {
     return new SourceRecord(
             record.partition(),
             record.offset(),
-            LogPosition.NO_EPOCH,
-            record.value(),
-            record.size())
-        .with(null, problem);
+            LogPosition.NO_EPOCH, record.offset(), Objects.requireNonNullElse(record.timestamp(), SourceRecord.UNTRACED), record.value(), record.size(), null, problem);
   }
 }

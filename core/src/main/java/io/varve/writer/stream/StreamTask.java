@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+
 import io.varve.base.Loop;
 import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.LiveApi;
@@ -96,7 +97,8 @@ public final class StreamTask {
   private final Offsets offsets = new Offsets();
   private final Deque<Records> unpublished = new ArrayDeque<>();
   private TableSchema schema;
-  private ChunkDecoder decoder;
+  
+ private ChunkDecoder decoder;
   private OwedRecords owed = new OwedRecords(Map.of(), Map.of());
   private Watersheds watersheds = Watersheds.NONE;
   private long confirmed;
@@ -138,7 +140,8 @@ public final class StreamTask {
     schema = table.schema();
     helpers = env.background();
     suspects = new SuspectRecords(env.suspects(), table.id(), stream);
-    decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects);
+    
+ decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
     decoder.leaveOut(ErasedRows.of(table));
     recallOtherFields(table);
     channel = new TaskChannel(task, loop, env.metadata());
@@ -195,7 +198,7 @@ public final class StreamTask {
       if (!schema.equals(table.schema())) {
         schema = table.schema();
         List<Long> known = decoder.nearKeys().otherFields();
-        decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects);
+        decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
         decoder.nearKeys().recall(known);
       }
       decoder.leaveOut(ErasedRows.of(table));
