@@ -160,6 +160,11 @@ final class BenchCommand implements Callable<Integer> {
           "Where month keeps its first hour, for later runs with the same seed, rows and partitions.")
   @Nullable Path savedHours;
 
+  @Option(
+      names = "--disk-hours",
+      description = "Hours of history that the disks of month's stores hold together.")
+  double diskHours = 13;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
   Map<String, String> nodeSettings = new LinkedHashMap<>();
 
@@ -322,7 +327,7 @@ final class BenchCommand implements Callable<Integer> {
     LocalCluster.Shape usual = variant.shape();
     int storeCount = requireNonNullElse(stores, usual.stores());
     Map<String, String> settings =
-        new TreeMap<>(variant.settings(layout().historyRows(), storeCount));
+        new TreeMap<>(variant.settings(layout(), diskHours, storeCount));
     settings.putAll(nodeSettings);
     return new LocalCluster.Shape(
         requireNonNullElse(meta, usual.meta()),
@@ -409,6 +414,8 @@ final class BenchCommand implements Callable<Integer> {
     } else if (layout.repeats() && layout.rowsPerHour() < RepeatedHour.LEAST_ROWS) {
       throw new IllegalArgumentException(
           "month needs --history-rows of " + RepeatedHour.LEAST_ROWS + " or more");
+    } else if (!(diskHours > 0)) {
+      throw new IllegalArgumentException("--disk-hours must be above 0");
     } else if ((pushes() || floods || small > 0) && druid != null) {
       throw new IllegalArgumentException("Druid takes no pushed batches");
     } else if ((layout.filledMinutes() > 0 || variant.tables() > 1) && druid != null) {

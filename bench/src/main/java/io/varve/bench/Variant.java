@@ -3,6 +3,7 @@ package io.varve.bench;
 import io.varve.bench.load.ReplaceSchedule;
 import io.varve.bench.load.Turn;
 import io.varve.bench.rig.LocalCluster.Shape;
+import io.varve.bench.workload.Layout;
 import io.varve.bench.workload.Mixes;
 import io.varve.bench.workload.Workload;
 import java.time.Duration;
@@ -35,6 +36,9 @@ enum Variant {
 
   /** What a stored click takes with its projections, in an hour of 2 million. */
   private static final int BYTES_PER_ROW = 26;
+
+  /** The same in an hour of 60 million or more. */
+  private static final int BYTES_PER_DENSE_ROW = 18;
 
   @Override
   public String toString() {
@@ -126,20 +130,21 @@ enum Variant {
     return this == COLD || this == MONTH;
   }
 
-  /** For cold: the stores' disks together hold a fifth of history, and their memory a thirtieth. */
-  Map<String, String> settings(long historyRows, int stores) {
+  /**
+   * For cold, the stores' disks together hold a fifth of history, and their memory a thirtieth. For
+   * month, the disks hold {@code diskHours}.
+   */
+  Map<String, String> settings(Layout layout, double diskHours, int stores) {
     if (this == MONTH) {
+      long disks = (long) (diskHours * layout.rowsPerHour() * BYTES_PER_DENSE_ROW);
       return Map.of(
-          "store.cacheBytes",
-          "8000000000",
-          "store.pageBytes",
-          "6000000000",
-          "store.layoutBytes",
-          "2000000000");
+          "store.cacheBytes", Long.toString(disks / Math.max(1, stores)),
+          "store.pageBytes", "6000000000",
+          "store.layoutBytes", "2000000000");
     } else if (this != COLD) {
       return Map.of();
     }
-    long share = historyRows * BYTES_PER_ROW / Math.max(1, stores);
+    long share = (long) layout.historyRows() * BYTES_PER_ROW / Math.max(1, stores);
     // Pages get two thirds of the memory, as they do by default.
     return Map.of(
         "store.cacheBytes", Long.toString(share / 5),

@@ -100,7 +100,7 @@ public final class VarveTarget implements Target {
 
   @Override
   public Map<String, Object> queryContext() {
-    return Map.of();
+    return Map.of("timeout", QueryDriver.TIMEOUT.toMillis());
   }
 
   @Override

@@ -64,11 +64,30 @@ public final class ReportText {
   }
 
   private void fetching(Fetching its) {
-    if (its.requests() > 0) {
+    if (its.parts().stream().anyMatch(part -> part.fetched().count() > 0)) {
       table("cached", its.cached());
       table("fetched", its.fetched());
       line("fetched for queries, a second: %d requests, %d MB", its.requests(), its.megabytes());
+      if (its.workingSetMegabytes() > 0) {
+        line("working set of all stores: %d MB", its.workingSetMegabytes());
+      }
+      its.parts().forEach(this::outcomes);
     }
+  }
+
+  private void outcomes(Fetching.Part part) {
+    line(
+        "in %s: %d cached, p50 %.1f p99 %.1f; %d fetched, p50 %.0f p99 %.0f; refused %s, timed out %s, failed %s",
+        part.name(),
+        part.cached().count(),
+        part.cached().p50(),
+        part.cached().p99(),
+        part.fetched().count(),
+        part.fetched().p50(),
+        part.fetched().p99(),
+        part.refused(),
+        part.timedOut(),
+        part.failed());
   }
 
   /** Otherwise the summary would pass 2,000 characters. */

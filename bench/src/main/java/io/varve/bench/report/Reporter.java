@@ -236,11 +236,20 @@ public final class Reporter {
 
   private Fetching fetching() {
     NodeCounts counts = seen.stretches.getFirst().counts();
+    List<Fetching.Part> parts = new ArrayList<>();
+    parts.add(Fetching.Part.of("warm-up", new Span(0, timed.start()), answers));
+    parts.add(Fetching.Part.of("timed", timed, answers));
+    for (Observations.Surge surge : seen.surges) {
+      Span withCalm = new Span(surge.span().start(), surge.calmEnd());
+      parts.add(Fetching.Part.of(surge.name(), withCalm, answers));
+    }
     return new Fetching(
-        byQueryAndAll(receipt -> !receipt.fetched()),
+        byQueryAndAll(Fetching::wasCached),
         byQueryAndAll(Receipt::fetched),
         Math.round(counts.total("varve_store_fetches_total") / timed.seconds()),
-        Math.round(counts.total("varve_store_fetched_bytes_total") / timed.seconds() / 1e6));
+        Math.round(counts.total("varve_store_fetched_bytes_total") / timed.seconds() / 1e6),
+        counts.total("varve_store_working_set_bytes") / 1_000_000,
+        parts);
   }
 
   private Map<String, Latency> byQueryAndAll(Predicate<Receipt> wanted) {

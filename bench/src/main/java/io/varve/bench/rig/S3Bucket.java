@@ -2,7 +2,10 @@ package io.varve.bench.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.sun.net.httpserver.HttpExchange;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,6 +38,7 @@ final class S3Bucket {
   static final String NAME = "varve";
 
   private static final int PAGE = 1000;
+  private static final int WRITE_BYTES = 64 << 10;
   private static final String USER_HEADER = "x-amz-meta-";
 
   /** The cluster's storage only needs to see that a reply has one. */
@@ -102,7 +106,12 @@ final class S3Bucket {
       exchange.sendResponseHeaders(status, length);
       exchange.getResponseBody().write(text.getBytes(UTF_8));
       if (file != null) {
-        file.send(offset, length, Channels.newChannel(exchange.getResponseBody()));
+        // The channel would make a system call for each 8 KiB.
+        var body =
+            new BufferedOutputStream(
+                exchange.getResponseBody(), (int) Math.min(length, WRITE_BYTES));
+        file.send(offset, length, Channels.newChannel(body));
+        body.flush();
       }
     }
 
@@ -118,6 +127,8 @@ final class S3Bucket {
   private final Path drafts;
   private final NavigableMap<String, Stored> objects = new ConcurrentSkipListMap<>();
   private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
+  private final LoadingCache<String, Object> locks =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build(_ -> new Object());
 
   S3Bucket(Path folder) throws IOException {
     this.folder = folder;
@@ -194,7 +205,7 @@ final class S3Bucket {
     Stored stored = new Stored(Files.size(draft), Instant.now(), Map.copyOf(headers), null);
     Path file = folder.resolve(key);
     Files.createDirectories(file.resolveSibling(""));
-    synchronized (this) {
+    synchronized (lockOf(key)) {
       if (exchange.getRequestHeaders().containsKey("If-None-Match") && objects.containsKey(key)) {
         Files.delete(draft);
         return Reply.error(412, "PreconditionFailed");
@@ -205,10 +216,17 @@ final class S3Bucket {
     return Reply.of(200, "");
   }
 
-  private synchronized Reply delete(String key) throws IOException {
-    Stored stored = objects.remove(key);
-    if (stored != null && stored.virtual() == null) {
-      Files.delete(folder.resolve(key));
+  /** Keeps an object and its file in step. No request waits for the disk on another key's account. */
+  private Object lockOf(String key) {
+    return locks.get(key);
+  }
+
+  private Reply delete(String key) throws IOException {
+    synchronized (lockOf(key)) {
+      Stored stored = objects.remove(key);
+      if (stored != null && stored.virtual() == null) {
+        Files.delete(folder.resolve(key));
+      }
     }
     return Reply.of(204, "");
   }
@@ -216,7 +234,7 @@ final class S3Bucket {
   private Reply get(HttpExchange exchange, String key) throws IOException {
     Stored stored;
     Contents file;
-    synchronized (this) {
+    synchronized (lockOf(key)) {
       stored = objects.get(key);
       if (stored == null) {
         return Reply.error(404, "NoSuchKey");

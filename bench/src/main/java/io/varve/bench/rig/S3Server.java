@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,6 +29,7 @@ public final class S3Server implements AutoCloseable {
   private static final double REQUEST_BYTES_PER_NANO = 0.09;
   private static final double NODE_BYTES_PER_NANO = 1.25;
   private static final Pattern CALLER = Pattern.compile("\\bapp/(\\S+)");
+  private static final Pattern BUCKET = Pattern.compile("^/[^/]*/?");
 
   static {
     // The JDK reads these once. Its defaults add 40 ms to a reply, and close a crowd's connections.
@@ -43,6 +45,8 @@ public final class S3Server implements AutoCloseable {
   private final S3Bucket bucket;
   private final HttpServer server;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService diskThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("s3-disk-", 0).factory());
   private final Map<String, Long> requests = new ConcurrentHashMap<>();
   private final Map<String, Long> linksFreeAt = new ConcurrentHashMap<>();
   private volatile StorageLatency latency;
@@ -185,6 +189,7 @@ public final class S3Server implements AutoCloseable {
     heal(false);
     server.stop(0);
     threads.shutdownNow();
+    diskThreads.shutdownNow();
   }
 
   private synchronized void hold(Predicate<Request> matches) {
@@ -201,7 +206,7 @@ public final class S3Server implements AutoCloseable {
       if (travels(request, oneWay)) {
         S3Bucket.Reply stopped = express ? ExpressGate.intercept(exchange, body) : null;
         try (S3Bucket.Reply reply =
-            stopped != null ? stopped : bucket.handle(exchange, request.key(), body)) {
+            stopped != null ? stopped : handle(exchange, request, body)) {
           if (travels(request, oneWay.plus(timeToSend(request, reply.length())))) {
             reply.sendTo(exchange);
           }
@@ -212,10 +217,23 @@ public final class S3Server implements AutoCloseable {
     }
   }
 
+  /** A change waits for the disk on a thread of its own, or a stalled disk would stop reads too. */
+  private S3Bucket.Reply handle(HttpExchange exchange, Request request, byte[] body)
+      throws IOException, InterruptedException {
+    if (exchange.getRequestMethod().equals("GET")) {
+      return bucket.handle(exchange, request.key(), body);
+    }
+    try {
+      return diskThreads.submit(() -> bucket.handle(exchange, request.key(), body)).get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    }
+  }
+
   private static Request describe(HttpExchange exchange) {
     Matcher caller =
         CALLER.matcher(String.valueOf(exchange.getRequestHeaders().getFirst("User-Agent")));
-    String key = exchange.getRequestURI().getPath().replaceFirst("^/[^/]*/?", "");
+    String key = BUCKET.matcher(exchange.getRequestURI().getPath()).replaceFirst("");
     return new Request(
         caller.find() ? caller.group(1) : "",
         key.isEmpty() ? "LIST" : exchange.getRequestMethod(),
