@@ -326,8 +326,7 @@ final class BenchCommand implements Callable<Integer> {
   private LocalCluster.Shape shape() {
     LocalCluster.Shape usual = variant.shape();
     int storeCount = requireNonNullElse(stores, usual.stores());
-    Map<String, String> settings =
-        new TreeMap<>(variant.settings(layout(), diskHours, storeCount));
+    Map<String, String> settings = new TreeMap<>(variant.settings(layout(), diskHours, storeCount));
     settings.putAll(nodeSettings);
     return new LocalCluster.Shape(
         requireNonNullElse(meta, usual.meta()),

@@ -216,7 +216,9 @@ final class S3Bucket {
     return Reply.of(200, "");
   }
 
-  /** Keeps an object and its file in step. No request waits for the disk on another key's account. */
+  /**
+   * Keeps an object and its file in step. No request waits for the disk on another key's account.
+   */
   private Object lockOf(String key) {
     return locks.get(key);
   }

@@ -205,8 +205,7 @@ public final class S3Server implements AutoCloseable {
       byte[] body = S3Bucket.bodyOf(exchange);
       if (travels(request, oneWay)) {
         S3Bucket.Reply stopped = express ? ExpressGate.intercept(exchange, body) : null;
-        try (S3Bucket.Reply reply =
-            stopped != null ? stopped : handle(exchange, request, body)) {
+        try (S3Bucket.Reply reply = stopped != null ? stopped : handle(exchange, request, body)) {
           if (travels(request, oneWay.plus(timeToSend(request, reply.length())))) {
             reply.sendTo(exchange);
           }
