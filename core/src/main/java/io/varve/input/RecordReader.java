@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects rows from a stream's records, one at a time. It belongs to one thread. */
 public final class RecordReader {
- public static final long NO_TIME = Long.MIN_VALUE;
+  public static final long NO_TIME = Long.MIN_VALUE;
 
   /** Buffers grow to several times the longest record, and every task has its own. */
   private static final int LONG_RECORD_BYTES = 32 << 10;

@@ -125,7 +125,7 @@ final class RowAssembler {
     this.layout = layout;
     TableSchema schema = layout.input();
     storedWidth = layout.table().columns().size();
- stampColumn = schema.kafkaTimestampColumn();
+    stampColumn = schema.kafkaTimestampColumn();
     fieldNames = layout.names();
     required =
         IntStream.range(1, fieldNames.size())

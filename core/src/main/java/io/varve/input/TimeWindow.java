@@ -14,7 +14,11 @@ import java.time.Instant;
  * @param replaces whether the rows take the place of the interval's own
  */
 public record TimeWindow(
-    Interval interval, String complaint, String lateComplaint, boolean checksUnit, boolean replaces) {
+    Interval interval,
+    String complaint,
+    String lateComplaint,
+    boolean checksUnit,
+    boolean replaces) {
   public static final TimeWindow ANY =
       new TimeWindow(Interval.ALL, "is out of range", "is out of range", false, false);
 
@@ -51,8 +55,13 @@ public record TimeWindow(
       return this;
     }
     long last = wallMillis + future.toMillis();
-    return new TimeWindow(new Interval(interval.start(), last + 1), complaint,
-        "is further ahead than the table's maxFuture allows, which is " + Instant.ofEpochMilli(last), checksUnit, replaces);
+    return new TimeWindow(
+        new Interval(interval.start(), last + 1),
+        complaint,
+        "is further ahead than the table's maxFuture allows, which is "
+            + Instant.ofEpochMilli(last),
+        checksUnit,
+        replaces);
   }
 
   String complaintAbout(long millis) {
@@ -62,6 +71,6 @@ public record TimeWindow(
   /** For a replace's rows. */
   public static TimeWindow replacing(Interval interval) {
     String complaint = "is outside the interval being replaced, " + interval;
- return new TimeWindow(interval, complaint, complaint, true, true);
+    return new TimeWindow(interval, complaint, complaint, true, true);
   }
 }

@@ -1,7 +1,7 @@
 package io.varve.schema;
 
-import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +35,9 @@ public record TableSchema(
     @Nullable Duration retention,
     Duration undoFor,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unique,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transform transform,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration maxFuture,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long closedBefore) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transform transform,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration maxFuture,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long closedBefore) {
   public static final Duration DEFAULT_UNDO_FOR = Duration.ofDays(1);
 
   /** Release 0.1.0 stored no {@code undoFor}. */
@@ -60,7 +62,11 @@ public record TableSchema(
         projections,
         retention,
         undoFor,
-        List.of(), null, null, null); }
+        List.of(),
+        null,
+        null,
+        null);
+  }
 
   public TableSchema(
       TimeSpec time,
@@ -80,7 +86,11 @@ public record TableSchema(
         clusterBy,
         projections,
         retention,
-        other, unique, transform, maxFuture, closedBefore);
+        other,
+        unique,
+        transform,
+        maxFuture,
+        closedBefore);
   }
 
   public TableSchema uniqueBy(List<String> names) {
@@ -92,7 +102,10 @@ public record TableSchema(
         projections,
         retention,
         undoFor,
-        names, transform, maxFuture, closedBefore);
+        names,
+        transform,
+        maxFuture,
+        closedBefore);
   }
 
   public TableSchema transformedBy(@Nullable Transform other) {
@@ -104,10 +117,25 @@ public record TableSchema(
         projections,
         retention,
         undoFor,
-        unique, other, maxFuture, closedBefore); }
+        unique,
+        other,
+        maxFuture,
+        closedBefore);
+  }
 
   public TableSchema limitedTo(@Nullable Duration future, @Nullable Long closed) {
-    return new TableSchema(time, columns, segmentGranularity, clusterBy, projections, retention, undoFor, unique, transform, future, closed);
+    return new TableSchema(
+        time,
+        columns,
+        segmentGranularity,
+        clusterBy,
+        projections,
+        retention,
+        undoFor,
+        unique,
+        transform,
+        future,
+        closed);
   }
 
   /** The same with other forms of its columns. What named one now names its other form. */
@@ -125,7 +153,9 @@ public record TableSchema(
         transform == null
             ? null
             : transform.renamed(
-                names, name -> indexOf(name) >= 0 && others.get(indexOf(name)).dropped()), maxFuture, closedBefore);
+                names, name -> indexOf(name) >= 0 && others.get(indexOf(name)).dropped()),
+        maxFuture,
+        closedBefore);
   }
 
   /** From a column's name here to that of its id among others. */
@@ -313,7 +343,9 @@ public record TableSchema(
    * Whether the columns of an earlier definition are read as before, and no new one is required.
    */
   public boolean keepsValuesOf(TableSchema earlier) {
-    boolean stricter = maxFuture != null && (earlier.maxFuture == null || maxFuture.compareTo(earlier.maxFuture) < 0);
+    boolean stricter =
+        maxFuture != null
+            && (earlier.maxFuture == null || maxFuture.compareTo(earlier.maxFuture) < 0);
     if (stricter || !Objects.equals(transform, earlier.transform)) {
       return false;
     }
@@ -332,7 +364,6 @@ public record TableSchema(
     }
     return true;
   }
-
 
   /** The index of the column that takes {@link InputField#KAFKA_TIMESTAMP}, or -1. */
   public int kafkaTimestampColumn() {

@@ -32,7 +32,8 @@ public record Rewind(long since, List<Position> positions, List<Counts> counts) 
       int epoch,
       @Nullable Long epochStart,
       int print,
-      boolean outranked,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latest) {
+      boolean outranked,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latest) {
     private Position outrankedIfIn(String topic, Set<Integer> partitions) {
       boolean reset = topicId.equals(topic) && partitions.contains(partition);
       return reset

@@ -29,11 +29,12 @@ public record StreamProgress(
     long repeated,
     List<FormerSource> formerSources,
     long commit,
-    List<RejectFile> heldFiles, Map<Integer, Long> latestEvents) {
+    List<RejectFile> heldFiles,
+    Map<Integer, Long> latestEvents) {
   public StreamProgress {
     formerSources = Objects.requireNonNullElse(formerSources, List.of());
     heldFiles = Objects.requireNonNullElse(heldFiles, List.of());
- latestEvents = Objects.requireNonNullElse(latestEvents, Map.of());
+    latestEvents = Objects.requireNonNullElse(latestEvents, Map.of());
   }
 
   /** Whether some partition is to go on from an end of its log that no writer has found yet. */
@@ -69,6 +70,8 @@ public record StreamProgress(
         refills,
         repeated,
         formerSources,
-        commit, heldFiles, latestEvents);
+        commit,
+        heldFiles,
+        latestEvents);
   }
 }

@@ -96,7 +96,9 @@ final class UnsentIdsTest {
                     new Transform.Derived("token_first", "COALESCE(token, CAST(id AS VARCHAR))"),
                     new Transform.Derived(
                         "by_kind", "CASE WHEN kind = 'VIEW' THEN id ELSE line END")),
-                null), null, null);
+                null),
+            null,
+            null);
     var schema =
         new ProtobufSchema(
             TextFormat.parse(PROTO, FileDescriptorProto.class).toByteArray(),

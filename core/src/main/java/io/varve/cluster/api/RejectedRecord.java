@@ -1,9 +1,9 @@
 package io.varve.cluster.api;
 
-import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
+import io.varve.base.Since;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.objects.ObjectStore;
@@ -22,7 +22,13 @@ import org.jspecify.annotations.Nullable;
  * @param timestamp Kafka's, if the table had a column for it
  */
 public record RejectedRecord(
-    int partition, long offset, String reason, byte[] value, int size, long commit,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long timestamp) {
+    int partition,
+    long offset,
+    String reason,
+    byte[] value,
+    int size,
+    long commit,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long timestamp) {
   public static final int MAX_KEPT_BYTES = 1 << 20;
 
   public RejectedRecord(int partition, long offset, String reason, byte[] value, int size) {

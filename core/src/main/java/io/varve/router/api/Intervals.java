@@ -58,7 +58,8 @@ public final class Intervals {
     try {
       return OffsetDateTime.parse(text.strip(), TIME).toInstant().toEpochMilli();
     } catch (DateTimeException | ArithmeticException e) {
-      throw VarveException.badInput("'%s' must be a time like 2027-01-01T00:00:00Z, not '%s'".formatted(field, text));
+      throw VarveException.badInput(
+          "'%s' must be a time like 2027-01-01T00:00:00Z, not '%s'".formatted(field, text));
     }
   }
 

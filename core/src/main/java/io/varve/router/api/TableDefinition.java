@@ -3,7 +3,6 @@ package io.varve.router.api;
 import static io.varve.base.VarveException.badInput;
 import static java.util.Objects.requireNonNullElse;
 
-import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -17,6 +16,7 @@ import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.schema.Transform;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +39,9 @@ public record TableDefinition(
     @Nullable List<String> unique,
     @Nullable List<Rollup> projections,
     @Nullable String retention,
-    @Nullable String undoFor, @Nullable String maxFuture, @Nullable String closedBefore) {
+    @Nullable String undoFor,
+    @Nullable String maxFuture,
+    @Nullable String closedBefore) {
   private static final int MAX_NAME_LENGTH = 255;
   private static final int MAX_UNSTORED = 100;
 
@@ -112,8 +114,10 @@ public record TableDefinition(
             .toList(),
         schema.retention() == null ? null : spelled(schema.retention()),
         schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor()),
- schema.maxFuture() == null ? null : spelled(schema.maxFuture()),
- schema.closedBefore() == null ? null : Instant.ofEpochMilli(schema.closedBefore()).toString());
+        schema.maxFuture() == null ? null : spelled(schema.maxFuture()),
+        schema.closedBefore() == null
+            ? null
+            : Instant.ofEpochMilli(schema.closedBefore()).toString());
   }
 
   /**
@@ -166,7 +170,9 @@ public record TableDefinition(
             retention == null ? null : length(retention, "retention"),
             undoFor == null ? TableSchema.DEFAULT_UNDO_FOR : length(undoFor, "undoFor"))
         .uniqueBy(uniqueColumns())
- .limitedTo(maxFuture == null ? null : length(maxFuture, "maxFuture"), closedBefore == null ? null : Intervals.time(closedBefore, "closedBefore"));
+        .limitedTo(
+            maxFuture == null ? null : length(maxFuture, "maxFuture"),
+            closedBefore == null ? null : Intervals.time(closedBefore, "closedBefore"));
   }
 
   private List<String> uniqueColumns() {
@@ -185,7 +191,8 @@ public record TableDefinition(
       String name = columnName(required(field, where).name(), where + ".name");
       Column column = typed(name, field.type(), where + ".type");
       String key = field.field() == null ? name : columnName(field.field(), where + ".field");
-      if (InputField.KAFKA_TIMESTAMP.equals(field.field()) && column.type() != ColumnType.TIMESTAMP) {
+      if (InputField.KAFKA_TIMESTAMP.equals(field.field())
+          && column.type() != ColumnType.TIMESTAMP) {
         throw badInput("'" + where + "' takes Kafka's timestamp, so its type must be timestamp");
       }
       if (field.expr() != null && !key.equals(name)) {

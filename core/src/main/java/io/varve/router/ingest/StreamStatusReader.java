@@ -1,6 +1,5 @@
 package io.varve.router.ingest;
 
-import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -18,6 +17,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -58,7 +58,12 @@ final class StreamStatusReader {
 
   /** Each number is a next offset. The end is null while no writer can tell it. */
   record Partition(
-      int partition, long read, long committed, @Nullable Long end, @Nullable String writer, @Nullable String latestEvent) {}
+      int partition,
+      long read,
+      long committed,
+      @Nullable Long end,
+      @Nullable String writer,
+      @Nullable String latestEvent) {}
 
   private final MetaClient meta;
   private final Rpc rpc;
@@ -180,13 +185,14 @@ final class StreamStatusReader {
     long committed = Math.max(0, progress.committed().getOrDefault(number, 0L));
     long read = Math.max(0, served.getOrDefault(number, 0L));
     Long end = seen.ends().get(number);
- Long latest = progress.latestEvents().get(number);
+    Long latest = progress.latestEvents().get(number);
     return new Partition(
         number,
         read,
         committed,
         end == null ? null : Math.max(end, Math.max(read, committed)),
-        writer == null ? null : writer.name(), latest == null ? null : Instant.ofEpochMilli(latest).toString());
+        writer == null ? null : writer.name(),
+        latest == null ? null : Instant.ofEpochMilli(latest).toString());
   }
 
   static String state(StreamView stream, @Nullable String problem) {

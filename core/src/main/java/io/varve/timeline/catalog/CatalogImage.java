@@ -225,7 +225,8 @@ public final class CatalogImage {
         state.table(table).inbox().repeatedOf(name),
         new FormerSourceRules(state).of(rejects),
         timeline.commit(),
-        TakeBackRules.heldFiles(state, rejects), stream == null ? Map.of() : book.latestEvents(stream));
+        TakeBackRules.heldFiles(state, rejects),
+        stream == null ? Map.of() : book.latestEvents(stream));
   }
 
   /**

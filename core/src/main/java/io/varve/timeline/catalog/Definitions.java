@@ -76,7 +76,8 @@ final class Definitions {
     }
     Duration future = schema.maxFuture();
     if (future != null && (!future.isPositive() || future.compareTo(MAX_RETENTION) > 0)) {
-      throw Refusal.invalid("maxFuture must be positive, and at most " + MAX_RETENTION.toDays() + " days");
+      throw Refusal.invalid(
+          "maxFuture must be positive, and at most " + MAX_RETENTION.toDays() + " days");
     }
     Duration retention = schema.retention();
     if (retention != null && (!retention.isPositive() || retention.compareTo(MAX_RETENTION) > 0)) {
@@ -131,7 +132,8 @@ final class Definitions {
       throw Refusal.conflict("A table's segmentGranularity cannot change");
     }
     if (wanted.closedBefore() != null && !wanted.closedBefore().equals(old.closedBefore())) {
-      throw Refusal.conflict("A PUT cannot change closedBefore: leave it out, or POST to the table's /close");
+      throw Refusal.conflict(
+          "A PUT cannot change closedBefore: leave it out, or POST to the table's /close");
     }
     if (!old.unique().equals(wanted.unique())) {
       throw Refusal.conflict("A table's unique columns cannot change: they are " + old.unique());
@@ -162,7 +164,9 @@ final class Definitions {
         wanted.retention(),
         wanted.undoFor(),
         old.unique(),
-        wanted.transform(), wanted.maxFuture(), old.closedBefore());
+        wanted.transform(),
+        wanted.maxFuture(),
+        old.closedBefore());
   }
 
   /** Only where it is read from may change. */

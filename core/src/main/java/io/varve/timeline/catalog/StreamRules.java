@@ -256,7 +256,8 @@ final class StreamRules {
                 why,
                 old.shown(),
                 old.span(),
-                resets.afterStop(old, command.lostFrom()), old.latest())));
+                resets.afterStop(old, command.lostFrom()),
+                old.latest())));
     return state.done();
   }
 

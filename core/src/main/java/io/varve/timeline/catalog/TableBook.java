@@ -56,7 +56,8 @@ record TableBook(
       @Nullable String stopped,
       @Nullable Shown shown,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReadSpan span,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Past past,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latest) {
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Past past,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latest) {
     boolean owed() {
       return shown != null && next.offset() < shown.offset();
     }
@@ -94,7 +95,8 @@ record TableBook(
     }
 
     Offset withPast(@Nullable Past other) {
-      return new Offset(partition, next, reached, stopped, shown, span, other, latest); }
+      return new Offset(partition, next, reached, stopped, shown, span, other, latest);
+    }
 
     Offset withLatest(@Nullable Long other) {
       return new Offset(partition, next, reached, stopped, shown, span, past, other);
@@ -305,7 +307,8 @@ record TableBook(
             old == null ? null : old.stopped(),
             old == null ? null : old.shown(),
             old == null ? null : old.span(),
-            old == null ? null : old.past(), old == null ? null : old.latest()));
+            old == null ? null : old.past(),
+            old == null ? null : old.latest()));
   }
 
   TableBook with(Offset offset) {

@@ -177,7 +177,8 @@ final class TableRules {
   private static boolean readAlike(TableSchema one, TableSchema other) {
     return one.time().equals(other.time())
         && one.columns().equals(other.columns())
-        && Objects.equals(one.retention(), other.retention()) && Objects.equals(one.maxFuture(), other.maxFuture());
+        && Objects.equals(one.retention(), other.retention())
+        && Objects.equals(one.maxFuture(), other.maxFuture());
   }
 
   Outcome drop(String name) {

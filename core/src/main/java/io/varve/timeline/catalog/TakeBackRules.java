@@ -48,7 +48,7 @@ record TakeBackRules(State state, FileRules files) {
       LogPosition next = topicId == null ? null : book.position(topicId, advance.partition());
       if (topicId != null && next != null) {
         Long latest = requireNonNull(book.offset(topicId, advance.partition())).latest();
- positions.add(pack(topicId, advance.partition(), next, latest));
+        positions.add(pack(topicId, advance.partition(), next, latest));
       }
     }
     TableBook.Rejects skipped = book.rejects(task.stream());
@@ -82,7 +82,8 @@ record TakeBackRules(State state, FileRules files) {
     return new Rewind(Long.MAX_VALUE, positions, List.of());
   }
 
-  private static Rewind.Position pack(String topicId, int partition, LogPosition next, @Nullable Long latest) {
+  private static Rewind.Position pack(
+      String topicId, int partition, LogPosition next, @Nullable Long latest) {
     LogPosition.Trace trace = next.trace();
     return new Rewind.Position(
         topicId,
@@ -90,11 +91,14 @@ record TakeBackRules(State state, FileRules files) {
         next.offset(),
         next.epoch(),
         trace == null ? null : trace.epochStart(),
-        next.print(), false, latest);
+        next.print(),
+        false,
+        latest);
   }
 
   private static TableBook rewound(TableBook book, Rewind.Position to) {
-    return book.withPosition(to.topicId(), to.partition(), unpack(to)).withLatest(to.topicId(), to.partition(), to.latest());
+    return book.withPosition(to.topicId(), to.partition(), unpack(to))
+        .withLatest(to.topicId(), to.partition(), to.latest());
   }
 
   private static LogPosition unpack(Rewind.Position kept) {

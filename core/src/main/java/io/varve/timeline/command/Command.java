@@ -292,7 +292,9 @@ public sealed interface Command {
       long lastChunk,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> latest) implements Command {
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> latest)
+      implements Command {
 
     public CommitAppend(
         long task,
@@ -317,10 +319,28 @@ public sealed interface Command {
           successors,
           flushed,
           lastChunk,
-          filtered, null, null, null); }
+          filtered,
+          null,
+          null,
+          null);
+    }
 
     public CommitAppend withLatest(@Nullable Map<Integer, Long> times) {
-      return new CommitAppend(task, seq, segments, unused, advances, rejected, rejectedFile, successors, flushed, lastChunk, filtered, spans, lateFor, times);
+      return new CommitAppend(
+          task,
+          seq,
+          segments,
+          unused,
+          advances,
+          rejected,
+          rejectedFile,
+          successors,
+          flushed,
+          lastChunk,
+          filtered,
+          spans,
+          lateFor,
+          times);
     }
 
     @Override

@@ -194,7 +194,9 @@ public final class Appender {
         undecoded.decode(
             append.body().length,
             () -> {
-              TimeWindow window = TimeWindow.retained(table.schema(), millis).upToMaxFuture(table.schema(), loop.wallMillis());
+              TimeWindow window =
+                  TimeWindow.retained(table.schema(), millis)
+                      .upToMaxFuture(table.schema(), loop.wallMillis());
               String place =
                   append.producer() == null ? null : append.seq() + " " + append.producer();
               return new SuspectBody("batch", table.id(), place, append.body())

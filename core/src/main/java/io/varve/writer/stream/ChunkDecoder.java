@@ -1,6 +1,5 @@
 package io.varve.writer.stream;
 
-import io.varve.schema.Transform;
 import io.varve.base.Clock;
 import io.varve.base.Suspects;
 import io.varve.cluster.ErasedRows;
@@ -10,6 +9,7 @@ import io.varve.input.NearKeyTally;
 import io.varve.input.RecordReader;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
 import io.varve.writer.live.BucketedRows;
 import io.varve.writer.source.RecordSource.SourceRecord;
@@ -36,28 +36,30 @@ final class ChunkDecoder {
   /** A value, and a string's overhead. The callers bound the cells. */
   private static final int CELL_BYTES = 72;
 
-  private record Slice(RowBatch rows, List<RejectedRecord> rejects, long filtered, LatestEvents latest) {}
+  private record Slice(
+      RowBatch rows, List<RejectedRecord> rejects, long filtered, LatestEvents latest) {}
 
   private final TableSchema schema;
   private final Executor helpers;
   private final int threads;
   private final SuspectRecords suspects;
- private final Clock clock;
+  private final Clock clock;
 
- /** Whether a replay will need the timestamps of rejected records. */
- private final boolean stamped;
+  /** Whether a replay will need the timestamps of rejected records. */
+  private final boolean stamped;
 
   private final List<RecordReader> readers = new ArrayList<>();
   private final NearKeyTally nearKeys = new NearKeyTally();
   private ErasedRows erased = ErasedRows.NONE;
 
-  ChunkDecoder(TableSchema schema, Executor helpers, int threads, SuspectRecords suspects, Clock clock) {
- this.clock = clock;
+  ChunkDecoder(
+      TableSchema schema, Executor helpers, int threads, SuspectRecords suspects, Clock clock) {
+    this.clock = clock;
     this.suspects = suspects;
     this.schema = schema;
     this.helpers = helpers;
     this.threads = threads;
- stamped = Transform.asInput(schema).kafkaTimestampColumn() >= 0;
+    stamped = Transform.asInput(schema).kafkaTimestampColumn() >= 0;
   }
 
   /** From now on, these count as filtered. */
@@ -79,7 +81,8 @@ final class ChunkDecoder {
     List<CompletableFuture<Optional<Slice>>> parsing = new ArrayList<>();
     for (int nth = 0; nth < count; nth++) {
       RecordReader reader = readers.get(nth);
-      reader.setWindow(TimeWindow.retained(schema, nowMillis).upToMaxFuture(schema, clock.wallMillis()));
+      reader.setWindow(
+          TimeWindow.retained(schema, nowMillis).upToMaxFuture(schema, clock.wallMillis()));
       List<SourceRecord> own =
           records.subList(records.size() * nth / count, records.size() * (nth + 1) / count);
       parsing.add(
@@ -96,8 +99,12 @@ final class ChunkDecoder {
             ? slices.getFirst().rows()
             : RowBatch.concat(slices.stream().map(Slice::rows).toList());
     LatestEvents latest = new LatestEvents();
- slices.forEach(slice -> latest.addAll(slice.latest()));
- return withoutErased( rows, slices.stream().flatMap(slice -> slice.rejects().stream()).toList(), slices.stream().mapToLong(Slice::filtered).sum(), latest);
+    slices.forEach(slice -> latest.addAll(slice.latest()));
+    return withoutErased(
+        rows,
+        slices.stream().flatMap(slice -> slice.rejects().stream()).toList(),
+        slices.stream().mapToLong(Slice::filtered).sum(),
+        latest);
   }
 
   /** As {@link #decode}, but the later columns read nothing, and are null. */
@@ -113,7 +120,9 @@ final class ChunkDecoder {
             schema.retention(),
             schema.undoFor(),
             List.of(),
-            schema.transform(), schema.maxFuture(), null);
+            schema.transform(),
+            schema.maxFuture(),
+            null);
     DecodedRecords narrow =
         new ChunkDecoder(older, helpers, threads, suspects, clock).decode(records, nowMillis);
     if (narrow == null) {
@@ -123,11 +132,14 @@ final class ChunkDecoder {
     return withoutErased(rows, narrow.rejects(), narrow.filtered(), narrow.latest());
   }
 
-  private DecodedRecords withoutErased(RowBatch rows, List<RejectedRecord> rejects, long filtered, LatestEvents latest) { RowBatch kept = erased.dropFrom(rows);
+  private DecodedRecords withoutErased(
+      RowBatch rows, List<RejectedRecord> rejects, long filtered, LatestEvents latest) {
+    RowBatch kept = erased.dropFrom(rows);
     return new DecodedRecords(
         BucketedRows.of(kept, schema.segmentGranularity()),
         rejects,
-        filtered + rows.rows() - kept.rows(), latest);
+        filtered + rows.rows() - kept.rows(),
+        latest);
   }
 
   NearKeyTally nearKeys() {
@@ -156,8 +168,8 @@ final class ChunkDecoder {
       room += (long) GROWTH * record.value().length;
     }
     List<RejectedRecord> rejects = new ArrayList<>();
- LatestEvents latest = new LatestEvents();
- 
+    LatestEvents latest = new LatestEvents();
+
     for (SourceRecord record : records) {
       if (reader.madeBytes() > room) {
         var _ = reader.finish();
@@ -167,15 +179,22 @@ final class ChunkDecoder {
       String blame = suspects.blameOf(record);
       String problem = blame != null ? blame : addRow(record, reader);
       if (problem == null) {
- latest.add(record.partition(), reader.lastTime());
- } else {
- byte[] kept =
+        latest.add(record.partition(), reader.lastTime());
+      } else {
+        byte[] kept =
             record.size() > BatchReader.MAX_ROW_BYTES
                     && record.value().length > RejectedRecord.MAX_KEPT_BYTES
                 ? Arrays.copyOf(record.value(), RejectedRecord.MAX_KEPT_BYTES)
                 : record.value();
         rejects.add(
-            new RejectedRecord(record.partition(), record.offset(), problem, kept, record.size(), 0, stamped && record.timestamp() >= 0 ? record.timestamp() : null));
+            new RejectedRecord(
+                record.partition(),
+                record.offset(),
+                problem,
+                kept,
+                record.size(),
+                0,
+                stamped && record.timestamp() >= 0 ? record.timestamp() : null));
       }
     }
     return Optional.of(new Slice(reader.finish(), rejects, reader.filtered(), latest));
@@ -187,7 +206,7 @@ final class ChunkDecoder {
       return record.problem();
     }
     reader.setStamp(record.timestamp());
- return record.size() > BatchReader.MAX_ROW_BYTES
+    return record.size() > BatchReader.MAX_ROW_BYTES
         ? BatchReader.ROW_TOO_LONG
         : reader.add(
             record.value(), record.schema(), record.offset() ^ ((long) record.partition() << 48));

@@ -75,9 +75,8 @@ final class Committer {
             plan.lastChunk(),
             plan.generation().filtered(),
             plan.spans().isEmpty() ? null : plan.spans(),
-            plan.generation().lateFor().isEmpty()
-                ? null
-                : List.copyOf(plan.generation().lateFor()), plan.generation().latest().toMap());
+            plan.generation().lateFor().isEmpty() ? null : List.copyOf(plan.generation().lateFor()),
+            plan.generation().latest().toMap());
     channel.submit(
         command,
         outcome -> {

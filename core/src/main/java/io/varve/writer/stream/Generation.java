@@ -33,7 +33,7 @@ final class Generation {
   private final List<RejectedRecord> rejects = new ArrayList<>();
   private final SortedSet<Long> lateFor = new TreeSet<>();
   private final LatestEvents latest = new LatestEvents();
- private long heapBytes;
+  private long heapBytes;
   private long rows;
   private long filtered;
   private boolean holdsCut;
@@ -45,7 +45,7 @@ final class Generation {
     }
     rejects.addAll(chunk.rejects());
     filtered += chunk.filtered();
- latest.addAll(chunk.latest());
+    latest.addAll(chunk.latest());
     heapBytes += chunkBytes;
     rows += chunk.rows().rows().rows();
   }
@@ -87,10 +87,10 @@ final class Generation {
   }
 
   LatestEvents latest() {
- return latest;
- }
+    return latest;
+  }
 
- int rejected() {
+  int rejected() {
     return rejects.size();
   }
 

@@ -153,8 +153,12 @@ final class RejectRewriter {
     TableSchema schema = table.schema();
     ChunkDecoder decoder =
         new ChunkDecoder(
-            schema, Runnable::run, 1, new SuspectRecords(env.suspects(), table.id(), stream), Clock.SYSTEM);
- decoder.leaveOut(ErasedRows.of(table));
+            schema,
+            Runnable::run,
+            1,
+            new SuspectRecords(env.suspects(), table.id(), stream),
+            Clock.SYSTEM);
+    decoder.leaveOut(ErasedRows.of(table));
     decoder.nearKeys().recall(Task.otherFieldsOf(table.tasksOf(stream)));
     var schemas =
         new ReplaySchemas(

@@ -125,8 +125,14 @@ final class ReplaySchemas {
   private static SourceRecord asRead(RejectedRecord record) {
     String problem = record.value().length == record.size() ? null : record.reason();
     return new SourceRecord(
-            record.partition(),
-            record.offset(),
-            LogPosition.NO_EPOCH, record.offset(), Objects.requireNonNullElse(record.timestamp(), SourceRecord.UNTRACED), record.value(), record.size(), null, problem);
+        record.partition(),
+        record.offset(),
+        LogPosition.NO_EPOCH,
+        record.offset(),
+        Objects.requireNonNullElse(record.timestamp(), SourceRecord.UNTRACED),
+        record.value(),
+        record.size(),
+        null,
+        problem);
   }
 }

@@ -1,6 +1,5 @@
 package io.varve.writer.stream;
 
-
 import io.varve.base.Loop;
 import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.LiveApi;
@@ -97,8 +96,8 @@ public final class StreamTask {
   private final Offsets offsets = new Offsets();
   private final Deque<Records> unpublished = new ArrayDeque<>();
   private TableSchema schema;
-  
- private ChunkDecoder decoder;
+
+  private ChunkDecoder decoder;
   private OwedRecords owed = new OwedRecords(Map.of(), Map.of());
   private Watersheds watersheds = Watersheds.NONE;
   private long confirmed;
@@ -140,8 +139,8 @@ public final class StreamTask {
     schema = table.schema();
     helpers = env.background();
     suspects = new SuspectRecords(env.suspects(), table.id(), stream);
-    
- decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
+
+    decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
     decoder.leaveOut(ErasedRows.of(table));
     recallOtherFields(table);
     channel = new TaskChannel(task, loop, env.metadata());

@@ -3,19 +3,19 @@ package io.varve.writer.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.schema.Granularity;
-import io.varve.schema.TimeSpec;
-import io.varve.schema.TableSchema;
-import io.varve.schema.InputField;
-import io.varve.schema.ColumnType;
-import io.varve.schema.Column;
-import java.time.Duration;
-import java.util.Map;
 import io.varve.base.Clock;
 import io.varve.base.Suspects;
 import io.varve.cluster.api.RejectedRecord;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.InputField;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
 import io.varve.writer.source.RecordSource.SourceRecord;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -36,7 +36,8 @@ final class ChunkDecoderTest {
                 new WriterRig(1).table().schema(),
                 threads,
                 3,
-                new SuspectRecords(Suspects.none(), 1, "s"), Clock.SYSTEM)
+                new SuspectRecords(Suspects.none(), 1, "s"),
+                Clock.SYSTEM)
             .decode(records, 0);
 
     assertThat(helpers).hasValue(2);
@@ -52,16 +53,32 @@ final class ChunkDecoderTest {
   @Test
   void anEventTooFarAheadIsRejectedAndTheOthersGiveTheirPartitionsTimes() {
     long now = System.currentTimeMillis();
-    Column arrived = new Column("arrived", ColumnType.TIMESTAMP).readFrom(new InputField(null, true, InputField.KAFKA_TIMESTAMP));
+    Column arrived =
+        new Column("arrived", ColumnType.TIMESTAMP)
+            .readFrom(new InputField(null, true, InputField.KAFKA_TIMESTAMP));
     TableSchema schema =
-        new TableSchema(new TimeSpec("ts", TimeSpec.Format.MILLIS), List.of(Column.TIME, arrived), Granularity.DAY, List.of(), List.of(), null)
+        new TableSchema(
+                new TimeSpec("ts", TimeSpec.Format.MILLIS),
+                List.of(Column.TIME, arrived),
+                Granularity.DAY,
+                List.of(),
+                List.of(),
+                null)
             .limitedTo(Duration.ofHours(1), null);
     long nextDay = now + Duration.ofDays(1).toMillis();
 
     // Retention's clock stands far behind, as it does after an outage.
     DecodedRecords chunk =
-        new ChunkDecoder(schema, Runnable::run, 1, new SuspectRecords(Suspects.none(), 1, "s"), Clock.SYSTEM)
-            .decode(List.of(stamped(0, now, 11), stamped(0, now - 9, 12), stamped(1, now - 5, 13), stamped(1, nextDay, 14), stamped(2, nextDay, 15)), 0);
+        new ChunkDecoder(
+                schema, Runnable::run, 1, new SuspectRecords(Suspects.none(), 1, "s"), Clock.SYSTEM)
+            .decode(
+                List.of(
+                    stamped(0, now, 11),
+                    stamped(0, now - 9, 12),
+                    stamped(1, now - 5, 13),
+                    stamped(1, nextDay, 14),
+                    stamped(2, nextDay, 15)),
+                0);
 
     assertThat(chunk.latest().toMap()).isEqualTo(Map.of(0, now, 1, now - 5));
     assertThat(chunk.rows().rows().column(1).values()).containsExactlyInAnyOrder(11, 12, 13);

@@ -90,7 +90,7 @@ final class ReplaySchemasTest {
 
     assertThat(
             schemas
-                .explained(new RejectedRecord( 0, 0, "it is cut short", new byte[0], 0, 1, null))
+                .explained(new RejectedRecord(0, 0, "it is cut short", new byte[0], 0, 1, null))
                 .reason())
         .contains("it is cut short", "ignoreMoves");
   }
