@@ -29,6 +29,7 @@ public final class IoTurn implements Runnable {
   private @Nullable EventLoop loop;
   private int requests;
   private long startNanos;
+  private long lastNanos;
   private int largeRounds;
   private long largeSinceNanos;
   private boolean backlogged;
@@ -61,6 +62,11 @@ public final class IoTurn implements Runnable {
     return turn.requests == 0 ? 0 : System.nanoTime() - turn.startNanos;
   }
 
+  /** How long the calling thread may itself have held up a call: this round, and two like the last. */
+  public static long lagNanos() {
+    return nanos() + 2 * CURRENT.get().lastNanos;
+  }
+
   /** Whether requests keep coming faster than the calling thread reads them. */
   public static boolean backlogged() {
     return CURRENT.get().backlogged;
@@ -72,6 +78,7 @@ public final class IoTurn implements Runnable {
     largeSinceNanos = largeRounds == 0 ? startNanos : largeSinceNanos;
     largeRounds = requests < LARGE_ROUND ? 0 : Math.min(largeRounds + 1, BACKLOG_ROUNDS);
     backlogged = largeRounds == BACKLOG_ROUNDS && startNanos - largeSinceNanos > BACKLOG_NANOS;
+    lastNanos = System.nanoTime() - startNanos;
     requests = 0;
   }
 }

@@ -46,7 +46,6 @@ final class Attempt implements Round.Requests {
   private final Map<Leg, Long> unsent = new ConcurrentHashMap<>(0);
 
   private final Limits limits;
-  private final long firstSentAtNanos;
   private final QueryMemory.Charge replyCharge;
   private final Consumer<StoreLink> onSilence;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
@@ -63,13 +62,11 @@ final class Attempt implements Round.Requests {
       List<Leg> legs,
       Predicate<StoreLink> needsView,
       Limits limits,
-      long firstSentAtNanos,
       Casualties casualties,
       Consumer<StoreLink> onSilence) {
     this.casualties = casualties;
     this.context = context;
     this.limits = limits;
-    this.firstSentAtNanos = firstSentAtNanos;
     replyCharge = limits.memory().charge();
     this.plan = plan;
     want = legs.size() == 1 ? Want.ROWS : Want.PARTIAL;
@@ -107,7 +104,7 @@ final class Attempt implements Round.Requests {
     }
     var request = new ScanRequest(plan.query(), plan.shardsOf(leg), want, view);
     return leg.store()
-        .scan(request, plan.flow(), firstSentAtNanos, plan.deadlineNanos(), whenSilent);
+        .scan(request, plan.flow(), plan.deadlineNanos(), whenSilent);
   }
 
   @Override

@@ -50,9 +50,6 @@ final class RunningQuery {
   private List<Long> lostRollups = List.of();
   private @Nullable VarveException lastFailure;
 
-  /** Since when it has had a store to ask. Time without one is no sign of a queue. */
-  private long queuedAtNanos;
-
   /** That of the last attempt. */
   private @Nullable ScanPlan sent;
 
@@ -73,7 +70,6 @@ final class RunningQuery {
     this.limits = limits;
     casualties = new Casualties(context.suspects());
     startedAtNanos = context.loop().nanos();
-    queuedAtNanos = startedAtNanos;
     this.readsThePast = readsThePast;
   }
 
@@ -136,17 +132,12 @@ final class RunningQuery {
               .awaitSlots(plan.table().id(), plan.anchors(), left)
               .whenComplete((_, failure) -> {
                 if (failure == null) {
-                  attemptAfresh(reason);
+                  attempt(reason);
                 } else {
                   fail(failure);
                 }
               });
     }
-  }
-
-  private synchronized void attemptAfresh(Reason reason) {
-    queuedAtNanos = context.loop().nanos();
-    attempt(reason);
   }
 
   private void attemptAfter(Duration pause, Reason reason) {
@@ -225,7 +216,7 @@ final class RunningQuery {
     }
     Attempt attempt =
         new Attempt(
-            context, plan, legs, needsView(plan), limits, queuedAtNanos, casualties, this::hedge);
+            context, plan, legs, needsView(plan), limits, casualties, this::hedge);
 
     sent = plan;
     attempts.add(attempt);
@@ -305,7 +296,6 @@ final class RunningQuery {
       fail(refusal == null ? cause : refusal.forFuture());
     } else {
       avoided.clear();
-      queuedAtNanos = context.loop().nanos();
       attemptAfter(RETRY, reason);
     }
   }

@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +92,8 @@ final class StoreLink {
   private final Loop loop;
   private final Rpc rpc;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
-  private final FlowWindows windows;
-  private final Clog clog;
+  private final Windows windows;
+  private final AtomicInteger outstanding = new AtomicInteger();
   private final SlowStart slowStart = new SlowStart();
   private final Semaphore views = new Semaphore(MAX_VIEWS);
   private final Silences silences = new Silences();
@@ -103,6 +104,7 @@ final class StoreLink {
   private volatile long noticeAtNanos;
   private long advancedAtNanos;
   private int watches;
+  private volatile int crowd = CROWD;
 
   /** Whether the store, once it answers, will be newer than others that this router has used. */
   private boolean newcomer;
@@ -123,8 +125,7 @@ final class StoreLink {
     this.loop = loop;
     this.rpc = rpc;
     this.newcomer = newcomer;
-    windows = new FlowWindows(CROWD, loop.nanos());
-    clog = new Clog(loop.nanos());
+    windows = new Windows(loop.nanos());
     heardAtNanos = loop.nanos() - Timeouts.STORE_GONE.toNanos();
     refusedAtNanos = heardAtNanos;
     noticeAtNanos = heardAtNanos;
@@ -132,7 +133,7 @@ final class StoreLink {
 
   /** Notes how many stores the router has. */
   void shareWith(int stores) {
-    windows.setCrowd(Math.max(LEAST_CROWD, CROWD / stores));
+    crowd = (Math.max(LEAST_CROWD, CROWD / stores));
   }
 
   String address() {
@@ -162,7 +163,7 @@ final class StoreLink {
   }
 
   int outstanding() {
-    return windows.inFlight();
+    return outstanding.get();
   }
 
   /** Its legs in flight, of which a newcomer's count for more. */
@@ -227,9 +228,6 @@ final class StoreLink {
           if (news) {
             advancedAtNanos = loop.nanos();
           }
-          if (health == Health.UNREACHABLE) {
-            windows.beginCold();
-          }
           if (newcomer) {
             newcomer = false;
             slowStart.begin(loop.nanos());
@@ -255,7 +253,7 @@ final class StoreLink {
 
   /** Whether a leg may wait here now. */
   boolean admits(Flow flow) {
-    if (!windows.braking() || windows.admits(flow, loop.nanos())) {
+    if (windows.admits(flow, loop.nanos())) {
       return true;
     }
     long now = loop.nanos();
@@ -279,7 +277,6 @@ final class StoreLink {
   CompletableFuture<ScanReply> scan(
       ScanRequest request,
       Flow flow,
-      long firstSentAtNanos,
       long deadlineNanos,
       Consumer<StoreLink> onSilence) {
     boolean hasView = request.view() != null;
@@ -288,20 +285,12 @@ final class StoreLink {
     }
     long sentAt = loop.nanos();
     Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - sentAt));
-    if (IoTurn.backlogged()) {
-      windows.noteRouterBacklog();
-    }
-    long overdueAt = firstSentAtNanos + Timeouts.waitedOutNanos(deadlineNanos - firstSentAtNanos);
-    FlowWindows.Ticket ticket = windows.enter(flow, overdueAt - sentAt, sentAt);
+    windows.enter(flow);
+    outstanding.incrementAndGet();
     CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
     calls.add(new Call(sentAt, timeout, reply, onSilence));
-    if (outstanding() > Clog.LEAST_LEGS && clog.wantsPing(sentAt)) {
-      var _ =
-          rpc.call(address, StoreApi.STATUS, Watch.AT_ONCE, Timeouts.LONGEST_QUEUE)
-              .whenComplete((_, _) -> clog.pingEnded());
-    }
     return reply.whenComplete((answer, failure) -> {
-      noteEnd(ticket, sentAt, answer, failure);
+      noteEnd(flow, sentAt, answer, failure);
       if (hasView) {
         views.release();
       }
@@ -309,28 +298,18 @@ final class StoreLink {
   }
 
   private void noteEnd(
-      FlowWindows.Ticket ticket,
+      Flow flow,
       long sentAt,
       @Nullable ScanReply reply,
       @Nullable Throwable failure) {
     long now = loop.nanos();
     ErrorCode code = failure == null ? null : VarveException.of(failure).code();
-    if (reply != null && clog.foundBy(outstanding(), now)) {
-      windows.failed(ticket, now);
-    } else if (reply instanceof ScanReply.Scanned scan) {
-      windows.scanned(ticket, scan.ranNanos(), now);
+    long ranNanos = reply instanceof ScanReply.Scanned scan ? scan.ranNanos() : 0;
+    windows.leave(flow, outstanding.decrementAndGet(), sentAt, ranNanos, IoTurn.lagNanos(), now);
+    if (reply instanceof ScanReply.Scanned) {
       slowStart.noteAnswer(now - sentAt, now);
-    } else if (reply instanceof ScanReply.Refused) {
-      windows.failed(ticket, now);
+    } else if (reply instanceof ScanReply.Refused || code == ErrorCode.OVERLOADED) {
       refusedAtNanos = now;
-    } else if (code == ErrorCode.OVERLOADED) {
-      // It lacks memory, which a few large queries can cause without any queue.
-      windows.ended(ticket, now);
-      refusedAtNanos = now;
-    } else if (code == ErrorCode.TIMEOUT && now - sentAt > Timeouts.LONG_QUEUE.toNanos()) {
-      windows.failed(ticket, now);
-    } else {
-      windows.ended(ticket, now);
     }
     if (failure != null || reply instanceof ScanReply.Scanned) {
       silences.noteReply(now - sentAt);
