@@ -73,12 +73,34 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
 
     public Query without(List<Long> rollups) {
       return new Query(
-          id, table, commit, select, params, live, fastPaths, timeoutMillis, tenant, shape, key, rollups);
+          id,
+          table,
+          commit,
+          select,
+          params,
+          live,
+          fastPaths,
+          timeoutMillis,
+          tenant,
+          shape,
+          key,
+          rollups);
     }
 
     private Query shaped(int as) {
       return new Query(
-          id, table, commit, select, params, live, fastPaths, timeoutMillis, tenant, as, key, lostRollups);
+          id,
+          table,
+          commit,
+          select,
+          params,
+          live,
+          fastPaths,
+          timeoutMillis,
+          tenant,
+          as,
+          key,
+          lostRollups);
     }
   }
 
@@ -136,16 +158,16 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
   static ScanRequest read(ByteBuf in) {
     Query query =
         new Query(
-            in.readLong(),
-            in.readLong(),
-            in.readLong(),
-            Wire.readBytes(in),
-            Params.read(in),
-            in.readBoolean(),
-            in.readBoolean(),
-            in.readLong(),
-            Wire.readString(in),
-            in.readLong())
+                in.readLong(),
+                in.readLong(),
+                in.readLong(),
+                Wire.readBytes(in),
+                Params.read(in),
+                in.readBoolean(),
+                in.readBoolean(),
+                in.readLong(),
+                Wire.readString(in),
+                in.readLong())
             .without(readCuts(in));
     ShardRange range = new ShardRange(in.readLong(), in.readUnsignedByte());
     Want want = WANTS.get(in.readByte());

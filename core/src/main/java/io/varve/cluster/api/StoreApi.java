@@ -35,7 +35,8 @@ public final class StoreApi {
   public static final Method<ScanRequest, ScanReply> SCAN =
       new Method<>(
               "store.scan",
-              Codec.of(ScanRequest::write, ScanRequest::read).changedIn(6, Codec.of(ScanRequest::writeWithShape, ScanRequest::readWithShape)),
+              Codec.of(ScanRequest::write, ScanRequest::read)
+                  .changedIn(6, Codec.of(ScanRequest::writeWithShape, ScanRequest::readWithShape)),
               Codec.of(ScanReply::write, ScanReply::read))
           .reading();
 

@@ -477,8 +477,8 @@ public final class Scatter implements QueryRunner {
             millisLeft,
             options.tenant(),
             shape,
- select.keys.hash(scan.params(), shape),
- List.of());
+            select.keys.hash(scan.params(), shape),
+            List.of());
     long slots = askedSlots.of(table, select.compiled, query, range);
     Demand demand = demandOf(options, query.live(), deadline);
     Age age =

@@ -193,7 +193,8 @@ final class Line {
   /** Ends some of the waits. */
   void dismiss(Predicate<Claim> which, Supplier<? extends RuntimeException> reason) {
     if (waiting > 0) {
-      change(now -> byAge.stream().filter(which).toList().forEach(it -> it.fail(reason.get(), now)));
+      change(
+          now -> byAge.stream().filter(which).toList().forEach(it -> it.fail(reason.get(), now)));
     }
   }
 
@@ -203,7 +204,9 @@ final class Line {
     List<Runnable> ended;
     synchronized (this) {
       change.accept(now);
-      for (int i = 0; i < REFUSED_AT_ONCE && !byAge.isEmpty() && standsIn(byAge.getFirst(), now); i++) {
+      for (int i = 0;
+          i < REFUSED_AT_ONCE && !byAge.isEmpty() && standsIn(byAge.getFirst(), now);
+          i++) {
         byAge.getFirst().fail(refusals.get(), now);
       }
       for (FairQueue.Turn<Claim> turn; taken < places && (turn = fair.poll()) != null; ) {
@@ -247,8 +250,7 @@ final class Line {
     long patience = scanClass.patienceNanos(byAge.size() > crowd ? 0 : timeout);
     standing =
         (standing && now - lateAtNanos < Timeouts.LONG_QUEUE.toNanos())
-            || (age >= Math.min(timeout / 2, patience)
-                && passedOver >= PASSED_OVER_TO_STAND);
+            || (age >= Math.min(timeout / 2, patience) && passedOver >= PASSED_OVER_TO_STAND);
     lateAtNanos = now;
     return standing;
   }

@@ -145,7 +145,9 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
   private CompletableFuture<@Nullable Void> moveTo(ScanClass to, int lackedFiles) {
     Claim left = null;
     synchronized (this) {
-      if (to.compareTo(claim.scanClass()) > 0 && !closed && !claim.admitted.isCompletedExceptionally()) {
+      if (to.compareTo(claim.scanClass()) > 0
+          && !closed
+          && !claim.admitted.isCompletedExceptionally()) {
         left = claim;
         claim = gate.line(to).new Claim(this, lackedFiles);
       }

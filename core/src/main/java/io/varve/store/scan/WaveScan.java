@@ -51,7 +51,9 @@ final class WaveScan {
       return read.apply(scan).thenCompose(next -> readRest(next, GROWTH));
     }
     scan.linger();
-    return ticket.lacking(lacked, () -> read.apply(scan)).thenCompose(it -> readRest(it, MAX_FILES));
+    return ticket
+        .lacking(lacked, () -> read.apply(scan))
+        .thenCompose(it -> readRest(it, MAX_FILES));
   }
 
   private CompletableFuture<Scan> readRest(Scan scan, int files) {

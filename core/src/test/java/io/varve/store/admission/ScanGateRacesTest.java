@@ -61,7 +61,9 @@ final class ScanGateRacesTest implements Clock {
         ticket.start(() ->
             fetches
                 ? ticket.after(
-                    ticket.lacking(1 << random.nextInt(8), () -> CompletableFuture.runAsync(() -> {}, threads)),
+                    ticket.lacking(
+                        1 << random.nextInt(8),
+                        () -> CompletableFuture.runAsync(() -> {}, threads)),
                     () -> lanes(ticket, random))
                 : lanes(ticket, random));
     if (id % 10 == 0) {

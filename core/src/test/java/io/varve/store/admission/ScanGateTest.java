@@ -50,7 +50,8 @@ final class ScanGateTest implements Clock {
     }
 
     Job startAfter(int lacked, CompletableFuture<?> files) {
-      return endWith(ticket.start(() -> ticket.after(ticket.lacking(lacked, () -> files), this::begin)));
+      return endWith(
+          ticket.start(() -> ticket.after(ticket.lacking(lacked, () -> files), this::begin)));
     }
 
     private Job endWith(CompletableFuture<Boolean> outcome) {
@@ -240,7 +241,8 @@ final class ScanGateTest implements Clock {
   @Test
   void aLastingFloodOfColdScansIsRefusedWithinTwoSeconds() {
     CompletableFuture<Boolean> files = CompletableFuture.completedFuture(true);
-    List<Job> flood = every(5, 10_000, at -> new Job(flow(1, at), 20, MINUTE).startAfter(168, files));
+    List<Job> flood =
+        every(5, 10_000, at -> new Job(flow(1, at), 20, MINUTE).startAfter(168, files));
     runAll();
 
     assertThat(flood).allMatch(it -> it.answered() || (it.refused() && it.took() < 2_000));

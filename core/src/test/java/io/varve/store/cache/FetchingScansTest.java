@@ -123,11 +123,11 @@ final class FetchingScansTest implements Clock {
     return ticket
         .after(
             ticket.lacking(
-            lacked,
-            () ->
-                cache
-                    .fetch(WholeFile.of(files), "", lacked, checkWanted)
-                    .thenAccept(wave::complete)),
+                lacked,
+                () ->
+                    cache
+                        .fetch(WholeFile.of(files), "", lacked, checkWanted)
+                        .thenAccept(wave::complete)),
             () -> CompletableFuture.completedFuture(wave.resultNow().segments().size()))
         .whenComplete((_, _) -> {
           if (wave.isDone()) {
