@@ -6,7 +6,6 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.ScanRequest;
-import io.varve.known.KnownBug;
 import io.varve.router.scatter.Answer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,7 +71,6 @@ final class BrakeTest {
 
   /** As on stores that are starved of processor time: scans, polls and statuses share one queue. */
   @Test
-  @KnownBug(id = "N543", failsWith = "light queries that waited")
   void soDoesOneThatHoldsUpAllOfAStoresWork() {
     shareOneQueue();
 

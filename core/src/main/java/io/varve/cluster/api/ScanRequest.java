@@ -72,35 +72,11 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
     }
 
     public Query without(List<Long> rollups) {
-      return new Query(
-          id,
-          table,
-          commit,
-          select,
-          params,
-          live,
-          fastPaths,
-          timeoutMillis,
-          tenant,
-          shape,
-          key,
-          rollups);
+      return with(timeoutMillis, shape, rollups);
     }
 
-    private Query shaped(int as) {
-      return new Query(
-          id,
-          table,
-          commit,
-          select,
-          params,
-          live,
-          fastPaths,
-          timeoutMillis,
-          tenant,
-          as,
-          key,
-          lostRollups);
+    private Query with(long millis, int as, List<Long> rollups) {
+      return new Query(id, table, commit, select, params, live, fastPaths, millis, tenant, as, key, rollups);
     }
   }
 
@@ -117,6 +93,15 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
 
   public long slots() {
     return range.slots();
+  }
+
+  /** The same request, once it has waited for so long. */
+  public ScanRequest after(long nanos) {
+    if (nanos == 0) {
+      return this;
+    }
+    long millis = Math.max(1, query.timeoutMillis - nanos / 1_000_000);
+    return new ScanRequest(query.with(millis, query.shape, query.lostRollups), range, want, view);
   }
 
   void write(ByteBuf out) {
@@ -141,7 +126,8 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
 
   static ScanRequest readWithShape(ByteBuf in) {
     ScanRequest rest = read(in);
-    return new ScanRequest(rest.query.shaped(in.readInt()), rest.range, rest.want, rest.view);
+    Query query = rest.query.with(rest.query.timeoutMillis, in.readInt(), rest.query.lostRollups);
+    return new ScanRequest(query, rest.range, rest.want, rest.view);
   }
 
   static void writeCuts(List<Long> cuts, ByteBuf out) {

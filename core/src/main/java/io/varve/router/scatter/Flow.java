@@ -6,13 +6,12 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 
 /**
- * Whose work a query is, as three hashes. The last two include the first.
+ * Whose work a query is, as two hashes.
  *
- * @param table of its tenant and table
- * @param shape of its {@link #shapeOf shape}
- * @param key of the keys that it names, or else of its shape again
+ * @param shape of its tenant, its table and its {@link #shapeOf shape}, whatever the values in it
+ * @param key of the keys that it names, if any
  */
-record Flow(int table, int shape, int key) {
+record Flow(int shape, int key) {
   private static final long YOUNG_MILLIS = Duration.ofHours(4).toMillis();
 
   /**
@@ -26,9 +25,6 @@ record Flow(int table, int shape, int key) {
 
   static Flow of(ScanRequest.Query query) {
     long table = HashCommon.murmurHash3(query.table() + ((long) query.tenant().hashCode() << 32));
-    return new Flow(
-        (int) table,
-        (int) HashCommon.murmurHash3(table + query.shape()),
-        (int) HashCommon.murmurHash3(~table + query.key()));
+    return new Flow((int) HashCommon.murmurHash3(table + query.shape()), Long.hashCode(query.key()));
   }
 }

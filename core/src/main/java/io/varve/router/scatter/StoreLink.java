@@ -15,7 +15,10 @@ import io.varve.rpc.Rpc;
 import io.varve.transport.IoTurn;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -30,7 +33,7 @@ final class StoreLink {
   private static final int MAX_VIEWS = 256;
 
   /**
-   * A router's stores may hold this many legs between them before a young queue is braked. That is
+   * A router's stores may hold this many legs between them before a young queue stands. That is
    * a fifth of a second at 30,000 queries a second, and four seconds at 1,500.
    */
   private static final int CROWD = 6_144;
@@ -52,26 +55,46 @@ final class StoreLink {
     UNREACHABLE
   }
 
-  private static final class Call {
+  /** A scan, which may be held here for a while before it is sent. */
+  private static final class Call implements Credit.Waiter {
     final long sentAtNanos;
 
     /** From then on it is hedged even if the store answers all else. */
     final long stuckAtNanos;
 
-    final CompletableFuture<?> reply;
+    final CompletableFuture<ScanReply> reply = new CompletableFuture<>();
+
+    /** Null once it is sent, since it may hold a view. */
+    @Nullable ScanRequest request;
+
+    private final int key;
+    private final long deadlineNanos;
     private final Consumer<StoreLink> onSilence;
     private long reportedAtNanos;
 
-    Call(
-        long sentAtNanos,
-        Duration timeout,
-        CompletableFuture<?> reply,
-        Consumer<StoreLink> onSilence) {
-      this.sentAtNanos = sentAtNanos;
-      stuckAtNanos = sentAtNanos + Math.max(STUCK_CALL.toNanos(), timeout.toNanos() / 3);
-      this.reply = reply;
+    Call(ScanRequest request, int key, long now, long deadlineNanos, Consumer<StoreLink> onSilence) {
+      this.request = request;
+      this.key = key;
+      sentAtNanos = now;
+      this.deadlineNanos = deadlineNanos;
+      stuckAtNanos = now + Math.max(STUCK_CALL.toNanos(), (deadlineNanos - now) / 3);
       this.onSilence = onSilence;
-      reportedAtNanos = sentAtNanos;
+      reportedAtNanos = now;
+    }
+
+    @Override
+    public int key() {
+      return key;
+    }
+
+    @Override
+    public long sinceNanos() {
+      return sentAtNanos;
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return deadlineNanos;
     }
 
     /** Each report has its query planned again, so they get rarer as the call ages. */
@@ -92,7 +115,7 @@ final class StoreLink {
   private final Loop loop;
   private final Rpc rpc;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
-  private final Windows windows;
+  private final Map<Integer, Credit<Call>> credits = new ConcurrentHashMap<>();
   private final AtomicInteger outstanding = new AtomicInteger();
   private final SlowStart slowStart = new SlowStart();
   private final Semaphore views = new Semaphore(MAX_VIEWS);
@@ -125,7 +148,6 @@ final class StoreLink {
     this.loop = loop;
     this.rpc = rpc;
     this.newcomer = newcomer;
-    windows = new Windows(loop.nanos());
     heardAtNanos = loop.nanos() - Timeouts.STORE_GONE.toNanos();
     refusedAtNanos = heardAtNanos;
     noticeAtNanos = heardAtNanos;
@@ -253,10 +275,12 @@ final class StoreLink {
 
   /** Whether a leg may wait here now. */
   boolean admits(Flow flow) {
-    if (windows.admits(flow, loop.nanos())) {
+    Credit<Call> credit = credits.get(flow.shape());
+    long now = loop.nanos();
+    if (credit == null
+        || credit.admits(flow.key(), outstanding() > crowd || IoTurn.backlogged(), now)) {
       return true;
     }
-    long now = loop.nanos();
     refusedAtNanos = now;
     if (now - noticeAtNanos > Braking.REPEATED.toNanos()) {
       noticeAtNanos = now;
@@ -283,33 +307,83 @@ final class StoreLink {
     if (hasView && !views.tryAcquire()) {
       return CompletableFuture.failedFuture(Refusal.AD_HOC.forFuture());
     }
-    long sentAt = loop.nanos();
-    Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - sentAt));
-    windows.enter(flow);
+    long now = loop.nanos();
+    Call call = new Call(request, flow.key(), now, deadlineNanos, onSilence);
+    Credit<Call> credit = creditOf(flow, now);
     outstanding.incrementAndGet();
+    calls.add(call);
+    if (credit.offer(call, now)) {
+      send(call, credit, now);
+    }
+    return hasView ? call.reply.whenComplete((_, _) -> views.release()) : call.reply;
+  }
+
+  private Credit<Call> creditOf(Flow flow, long now) {
+    Credit<Call> known = credits.get(flow.shape());
+    return known != null ? known : credits.computeIfAbsent(flow.shape(), _ -> new Credit<>(now));
+  }
+
+  private void send(Call call, Credit<Call> credit, long now) {
+    ScanRequest request = Objects.requireNonNull(call.request).after(now - call.sentAtNanos);
+    call.request = null;
+    Duration timeout = Duration.ofNanos(Math.max(1, call.deadlineNanos - now));
     CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
-    calls.add(new Call(sentAt, timeout, reply, onSilence));
-    return reply.whenComplete((answer, failure) -> {
-      noteEnd(flow, sentAt, answer, failure);
-      if (hasView) {
-        views.release();
+    // Thousands that each failed at once, and sent the next, would overflow the stack.
+    boolean freesRoom = !reply.isDone();
+    var _ =
+        reply.whenComplete((answer, failure) -> {
+          noteEnd(call, credit, now, answer, failure);
+          if (freesRoom) {
+            sendHeld(credit);
+          }
+          if (failure == null) {
+            call.reply.complete(answer);
+          } else {
+            call.reply.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private void sendHeld(Credit<Call> credit) {
+    long now = loop.nanos();
+    for (Call next; (next = credit.next(now)) != null; ) {
+      send(next, credit, now);
+    }
+  }
+
+  /** Refuses the legs that have been held for too long, and forgets shapes that are out of use. */
+  private void reviewCredits(long now) {
+    for (Credit<Call> credit : credits.values()) {
+      for (Call late : credit.review(now)) {
+        outstanding.decrementAndGet();
+        refusedAtNanos = now;
+        late.reply.complete(new ScanReply.Refused());
       }
-    });
+      sendHeld(credit);
+    }
+    credits.values().removeIf(credit -> credit.isIdle(now));
   }
 
   private void noteEnd(
-      Flow flow,
+      Call call,
+      Credit<Call> credit,
       long sentAt,
       @Nullable ScanReply reply,
       @Nullable Throwable failure) {
     long now = loop.nanos();
-    ErrorCode code = failure == null ? null : VarveException.of(failure).code();
-    long ranNanos = reply instanceof ScanReply.Scanned scan ? scan.ranNanos() : 0;
-    windows.leave(flow, outstanding.decrementAndGet(), sentAt, ranNanos, IoTurn.lagNanos(), now);
-    if (reply instanceof ScanReply.Scanned) {
+    outstanding.decrementAndGet();
+    if (reply instanceof ScanReply.Scanned scan) {
+      credit.scanned(call, now - sentAt, scan.ranNanos(), IoTurn.lagNanos(), now);
       slowStart.noteAnswer(now - sentAt, now);
-    } else if (reply instanceof ScanReply.Refused || code == ErrorCode.OVERLOADED) {
+    } else if (reply instanceof ScanReply.Refused) {
+      credit.refused(call, now);
       refusedAtNanos = now;
+    } else {
+      credit.ended(call);
+      // A lack of memory is no sign of a queue, since a few large queries can cause it.
+      if (failure != null && VarveException.of(failure).code() == ErrorCode.OVERLOADED) {
+        refusedAtNanos = now;
+      }
     }
     if (failure != null || reply instanceof ScanReply.Scanned) {
       silences.noteReply(now - sentAt);
@@ -353,6 +427,7 @@ final class StoreLink {
   private @Nullable Call oldestCall() {
     if (++watches % WATCHES_A_SWEEP == 0) {
       calls.removeIf(call -> call.reply.isDone());
+      reviewCredits(loop.nanos());
     }
     Call oldest;
     while ((oldest = calls.peek()) != null && oldest.reply.isDone()) {

@@ -1,0 +1,227 @@
+package io.varve.router.scatter;
+
+import io.varve.cluster.api.Timeouts;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many legs of one shape a store has room for, and those that wait in the router for that room.
+ * Safe for many threads.
+ *
+ * <p>Each answer grants credit for the time that its scan ran, and for a short wait. By Little's
+ * law that adds up to the legs that keep the store busy with a short queue. It binds only while
+ * answers come late. Further legs are then held, and their keys take turns, so that no queue lies
+ * in a socket.
+ *
+ * <p>Holding costs nothing, so it begins at once. Refusing begins only when the queue stands: it is
+ * old or huge, and is not shrinking. A key is then refused what it asks beyond an equal share.
+ */
+final class Credit<T extends Credit.Waiter> {
+  /** A leg, from when it is offered. */
+  interface Waiter {
+    int key();
+
+    long sinceNanos();
+
+    long deadlineNanos();
+  }
+
+  /** The wait that is allowed for, unless scans run for longer. */
+  private static final double SHORT_WAIT_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Credit fades over so many round trips, so each answer grants one part in so many of a leg. */
+  private static final int TRIPS = 4;
+
+  /** Legs that one core runs in the short wait are always allowed, up to so many. */
+  private static final int MOST_HARMLESS = 128;
+
+  /** One scan moves the usual time of running by at most this factor. */
+  private static final double RUN_STEP = 1.1;
+
+  /** A standing queue holds as many legs as are in flight, and so many more. */
+  private static final int SPARE = 8;
+
+  /** A standing queue keeps no older leg, and a queue's length is compared over this time. */
+  private static final long STANDING_NANOS = Duration.ofMillis(400).toNanos();
+
+  private final Int2IntOpenHashMap legsByKey = new Int2IntOpenHashMap(4);
+  private final Int2ObjectLinkedOpenHashMap<Deque<T>> heldByKey = new Int2ObjectLinkedOpenHashMap<>(4);
+  private int inFlight;
+  private int held;
+  private double granted;
+  private double usualRunNanos = SHORT_WAIT_NANOS;
+  private boolean answered;
+  private long answeredAtNanos;
+  private volatile long bindsUntilNanos;
+  private long standsUntilNanos;
+
+  /** How many legs it had at some recent time. */
+  private int legsBefore;
+
+  private long countedAtNanos;
+
+  Credit(long now) {
+    answeredAtNanos = now;
+    bindsUntilNanos = now;
+    standsUntilNanos = now;
+  }
+
+  /** Whether a leg may be offered. {@code crowded} says that more wait than any stall would leave. */
+  boolean admits(int key, boolean crowded, long now) {
+    if (!binds(now)) {
+      return true;
+    }
+    synchronized (this) {
+      int room = 2 * limit() + SPARE;
+      boolean stands = now - standsUntilNanos < 0 || (crowded && legs() > legsBefore + SPARE);
+      if (!stands || legs() < room || withinShare(key, room)) {
+        return true;
+      }
+      stand(now);
+      return false;
+    }
+  }
+
+  /** Tells whether the leg may be sent now. If not, it is held. */
+  synchronized boolean offer(T leg, long now) {
+    boolean sent = !binds(now) || (held == 0 && inFlight < limit()) || withinShare(leg.key(), limit());
+    legsByKey.addTo(leg.key(), 1);
+    if (sent) {
+      inFlight++;
+    } else {
+      held++;
+      heldByKey.computeIfAbsent(leg.key(), _ -> new ArrayDeque<>(2)).add(leg);
+    }
+    return sent;
+  }
+
+  /** A held leg that the caller must now send, or null. */
+  synchronized @Nullable T next(long now) {
+    if (held == 0 || (binds(now) && inFlight >= limit())) {
+      return null;
+    }
+    Deque<T> ofKey = heldByKey.getAndMoveToLast(heldByKey.firstIntKey());
+    T leg = ofKey.remove();
+    if (ofKey.isEmpty()) {
+      heldByKey.removeLast();
+    }
+    held--;
+    inFlight++;
+    return leg;
+  }
+
+  /**
+   * The store has scanned a leg.
+   *
+   * @param ownLagNanos the part of the round trip that may be the router's doing. Sending less for
+   *     that would leave the store idle.
+   */
+  synchronized void scanned(T leg, long tripNanos, long ranNanos, long ownLagNanos, long now) {
+    double ran = Math.max(1, ranNanos);
+    usualRunNanos =
+        answered ? Math.clamp(ran, usualRunNanos / RUN_STEP, usualRunNanos * RUN_STEP) : ran;
+    answered = true;
+    double waitNanos = Math.max(SHORT_WAIT_NANOS, usualRunNanos) + (double) ownLagNanos;
+    double memory = TRIPS * (usualRunNanos + waitNanos);
+    granted *= Math.exp((double) Math.min(0, answeredAtNanos - now) / memory);
+    granted += (ran + waitNanos) / memory;
+    answeredAtNanos = now;
+    ended(leg);
+    if ((double) tripNanos > ran + waitNanos) {
+      bind(now);
+    }
+  }
+
+  /** The store has refused a leg, so a queue stands there. */
+  synchronized void refused(T leg, long now) {
+    ended(leg);
+    bind(now);
+    stand(now);
+  }
+
+  /** A leg has ended in any other way. */
+  synchronized void ended(T leg) {
+    inFlight--;
+    forget(leg);
+  }
+
+  /** For several times a second. It gives the held legs that the caller must refuse. */
+  synchronized List<T> review(long now) {
+    boolean due = now - countedAtNanos > STANDING_NANOS;
+    List<T> late = new ArrayList<>(0);
+    for (Deque<T> ofKey : heldByKey.values()) {
+      T oldest = ofKey.element();
+      long patience = Timeouts.waitedOutNanos(oldest.deadlineNanos() - oldest.sinceNanos());
+      if (due && legs() >= legsBefore && now - oldest.sinceNanos() > patience && legs() > 2 * limit() + SPARE) {
+        stand(now);
+      }
+      ofKey.removeIf(leg -> isTooLate(leg, now) && late.add(leg));
+    }
+    heldByKey.values().removeIf(Deque::isEmpty);
+    held -= late.size();
+    late.forEach(this::forget);
+    if (due) {
+      count(now);
+    }
+    return late;
+  }
+
+  synchronized boolean isIdle(long now) {
+    return legs() == 0 && !binds(now) && now - answeredAtNanos > Timeouts.LONG_QUEUE.toNanos();
+  }
+
+  private boolean isTooLate(T leg, long now) {
+    long age = now - leg.sinceNanos();
+    long left = leg.deadlineNanos() - now;
+    return left < 0
+        || age > Math.max(Timeouts.LONG_QUEUE.toNanos(), left)
+        || (age > STANDING_NANOS && now - standsUntilNanos < 0);
+  }
+
+  private int limit() {
+    return 1 + (int) Math.max(granted, Math.min(SHORT_WAIT_NANOS / usualRunNanos, MOST_HARMLESS));
+  }
+
+  /** Whether a key with one more leg would have no more than an equal share of so many. */
+  private boolean withinShare(int key, int legs) {
+    int own = legsByKey.get(key);
+    return (own + 1L) * (legsByKey.size() + (own == 0 ? 1 : 0)) <= legs;
+  }
+
+  private int legs() {
+    return inFlight + held;
+  }
+
+  private void forget(T leg) {
+    if (legsByKey.addTo(leg.key(), -1) == 1) {
+      legsByKey.remove(leg.key());
+    }
+  }
+
+  private boolean binds(long now) {
+    return now - bindsUntilNanos < 0;
+  }
+
+  /** A store that stops answering is no longer spared, since nothing is known of its room. */
+  private void bind(long now) {
+    if (!binds(now)) {
+      count(now);
+    }
+    bindsUntilNanos = now + Timeouts.SHARD_WAIT.toNanos() + (long) (TRIPS * usualRunNanos);
+  }
+
+  private void stand(long now) {
+    standsUntilNanos = now + Timeouts.LONG_QUEUE.toNanos();
+  }
+
+  private void count(long now) {
+    legsBefore = legs();
+    countedAtNanos = now;
+  }
+}
