@@ -31,8 +31,8 @@ final class Line {
    */
   private static final int PASSED_OVER = 8;
 
-  /** The same for a queue to begin to stand, so that a few dozen clients can share a slow store. */
-  private static final int PASSED_OVER_TO_STAND = 32;
+  /** The same for a queue to begin to stand, for which as many scans must also wait. So a few dozen clients can share a slow store. */
+  private static final int TO_STAND = 32;
 
   /** So many waiting scans of a key, or keys of a shape, show that the next belongs here too. */
   private static final int FLOOD = 16;
@@ -63,7 +63,7 @@ final class Line {
     private volatile State state = State.NEW;
     private long sinceNanos;
 
-    /** What the line's count of admissions will be once every place has changed hands. */
+    /** What the line's count of places given out will be once every one has changed hands. */
     private long renewedAt;
 
     private FairQueue.@Nullable Turn<Claim> turn;
@@ -86,7 +86,7 @@ final class Line {
           } else if (state == State.NEW) {
             state = State.WAITING;
             sinceNanos = now;
-            renewedAt = admissions + placed;
+            renewedAt = admissions + taken;
             byAge.add(this);
             fair.add(ticket.flow.path(), this);
           }
@@ -225,7 +225,7 @@ final class Line {
   private void admit(FairQueue.Turn<Claim> turn, long now) {
     Claim claim = turn.task();
     claim.turn = turn;
-    admissions++;
+    admissions += claim.size;
     if (claim.isOverdue(now)) {
       fair.charge(turn, 0);
       claim.fail(refusals.get(), now);
@@ -250,7 +250,7 @@ final class Line {
     long patience = scanClass.patienceNanos(byAge.size() > crowd ? 0 : timeout);
     standing =
         (standing && now - lateAtNanos < Timeouts.LONG_QUEUE.toNanos())
-            || (age >= Math.min(timeout / 2, patience) && passedOver >= PASSED_OVER_TO_STAND);
+            || (age >= Math.min(timeout / 2, patience) && Math.min(passedOver, byAge.size()) >= TO_STAND);
     lateAtNanos = now;
     return standing;
   }

@@ -250,6 +250,16 @@ final class ScanGateTest implements Clock {
   }
 
   @Test
+  void soIsOneOfWhichOnlyFourEndInASecond() {
+    CompletableFuture<Boolean> files = CompletableFuture.completedFuture(true);
+    List<Job> flood =
+        every(20, 10_000, at -> new Job(flow(1, at), 250, MINUTE).startAfter(256, files));
+    runAll();
+
+    assertThat(flood).allMatch(it -> it.answered() || (it.refused() && it.took() < 2_500));
+  }
+
+  @Test
   void aCancelledScanLeavesItsLineAtOnce() {
     List<Job> backlog = many(10, _ -> job(flow(1, 1), 1));
     gate.cancel(8);
