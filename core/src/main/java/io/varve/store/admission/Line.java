@@ -31,7 +31,10 @@ final class Line {
    */
   private static final int PASSED_OVER = 8;
 
-  /** The same for a queue to begin to stand, for which as many scans must also wait. So a few dozen clients can share a slow store. */
+  /**
+   * The same for a queue to begin to stand, for which as many scans must also wait. So a few dozen
+   * clients can share a slow store.
+   */
   private static final int TO_STAND = 32;
 
   /** So many waiting scans of a key, or keys of a shape, show that the next belongs here too. */
@@ -250,7 +253,8 @@ final class Line {
     long patience = scanClass.patienceNanos(byAge.size() > crowd ? 0 : timeout);
     standing =
         (standing && now - lateAtNanos < Timeouts.LONG_QUEUE.toNanos())
-            || (age >= Math.min(timeout / 2, patience) && Math.min(passedOver, byAge.size()) >= TO_STAND);
+            || (age >= Math.min(timeout / 2, patience)
+                && Math.min(passedOver, byAge.size()) >= TO_STAND);
     lateAtNanos = now;
     return standing;
   }
