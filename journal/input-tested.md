@@ -33,7 +33,7 @@ On the wire, line 0 of an order and a forgotten line are the same bytes, so no r
 | **Every part must be sent, unless an `expr` gives it a constant with `COALESCE`** | Chosen. A rejected record is kept and reported, where a dropped one is gone. |
 
 It needs no new setting, and it gives a real id 0 a remedy that does not involve the producer. On a running table, the change of `expr` and a replay brought both rejected lines in.
-A `CASE` is trusted if one field that it reads was sent, so it can still pick an unset one.
+A `CASE` was at first trusted if one field that it reads was sent, so it could still pick an unset one. Its conditions are now evaluated again, for those records only that lack one of its fields.
 
 ## Left
 

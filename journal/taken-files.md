@@ -16,7 +16,7 @@ cannot help a schedule that appends a directory which gains files.
 | **A digest of every byte, in a pass of its own** | Chosen. It is a sum over blocks of 4 MiB, so workers share a large file as they do its rows, however they divide it. |
 
 The digest includes all partition directories, and not only those that name a column. Otherwise a new column would change what is known.
-A backfill of an interval notes only paths and versions. It never skips a file, so a second pass would slow it for little.
+A backfill of an interval at first noted only paths and versions, since it never skips a file. But a copy of such a file was then appended, and counted twice. So it now pays for the pass too.
 
 A known path with other bytes is ambiguous: a log that grew, a correction, or tomorrow's `latest.csv`. The job fails, and the request must say.
 Equal files in one request all count, as they do for every other reader of the directory. Spark's empty parts are such files.

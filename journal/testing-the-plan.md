@@ -23,11 +23,12 @@ Not tried: live rows from a real broker, JDBC, a cluster of mixed releases, and 
 `TIMESTAMPDIFF(MINUTE, started, CURRENT_TIMESTAMP) < 5`. The check took an unknown range for no bound. It now asks whether any stage's filter depends on the column.
 The price is that such a filter is refused even if it reaches back only a second. A plain `started >= ...` beside it makes it pass.
 
-**N2301, partly open.** The check for dates without quotes looks at constants, so it misses a number that has become a column of a joined union or an outer join. A limit or a union in an `IN` or scalar subquery hid one too, which [is fixed](bugs/N2120-null-trims-and-dates-in-choices.md). It also misses epoch seconds that a subquery computes.
+**N2301, fixed.** The check for dates without quotes looked at constants, so it missed a number that has become a column of a joined union or an outer join. A limit or a union in an `IN` or scalar subquery hid one too, which [is fixed](bugs/N2120-null-trims-and-dates-in-choices.md). It also missed epoch seconds that a subquery or an aggregate computes.
+`HiddenSlips` now follows both sides of each comparison back through the operators, and replaces the two special cases for subqueries. A first try ran on the finished plan, and missed what the rules had moved beside its constant, where a slip looks like a cast that was meant.
 Release 0.5.0 missed these too, except for the outer join: it ran a side of one row first, and made constants of it.
 For the same reason, a quoted date from `LEFT JOIN (SELECT '2026-10-25' d) ON TRUE` beside a time now gets 400.
 
-**N2302, open.** A branch of a union whose join key is a constant without a match is still computed, and gets 413 if it is a large join. Release 0.5.0 answered.
-The likely cause is that `Joins` applies no term with a lookup early, even one that reads no column.
+**N2302, fixed.** A branch of a union whose join key is a constant without a match was still computed, and got 413 if it was a large join. Release 0.5.0 answered.
+We guessed that `Joins` applied a lookup too late. In fact no term said that a row needs a match: it was only repeated zero times. That term is now there, and a join under a false constant is not run.
 
 `ROUND(x, d)` now keeps the type and scale of `x` if `d` is read from a table, as the manual says of digits that are no constant. Release 0.5.0 took it for a constant.

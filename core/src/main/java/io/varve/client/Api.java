@@ -139,7 +139,7 @@ public final class Api {
     }
     Json generation = column.get("generation");
     return new ColumnPast(
-        former, generation.value() == null ? 0 : (int) generation.number(), false, null);
+        former, generation.value() == null ? 0 : (int) generation.number(), false, null, false);
   }
 
   private static Column typed(String name, Json type) {

@@ -9,6 +9,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.Block;
+import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.RowSums;
 import io.varve.timeline.TableView;
@@ -50,7 +51,23 @@ public record ErasedRows(List<Tombstones> all) {
     return sift(rows, true);
   }
 
+  public BlockView dropFromReplace(BlockView rows) {
+    BitSet erased = find(rows, true);
+    return erased.isEmpty() ? rows : BlockView.of(without(erased, rows));
+  }
+
   private RowBatch sift(RowBatch rows, boolean replaces) {
+    BitSet erased = find(rows, replaces);
+    return erased.isEmpty() ? rows : without(erased, BlockView.of(rows));
+  }
+
+  /** Rows that are only taken would share their dictionaries, with the erased strings in them. */
+  private static RowBatch without(BitSet erased, BlockView rows) {
+    erased.flip(0, rows.rows());
+    return RowBatch.concat(List.of(rows.take(erased.stream().toArray())));
+  }
+
+  private BitSet find(Block rows, boolean replaces) {
     BitSet erased = new BitSet();
     for (Tombstones tombstones : all) {
       BitSet found = find(tombstones, rows);
@@ -61,15 +78,10 @@ public record ErasedRows(List<Tombstones> all) {
       }
       erased.or(found);
     }
-    if (erased.isEmpty()) {
-      return rows;
-    }
-    erased.flip(0, rows.rows());
-    // Rows that are only taken would share their dictionaries, with the erased strings in them.
-    return RowBatch.concat(List.of(rows.take(erased.stream().toArray())));
+    return erased;
   }
 
-  private static BitSet find(Tombstones tombstones, RowBatch rows) {
+  private static BitSet find(Tombstones tombstones, Block rows) {
     BitSet found = new BitSet();
     if (rows.rows() == 0
         || rows.max(0) < tombstones.buckets().start()

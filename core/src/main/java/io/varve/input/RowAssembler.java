@@ -643,7 +643,7 @@ final class RowAssembler {
 
   private UnsentIds unsentIds() {
     if (unsentIds == null) {
-      unsentIds = new UnsentIds(layout.table(), builder::isPut);
+      unsentIds = new UnsentIds(layout.table(), builder);
     }
     return unsentIds;
   }

@@ -93,7 +93,12 @@ public record Column(
 
   /** As it joins a table whose rows all lie before a time. */
   public Column added(int generation, @Nullable Long olderRowsEnd) {
-    return named(name, new ColumnPast(List.of(), generation, false, olderRowsEnd));
+    return named(name, new ColumnPast(List.of(), generation, false, olderRowsEnd, false));
+  }
+
+  /** See {@link ColumnPast#restated}. */
+  public Column asRestated() {
+    return named(name, history().asRestated());
   }
 
   /** All that it has had, oldest first. */

@@ -1,5 +1,6 @@
 package io.varve.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param generation how often its present name has passed from one column to another
  * @param dropped whether only its id is left
  * @param olderRowsEnd if it was added to its table, a time beyond all the rows from before that
+ * @param restated whether a row may hold another value in it than its event would give today
  */
 @Since(6)
 public record ColumnPast(
-    List<Name> former, int generation, boolean dropped, @Nullable Long olderRowsEnd) {
-  public static final ColumnPast NONE = new ColumnPast(List.of(), 0, false, null);
+    List<Name> former,
+    int generation,
+    boolean dropped,
+    @Nullable Long olderRowsEnd,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restated) {
+  public static final ColumnPast NONE = new ColumnPast(List.of(), 0, false, null, false);
 
   /**
    * A name, for as long as one column had it.
@@ -38,7 +44,11 @@ public record ColumnPast(
   }
 
   ColumnPast with(List<Name> otherFormer, int otherGeneration, boolean isDropped) {
-    return new ColumnPast(otherFormer, otherGeneration, isDropped, olderRowsEnd);
+    return new ColumnPast(otherFormer, otherGeneration, isDropped, olderRowsEnd, restated);
+  }
+
+  ColumnPast asRestated() {
+    return new ColumnPast(former, generation, dropped, olderRowsEnd, true);
   }
 
   /** Whether a row of that time may have been stored before the column was added. */

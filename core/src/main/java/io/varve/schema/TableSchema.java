@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -126,6 +127,17 @@ public record TableSchema(
             ? null
             : transform.renamed(
                 names, name -> indexOf(name) >= 0 && others.get(indexOf(name)).dropped()));
+  }
+
+  /** With some live columns {@link ColumnPast#restated}, by their ids. */
+  public TableSchema restating(IntPredicate chosen) {
+    return withColumns(
+        IntStream.range(0, columns.size())
+            .mapToObj(id ->
+                id > 0 && !isDropped(id) && chosen.test(id)
+                    ? columns.get(id).asRestated()
+                    : columns.get(id))
+            .toList());
   }
 
   /** From a column's name here to that of its id among others. */

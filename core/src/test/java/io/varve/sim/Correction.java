@@ -52,7 +52,7 @@ record Correction(Interval interval, long raise, int every, JobSpec.Kind kind, J
             : new JobRequest(
                     new SqlQuery(sql(), List.of(), SqlQuery.DEFAULT_ZONE, 0),
                     false,
-                    mode == JobSpec.Mode.FINAL && !unique)
+                    mode != JobSpec.Mode.FINAL || !unique)
                 .toJson();
     Interval locked = mode == JobSpec.Mode.FINAL ? Interval.ALL : interval;
     return new JobSpec(Table.NAME, locked, request, null, kind, mode, null, null, null, List.of());

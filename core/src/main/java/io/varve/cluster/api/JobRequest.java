@@ -10,11 +10,12 @@ import tools.jackson.databind.node.ObjectNode;
  * is set.
  *
  * @param acceptsLoss whether it may read where retention has dropped rows
- * @param leavesTombstones true of a final erasure from version 6 on
+ * @param usesTombstones true from version 6 on: a final job leaves some, and any notes what it
+ *     restates
  */
-public record JobRequest(SqlQuery query, boolean acceptsLoss, @Since(6) boolean leavesTombstones) {
+public record JobRequest(SqlQuery query, boolean acceptsLoss, @Since(6) boolean usesTombstones) {
   private static final String ACCEPTS_LOSS = "acceptsLoss";
-  private static final String LEAVES_TOMBSTONES = "leavesTombstones";
+  private static final String USES_TOMBSTONES = "usesTombstones";
 
   public JobRequest(SqlQuery query, boolean acceptsLoss) {
     this(query, acceptsLoss, false);
@@ -23,7 +24,7 @@ public record JobRequest(SqlQuery query, boolean acceptsLoss, @Since(6) boolean 
   public static JobRequest fromJson(String json) {
     ObjectNode fields = Mappers.JSON.readValue(json, ObjectNode.class);
     boolean loss = fields.remove(ACCEPTS_LOSS) != null;
-    boolean tombstones = fields.remove(LEAVES_TOMBSTONES) != null;
+    boolean tombstones = fields.remove(USES_TOMBSTONES) != null;
     SqlQuery query =
         loss || tombstones
             ? Mappers.JSON.treeToValue(fields, SqlQuery.class)
@@ -32,15 +33,15 @@ public record JobRequest(SqlQuery query, boolean acceptsLoss, @Since(6) boolean 
   }
 
   public String toJson() {
-    if (!acceptsLoss && !leavesTombstones) {
+    if (!acceptsLoss && !usesTombstones) {
       return query.toJson();
     }
     ObjectNode fields = Mappers.JSON.valueToTree(query);
     if (acceptsLoss) {
       fields.put(ACCEPTS_LOSS, true);
     }
-    if (leavesTombstones) {
-      fields.put(LEAVES_TOMBSTONES, true);
+    if (usesTombstones) {
+      fields.put(USES_TOMBSTONES, true);
     }
     return fields.toString();
   }

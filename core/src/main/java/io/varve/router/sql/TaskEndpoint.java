@@ -209,11 +209,7 @@ record TaskEndpoint(
                 ? JobSpec.Kind.REPLACE
                 : edit.deletes() ? JobSpec.Kind.DELETE : JobSpec.Kind.UPDATE,
             mode,
-            upload(
-                new JobRequest(
-                    query,
-                    context.isOn("acceptLoss"),
-                    mode == JobSpec.Mode.FINAL && protocols.finalized() >= 6)),
+            upload(new JobRequest(query, context.isOn("acceptLoss"), protocols.finalized() >= 6)),
             Texts.abbreviate(
                 erases ? Lexed.withoutValues(query) : query.sql(), JobSpec.MAX_STATEMENT_CHARS),
             askedBy,

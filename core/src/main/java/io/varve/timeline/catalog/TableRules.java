@@ -110,6 +110,9 @@ final class TableRules {
       state.put(TableBook.empty(name));
     } else {
       TableSchema schema = Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(old));
+      if (state.rules.since(Rules.V6)) {
+        schema = TombstoneRules.notingOtherSources(old.schema(), schema);
+      }
       if (mayChangeShownRows(old.schema(), schema)) {
         endTasks(old, state.rules.since(Rules.V5) && schema.keepsValuesOf(old.schema()));
       }

@@ -1,7 +1,10 @@
 package io.varve.timeline.catalog;
 
+import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Tombstones;
@@ -12,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,16 @@ record TombstoneRules(State state, TaskRules tasks) {
   /** Takes every {@code CommitReplace}. {@code plain} commits the rows. */
   Outcome commit(Command.CommitReplace command, Supplier<Outcome> plain) {
     ReplaceLock lock = state.locks.find(command.lock());
+    boolean isTrial = lock != null && isDryRun(lock);
     Outcome outcome = plain.get();
+    List<Integer> restated = command.restated();
+    if (restated != null && lock != null && !isTrial && outcome instanceof Outcome.Done) {
+      TableView table = state.table(lock.table());
+      TableSchema schema = table.schema().restating(restated::contains);
+      if (!schema.equals(table.schema())) {
+        state.put(table.withSchema(schema));
+      }
+    }
     Tombstones.Left left = command.erased();
     if (left != null && lock != null && outcome instanceof Outcome.Done) {
       Job job = Objects.requireNonNull(state.jobs.find(lock.job()));
@@ -44,6 +57,33 @@ record TombstoneRules(State state, TaskRules tasks) {
       makeRoom();
     }
     return outcome;
+  }
+
+  private boolean isDryRun(ReplaceLock lock) {
+    Job job = state.jobs.find(lock.job());
+    return job != null && job.spec().mode() == JobSpec.Mode.DRY_RUN;
+  }
+
+  /** Marks the old columns that a new definition reads or computes otherwise. */
+  static TableSchema notingOtherSources(TableSchema old, TableSchema schema) {
+    Transform was = Objects.requireNonNullElse(old.transform(), Transform.NONE);
+    Transform now = Objects.requireNonNullElse(schema.transform(), Transform.NONE);
+    IntPredicate changed =
+        id -> {
+          String name = old.columns().get(id).name();
+          InputField before = InputField.of(old, id);
+          InputField after = InputField.of(schema, id);
+          return !Objects.equals(before.path(), after.path())
+              || !Objects.equals(before.field(), after.field())
+              || !Objects.equals(was.sqlOf(name), now.sqlOf(name));
+        };
+    int width = old.columns().size();
+    boolean operandsChanged =
+        !now.unstored().containsAll(was.unstored()) || IntStream.range(0, width).anyMatch(changed);
+    return schema.restating(id ->
+        id < width
+            && (changed.test(id)
+                || (operandsChanged && now.sqlOf(old.columns().get(id).name()) != null)));
   }
 
   private void add(TableView table, Tombstones more) {

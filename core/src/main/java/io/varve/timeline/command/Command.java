@@ -656,6 +656,7 @@ public sealed interface Command {
    * @param round the last that its carry has finished, so that a late copy cannot end the next
    * @param files those that the job has read, if the table is to remember them
    * @param erased the tombstones of a final job
+   * @param restated the ids of the columns that a statement has given other values
    */
   record CommitReplace(
       long lock,
@@ -663,11 +664,12 @@ public sealed interface Command {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> oldCarries,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int round,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) TakenFiles.@Nullable Claim files,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) Tombstones.@Nullable Left erased)
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) Tombstones.@Nullable Left erased,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> restated)
       implements Command {
     public CommitReplace(
         long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries, int round) {
-      this(lock, parts, oldCarries, round, null, null);
+      this(lock, parts, oldCarries, round, null, null, null);
     }
 
     public CommitReplace(long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries) {

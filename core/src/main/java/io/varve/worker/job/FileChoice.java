@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the files that an attempt reads, by what its table has taken before. A file whose path
- * and version are known is not fetched. A load digests every other, with the help of all workers.
+ * and version are known is not fetched. Every other is digested, with the help of all workers. A
+ * backfill skips none, but a later load must know their copies.
  */
 final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
   private final WorkerContext context;
@@ -69,8 +70,9 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
         .thenComposeAsync(
             listed -> {
               if (job.spec().kind() != JobSpec.Kind.LOAD) {
-                noted.addAll(listed);
-                return CompletableFuture.completedFuture(all);
+                return digest(all, listed, peers, helpers)
+                    .thenAccept(noted::addAll)
+                    .thenApply(_ -> all);
               }
               return learnOf(listed)
                   .thenApply(_ ->

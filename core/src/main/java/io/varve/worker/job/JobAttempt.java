@@ -123,7 +123,13 @@ final class JobAttempt {
         .thenCompose(_ ->
             context.settle(
                 new Command.CommitReplace(
-                    lock, staging.parts(), carries.found(), round, takenFiles, tombstones)));
+                    lock,
+                    staging.parts(),
+                    carries.found(),
+                    round,
+                    takenFiles,
+                    tombstones,
+                    work.restated())));
   }
 
   private CompletableFuture<?> produce(List<Node> helpers) {

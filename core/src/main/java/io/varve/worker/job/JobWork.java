@@ -38,7 +38,6 @@ import io.varve.worker.lake.FileReader;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Packer;
 import io.varve.worker.rewrite.Passes;
-import io.varve.worker.rewrite.ReplaceWriter;
 import io.varve.worker.rewrite.Rewriter;
 import io.varve.worker.rewrite.RowWriter;
 import java.util.ArrayList;
@@ -73,6 +72,7 @@ final class JobWork {
   private volatile boolean cancelled;
   private volatile boolean ranParts;
   private volatile boolean leavesTombstones;
+  private volatile List<Integer> restated = List.of();
 
   /** {@code watched} counts what the context's threads for jobs allocate. */
   JobWork(
@@ -186,9 +186,14 @@ final class JobWork {
   }
 
   private Function<Packer, RowWriter> writers(Timeline tables) {
-    TableSchema target = tables.requireTable(spec.table()).schema();
+    TableView target = tables.requireTable(spec.table());
     return packer ->
-        new ReplaceWriter(target, spec.interval(), context.capacity().heldBytes(), packer);
+        new SiftingWriter(target, spec.interval(), context.capacity().heldBytes(), packer);
+  }
+
+  /** For the commit: the columns that its statement gives other values, or null if it has none. */
+  @Nullable List<Integer> restated() {
+    return restated.isEmpty() ? null : restated;
   }
 
   private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
@@ -327,8 +332,11 @@ final class JobWork {
     return pinned.thenComposeAsync(
         tables -> {
           JobRequest request = JobRequest.fromJson(requestText());
-          leavesTombstones = request.leavesTombstones();
           ReplacePlan plan = SqlPlanner.planReplace(request.query(), tables, QueryMemory.UNCOUNTED);
+          if (request.usesTombstones()) {
+            leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
+            restated = plan.restated();
+          }
           var runner = new JobScans(context, tables, () -> cancelled, retention::check);
           CompletableFuture<?> guarded =
               request.acceptsLoss()

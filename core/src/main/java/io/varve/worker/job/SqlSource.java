@@ -21,7 +21,6 @@ import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerPool;
 import io.varve.worker.rewrite.Packer;
-import io.varve.worker.rewrite.ReplaceWriter;
 import io.varve.worker.rewrite.Rewriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class SqlSource implements JobSource {
   private final WorkerContext context;
   private final TableSchema source;
-  private final TableSchema target;
+  private final TableView target;
   private final Interval interval;
   private final PlannedQuery query;
   private final CompiledSelect first;
@@ -54,7 +53,7 @@ final class SqlSource implements JobSource {
       PlannedQuery query,
       BooleanSupplier cancelled) {
     this.context = context;
-    target = pinned.requireTable(job.table()).schema();
+    target = pinned.requireTable(job.table());
     interval = job.interval();
     this.query = query;
     first = query.first();
@@ -66,7 +65,7 @@ final class SqlSource implements JobSource {
     gathered = streams ? null : first.open(query.params(), limits);
     TableView read =
         query.source() instanceof Source.Table(String name) ? pinned.requireTable(name) : null;
-    source = read == null ? target : read.schema();
+    source = read == null ? target.schema() : read.schema();
     input = read == null ? List.of() : JobSource.committedIn(read, first.timeRange(query.params()));
   }
 
@@ -106,7 +105,7 @@ final class SqlSource implements JobSource {
     }
     RowMapping mapping = new RowMapping(first.select(), source.types(), query.params());
     Capacity capacity = context.capacity();
-    int outputRows = Math.min(capacity.outputRows(source), capacity.outputRows(target));
+    int outputRows = Math.min(capacity.outputRows(source), capacity.outputRows(target.schema()));
     // A piece's computed columns must all be held until its one segment is written.
     int pieceRows =
         Math.clamp(context.capacity().heldBytes() / mapping.bytesPerRow(), 1, outputRows);
@@ -120,7 +119,7 @@ final class SqlSource implements JobSource {
   }
 
   private void stream(RowMapping mapping, List<BlockView> parts, Packer packer) {
-    ReplaceWriter result = resultWriter(packer);
+    SiftingWriter result = resultWriter(packer);
     mapping.run(parts, limits, result::add);
     result.flush();
   }
@@ -132,7 +131,7 @@ final class SqlSource implements JobSource {
 
   private List<StoredSegment> writeRemainder() {
     Packer packer = new Packer(context);
-    ReplaceWriter result = resultWriter(packer);
+    SiftingWriter result = resultWriter(packer);
     Scan scan = gathered;
     if (!(query.source() instanceof Source.Table)) {
       result.add(LocalStages.runAll(query, limits));
@@ -143,7 +142,7 @@ final class SqlSource implements JobSource {
     return packer.finish();
   }
 
-  private ReplaceWriter resultWriter(Packer packer) {
-    return new ReplaceWriter(target, interval, context.capacity().heldBytes(), packer);
+  private SiftingWriter resultWriter(Packer packer) {
+    return new SiftingWriter(target, interval, context.capacity().heldBytes(), packer);
   }
 }

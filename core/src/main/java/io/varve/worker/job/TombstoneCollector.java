@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row that may be older than the table's last columns is known without them, since its event
  * could fill them when it comes again. That holds only if the statement takes the row whatever is
- * in them. So no tombstone fits a row that the statement would have spared.
+ * in them. Nor does a restated column count, unless the statement read it. So no tombstone fits a
+ * row that the statement would have spared.
  */
 final class TombstoneCollector {
   private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
@@ -167,6 +168,8 @@ final class TombstoneCollector {
       List<Integer> columns =
           IntStream.of(byIdentity ? schema.identityColumns() : schema.liveIds())
               .filter(column -> column < width)
+              .filter(column ->
+                  deciding.get(column) || !schema.columns().get(column).history().restated())
               .boxed()
               .toList();
       List<Integer> needed = columns.stream().filter(deciding::get).toList();

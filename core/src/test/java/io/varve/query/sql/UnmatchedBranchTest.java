@@ -3,7 +3,6 @@ package io.varve.query.sql;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.known.KnownBug;
 import io.varve.query.exec.Limits;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 /** A union's branch whose join key is a constant without a match gives no row to the join. */
 final class UnmatchedBranchTest {
   @Test
-  @KnownBug(id = "N2302", failsWith = "A join gives more than")
   void itMayBeOfAnySize() {
     String many = IntStream.range(0, 1100).mapToObj(Integer::toString).collect(joining("; "));
     SmallTables tables =

@@ -68,7 +68,7 @@ final class ErasureRulesTest {
       long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
       world.done(
           new Command.CommitReplace(
-              lock, null, null, 0, null, new Tombstones.Left(List.of(some), 9)));
+              lock, null, null, 0, null, new Tombstones.Left(List.of(some), 9), null));
     }
     assertThat(world.follower.jobs().getLast().erasure().withoutTombstone()).isEqualTo(9);
     long drop = world.done(new Command.DropTable(world.request(), TABLE));
@@ -89,7 +89,7 @@ final class ErasureRulesTest {
       var some = new Tombstones(form(spares), THE_HOUR, LongStream.range(0, most).toArray());
       var left = new Tombstones.Left(List.of(some), 0);
       long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
-      world.done(new Command.CommitReplace(lock, null, null, 0, null, left));
+      world.done(new Command.CommitReplace(lock, null, null, 0, null, left, null));
     }
 
     List<Tombstones> kept = world.follower.requireTable(TABLE).tombstones();

@@ -64,7 +64,7 @@ final class LakeRulesTest {
     long lock = claim(submit(Kind.LOAD, Mode.COMMIT, 0));
     return world.done(
         new Command.CommitReplace(
-            lock, null, null, 0, new TakenFiles.Claim(prints, true, used, 0), null));
+            lock, null, null, 0, new TakenFiles.Claim(prints, true, used, 0), null, null));
   }
 
   @Test

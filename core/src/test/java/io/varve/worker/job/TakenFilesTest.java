@@ -145,6 +145,15 @@ final class TakenFilesTest {
   }
 
   @Test
+  void aCopyOfAFileThatWasBackfilledIsKnown() {
+    succeeds(submit(Kind.BACKFILL, Mode.COMMIT, Skips.NONE));
+    put("copy.csv", TWO_ROWS);
+
+    assertThat(load().skippedFiles()).isEqualTo(2);
+    assertThat(rows()).isEqualTo(2);
+  }
+
+  @Test
   void aNewTableOfTheNameKnowsNoFileAndARevivedOneItsOwn() {
     load();
     long drop = rig.done(new Command.DropTable(++requests, Rig.TABLE));

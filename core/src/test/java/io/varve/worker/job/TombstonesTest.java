@@ -9,11 +9,13 @@ import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.JobRequest;
 import io.varve.input.BackfillGuards;
-import io.varve.known.KnownBug;
+import io.varve.query.exec.QueryMemory;
+import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
+import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.BlockView;
@@ -82,20 +84,70 @@ final class TombstonesTest {
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "2 7 ann");
   }
 
-  @Test
-  @KnownBug(id = "N2162", failsWith = "1 7 ann")
-  void anEventStaysErasedThoughItsRowHadBeenUpdated() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET key = 9 WHERE text = 'ann'",
+        "REPLACE INTO t OVERWRITE ALL SELECT __time, key + 2 AS key, text, \"real\", wide, flag, amount, \"unset\" FROM t"
+      })
+  void anEventStaysErasedThoughItsRowHadBeenUpdated(String correction) {
     read(Kind.LOAD, PEOPLE);
-    var update =
-        new SqlQuery(
-            "UPDATE t SET key = 9 WHERE text = 'ann'", List.of(), SqlQuery.DEFAULT_ZONE, 0);
-    String request = new JobRequest(update, false, false).toJson();
-    assertThat(run(Kind.UPDATE, Mode.COMMIT, Interval.ALL, request).error()).isNull();
+    correct(correction, Mode.COMMIT);
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
 
-    read(Kind.BACKFILL, PEOPLE);
+    read(Kind.BACKFILL, PEOPLE + "2,7,ann\n");
 
-    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "2 7 ann");
+  }
+
+  @Test
+  void aStatementWithASubqueryRestatesOnlyWhatItSets() {
+    String sql = "UPDATE t SET key = 9 WHERE text IN (SELECT MIN(text) FROM t)";
+    var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
+
+    assertThat(SqlPlanner.planReplace(query, rig.timeline(), QueryMemory.UNCOUNTED).restated())
+        .containsExactly(1);
+  }
+
+  @Test
+  void anEventStaysErasedThoughAColumnIsNowReadFromElsewhere() {
+    read(Kind.LOAD, PEOPLE);
+    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
+    List<Column> columns = new ArrayList<>(schema.columns());
+    columns.set(1, columns.get(1).readFrom(new InputField(null, false, "other")));
+    rig.define(schema.withColumns(columns));
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, "ts,other,text\n1,5,ann\n1,5,cat\n");
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "1 5 cat");
+  }
+
+  @Test
+  void aColumnStillCountsIfTheErasureReadItOrItWasNeverChanged() {
+    read(Kind.LOAD, PEOPLE);
+    correct("UPDATE t SET key = 9 WHERE text = 'bob'", Mode.COMMIT);
+    correct("UPDATE t SET text = 'x'", Mode.DRY_RUN);
+    correct("REPLACE INTO t OVERWRITE ALL SELECT DISTINCT * FROM t", Mode.COMMIT);
+    erase(Kind.DELETE, "DELETE FROM t WHERE key = 9");
+
+    read(Kind.BACKFILL, "ts,key,text\n1,9,bob\n1,9,cat\n1,6,bob\n");
+
+    assertThat(people()).containsExactlyInAnyOrder("1 9 cat", "1 6 bob");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "DISTINCT"})
+  void aReplaceBringsNoErasedRowBack(String quantifier) {
+    read(Kind.LOAD, PEOPLE);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    correct(
+        "REPLACE INTO t OVERWRITE ALL SELECT %s __time, key, COALESCE(text, 'ann') AS text, \"real\", wide, flag, amount, \"unset\" FROM t"
+            .formatted(quantifier),
+        Mode.COMMIT);
+
+    assertThat(people()).containsExactly("1 8 bob");
   }
 
   @Test
@@ -199,10 +251,19 @@ final class TombstonesTest {
         .toList();
   }
 
+  private void correct(String sql, Mode mode) {
+    run(sql.startsWith("UPDATE") ? Kind.UPDATE : Kind.REPLACE, mode, sql);
+  }
+
   private void erase(Kind kind, String sql) {
+    run(kind, Mode.FINAL, sql);
+  }
+
+  private void run(Kind kind, Mode mode, String sql) {
     var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
-    Job job = run(kind, Mode.FINAL, Interval.ALL, new JobRequest(query, false, true).toJson());
+    Job job = run(kind, mode, Interval.ALL, new JobRequest(query, false, true).toJson());
     assertThat(job.error()).isNull();
+    assertThat(job.state()).isEqualTo(Job.State.SUCCEEDED);
   }
 
   private Job read(Kind kind, String csv) {

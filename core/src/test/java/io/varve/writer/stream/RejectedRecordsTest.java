@@ -179,7 +179,7 @@ class RejectedRecordsTest {
     long lock = rig.meta.done(new Command.ClaimJob(rig.request(), job, worker));
     rig.meta.done(
         new Command.CommitReplace(
-            lock, null, null, 0, null, new Tombstones.Left(List.of(tombstones), 0)));
+            lock, null, null, 0, null, new Tombstones.Left(List.of(tombstones), 0), null));
   }
 
   @Test

@@ -2,6 +2,8 @@ package io.varve.query.sql.bind;
 
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.Slips;
+import io.varve.query.sql.operator.HiddenSlips;
 import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.ExprSize;
 import io.varve.query.sql.parse.Lexed;
@@ -25,13 +27,16 @@ public record Binding(Lexed statement, Literals literals, Coercion coercion, Exp
 
   /** Every plan is made here, so each of its tables gets the tenant's filter. */
   public Plan plan(BoundQuery query, boolean explain) {
-    return Plan.of(
-        query.last(),
-        query.names(),
-        new RowFilters(this)::of,
-        coercion.use(),
-        explain,
-        statement.limits().memory());
+    Plan plan =
+        Plan.of(
+            query.last(),
+            query.names(),
+            new RowFilters(this)::of,
+            coercion.use(),
+            explain,
+            statement.limits().memory());
+    new HiddenSlips(new Slips(coercion)).check(query.last());
+    return plan;
   }
 
   public JobPlan jobPlan(BoundQuery query) {

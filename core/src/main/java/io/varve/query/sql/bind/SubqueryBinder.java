@@ -10,10 +10,8 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.expr.Typed;
-import io.varve.query.sql.operator.Operator;
 import io.varve.query.sql.operator.Operator.Scan;
 import io.varve.query.sql.operator.Operator.Stage;
-import io.varve.query.sql.operator.Operator.Union;
 import io.varve.query.sql.operator.Subquery;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.Source;
@@ -34,12 +32,7 @@ record SubqueryBinder(ExprBinder exprs) {
     }
     Expr value =
         new Subquery(Subquery.Kind.SCALAR, query.limitedTo(2).last(), List.of(), output.type());
-    // A written number stays in sight, so that it is checked wherever it becomes a time.
-    return Typed.like(
-        output,
-        output.type() == ColumnType.LONG && Exprs.isOwnConstant(output)
-            ? Exprs.onlyIf(new Expr.Not(new Expr.IsNull(value)), Typed.bare(output))
-            : value);
+    return Typed.like(output, value);
   }
 
   Expr exists(SqlNode node) {
@@ -55,16 +48,8 @@ record SubqueryBinder(ExprBinder exprs) {
     Expr operand = exprs.bind(tested);
     Relation values = oneColumn(node).asRelation(List.of());
     Expr column = Exprs.references(values.scope().exprs()).getFirst();
-    var slips = new Slips(exprs.coercion());
     if (OperatorBinder.isCondition(tested, operand)) {
-      slips.checkBesideCondition(column, false);
-    }
-    for (Expr listed : writtenIn(values.rows(), values.scope().exprs().getFirst()).toList()) {
-      if (operand.type() == ColumnType.TIMESTAMP) {
-        slips.checkAsTime(listed);
-      } else {
-        slips.checkBesideNumber(operand, listed);
-      }
+      new Slips(exprs.coercion()).checkBesideCondition(column, false);
     }
     Expr typed =
         Exprs.isNull(operand)
@@ -109,18 +94,6 @@ record SubqueryBinder(ExprBinder exprs) {
     return operands.size() == 2
         ? value
         : FunctionBinder.coalesce(List.of(value, exprs.bind(operands.get(2))), coercion);
-  }
-
-  /** The statement's own constants that a value over some rows may be. */
-  private static Stream<Expr> writtenIn(Operator rows, Expr value) {
-    int column = Exprs.columnOf(value);
-    return switch (rows) {
-      case Union union when column >= 0 ->
-          union.branches().stream().flatMap(branch -> writtenIn(branch, value));
-      case Stage stage when column >= 0 && !stage.select().grouped() ->
-          writtenIn(stage.input(), stage.select().outputs().get(column));
-      default -> Stream.of(value).filter(Exprs::isOwnConstant);
-    };
   }
 
   private BoundQuery subquery(SqlNode node) {

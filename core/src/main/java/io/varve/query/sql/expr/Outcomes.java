@@ -8,11 +8,11 @@ import java.util.stream.Stream;
 /**
  * A choice among numbers takes the type that its place needs, and so does each of those numbers.
  */
-final class Outcomes {
+public final class Outcomes {
   private Outcomes() {}
 
   /** The numbers of which one is an expression's value. Anything but a choice is its own. */
-  static List<Expr> of(Expr value) {
+  public static List<Expr> of(Expr value) {
     ColumnType type = Typed.typeOf(value);
     List<Expr> choices =
         type == ColumnType.LONG || type == ColumnType.DOUBLE

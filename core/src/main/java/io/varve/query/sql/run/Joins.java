@@ -6,6 +6,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.Positions;
 import io.varve.query.sql.expr.Stages;
@@ -18,12 +19,16 @@ import io.varve.query.sql.operator.Operator.Shared;
 import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.operator.Operator.Windowed;
 import io.varve.query.sql.operator.Operators;
+import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lowers a join. It reads the smaller side, whose rows then decide how the other is joined to it.
@@ -35,8 +40,24 @@ record Joins(Executor executor) {
   private record Begun(BroadcastJoin join, Select stage) {}
 
   Stage lowered(Join join, Select stage) {
+    if (isUnmet(stage.filter())) {
+      return new Stage(
+          Stage.projecting(
+              Scan.of(RowBatch.of(0, List.of(Vector.of(ColumnType.LONG, new long[0])))),
+              null,
+              Exprs.map(join.columns(), column -> Exprs.nullOf(column.type()))),
+          stage);
+    }
     Begun begun = withSmallerSide(join, stage);
     return begun.join.lowered(begun.stage);
+  }
+
+  /** As where a branch of a union has a constant for the key by which another join seeks it. */
+  private boolean isUnmet(@Nullable Expr filter) {
+    Literals literals = executor.coercion().literals();
+    return Exprs.termsOf(filter).stream()
+        .filter(term -> Exprs.isConstant(term) && !Exprs.mayFail(term))
+        .anyMatch(term -> literals.pin(Exprs.passes(term)).bits() == 0);
   }
 
   /** The guess knows nothing of filters, so the other side may fit where the smaller does not. */

@@ -203,7 +203,7 @@ final class RepeatingJoin {
   private Expr pairs(Expr position) {
     return Exprs.and(
         Stream.concat(
-                Stream.of(Positions.repeating(position)),
+                Stream.of(byKey.matches(), Positions.repeating(position)),
                 join.conditionOf(row(candidate(position))).stream())
             .toList());
   }

@@ -1,10 +1,13 @@
 package io.varve.query.sql.run;
 
 import io.varve.base.Interval;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Schemas;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,21 @@ public record ReplacePlan(
         own.deletes,
         executor.withSubqueriesOf(own.matches.plan()),
         executor.withSubqueriesOf(rows.plan()));
+  }
+
+  /**
+   * The ids of the columns in which it gives its target's own rows other values. It has none if its
+   * rows are made anew, as by a grouping or from another table.
+   */
+  public List<Integer> restated() {
+    Operator root = rows.plan().root();
+    if (!rows.plan().tables().contains(target) || Operators.storedAt(root, 0) != 0) {
+      return List.of();
+    }
+    return IntStream.range(1, root.columns().size())
+        .filter(column -> Operators.storedAt(root, column) != column)
+        .boxed()
+        .toList();
   }
 
   /** Whether it may read rows of its target outside the interval that it changes. */
