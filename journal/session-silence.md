@@ -22,6 +22,9 @@ The leader's own lease stays. It is quicker in calm weather, and it ends the ses
 - **Pulses do not wait for the upgrade.** A writer hears of a finalized upgrade up to 4 s late, which is two of its leases. Only the counting waits.
 - **A pulse is a call of its own.** An old follower answers a heartbeat with an error, and a new one would have had to as well.
 
+**What was lost (N2560).** The pings went with this change, and the counting waits for the upgrade. So in between, endless elections keep a killed writer's session, which 0.5.0 ended.
+Keeping the pings would cost about 70 lines that serve only that window. The test of 0.5.0 stays, as a known bug.
+
 ## Results
 
 `PulsesTest` runs the real classes on the simulation's hosts and network, with 3 or 5 replicas and 200 seeds for each kind of trouble. No live node's session ended.

@@ -8,10 +8,13 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.link.Pulses;
+import io.varve.known.KnownBug;
 import io.varve.meta.log.Log;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.NumberedKey;
 import io.varve.objects.ObjectStore;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
 import io.varve.timeline.Node;
@@ -47,13 +50,17 @@ class TimekeeperTest {
   }
 
   private Timekeeper start() {
+    return start(new SilentRpc());
+  }
+
+  private Timekeeper start(Rpc rpc) {
     var time =
         new Timekeeper(
             leader,
             leader.feed,
             leader.proposer,
             leases,
-            new CutKeeper(leader.loop, new SilentRpc(), leader.proposer::submit),
+            new CutKeeper(leader.loop, rpc, leader.proposer::submit),
             () -> 0,
             leader.loop);
     time.start();
@@ -106,6 +113,25 @@ class TimekeeperTest {
     assertThat(openAfter(0)).containsExactly(writer, store);
     winElections(1);
     assertThat(openAfter(0)).containsExactly(store);
+  }
+
+  @Test
+  @KnownBug(id = "N2560", failsWith = "outlived the elections")
+  void theyEndThatOfAKilledWriterBeforeAnUpgradeIsFinalized() {
+    start(
+        new Rpc() {
+          @Override
+          public <Q, R> CompletableFuture<R> call(
+              String address, Method<Q, R> method, Q request, Duration timeout) {
+            return CompletableFuture.failedFuture(
+                new VarveException(ErrorCode.UNAVAILABLE, "Connection refused"));
+          }
+        });
+
+    winElections(4);
+    assertThat(openAfter(0)).containsExactly(writer, store);
+    winElections(1);
+    assertThat(openAfter(0)).as("sessions that outlived the elections").containsExactly(store);
   }
 
   @Test
