@@ -33,7 +33,7 @@ final class UnsentIds {
   private final RowBatchBuilder row;
   private final int[] ids;
   private final Map<Integer, TransformStep> derived = new HashMap<>();
-  private final Map<Expr.Case, RowEvaluator> choosers = new IdentityHashMap<>();
+  private final IdentityHashMap<Expr.Case, RowEvaluator> choosers = new IdentityHashMap<>();
   private final TransformInputs inputs;
   private final BitSet unsent = new BitSet();
   private final BitSet choices = new BitSet();

@@ -38,7 +38,7 @@ public final class HiddenSlips {
 
   private final Slips slips;
   private final Set<Operator> checked = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final Map<Operator, Map<Integer, List<Expr>>> known = new IdentityHashMap<>();
+  private final IdentityHashMap<Operator, Map<Integer, List<Expr>>> known = new IdentityHashMap<>();
 
   public HiddenSlips(Slips slips) {
     this.slips = slips;
