@@ -274,7 +274,7 @@ final class RunningQuery {
         avoided.add(failed.store());
       }
       case Setback.Failed(StoreLink store, VarveException cause) -> {
-        boolean overloaded = refused() || store.refusedSince(startedAtNanos);
+        boolean overloaded = refused() || store.refusedSince(startedAtNanos) || context.snapshots().refusedSince(startedAtNanos);
         fail(cause.code() == ErrorCode.TIMEOUT && overloaded ? Refusal.STORES.forFuture() : cause);
       }
     }
