@@ -38,14 +38,23 @@ final class Credit<T extends Credit.Waiter> {
   /** Credit fades over so many round trips, so each answer grants one part in so many of a leg. */
   private static final int TRIPS = 4;
 
-  /** Legs that one core runs in the short wait are always allowed, up to so many. */
+  /**
+   * Of short scans, it may always have what one core runs in this time. Going by answers alone,
+   * credit would fall further and further under a delay that is no queue.
+   */
+  private static final double HARMLESS_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final int LEAST_HARMLESS = 10;
   private static final int MOST_HARMLESS = 128;
 
   /** One scan moves the usual time of running by at most this factor. */
   private static final double RUN_STEP = 1.1;
 
-  /** A standing queue holds as many legs as are in flight, and so many more. */
-  private static final int SPARE = 8;
+  /** A standing queue holds what is answered in a round trip, and so many more. */
+  private static final int SPARE = 3;
+
+  /** A queue that has so many more legs than a moment ago is growing. */
+  private static final int GROWTH = 8;
 
   /** A standing queue keeps no older leg, and a queue's length is compared over this time. */
   private static final long STANDING_NANOS = Duration.ofMillis(400).toNanos();
@@ -56,7 +65,7 @@ final class Credit<T extends Credit.Waiter> {
   private int held;
   private double granted;
   private double usualRunNanos = SHORT_WAIT_NANOS;
-  private boolean answered;
+  private boolean timed;
   private long answeredAtNanos;
   private volatile long bindsUntilNanos;
   private long standsUntilNanos;
@@ -78,9 +87,8 @@ final class Credit<T extends Credit.Waiter> {
       return true;
     }
     synchronized (this) {
-      int room = 2 * limit() + SPARE;
-      boolean stands = now - standsUntilNanos < 0 || (crowded && legs() > legsBefore + SPARE);
-      if (!stands || legs() < room || withinShare(key, room)) {
+      boolean stands = now - standsUntilNanos < 0 || (crowded && legs() > legsBefore + GROWTH);
+      if (!stands || legs() < room() || withinShare(key, room())) {
         return true;
       }
       stand(now);
@@ -117,25 +125,28 @@ final class Credit<T extends Credit.Waiter> {
   }
 
   /**
-   * The store has scanned a leg.
+   * The store has scanned a leg. Tells whether the answer was late.
    *
    * @param ownLagNanos the part of the round trip that may be the router's doing. Sending less for
    *     that would leave the store idle.
    */
-  synchronized void scanned(T leg, long tripNanos, long ranNanos, long ownLagNanos, long now) {
-    double ran = Math.max(1, ranNanos);
-    usualRunNanos =
-        answered ? Math.clamp(ran, usualRunNanos / RUN_STEP, usualRunNanos * RUN_STEP) : ran;
-    answered = true;
+  synchronized boolean scanned(T leg, long tripNanos, long ranNanos, long ownLagNanos, long now) {
+    double ran = Math.max(0, ranNanos); // The store's figure is a difference.
+    if (ran > 0) {
+      usualRunNanos = timed ? Math.clamp(ran, usualRunNanos / RUN_STEP, usualRunNanos * RUN_STEP) : ran;
+      timed = true;
+    }
     double waitNanos = Math.max(SHORT_WAIT_NANOS, usualRunNanos) + (double) ownLagNanos;
     double memory = TRIPS * (usualRunNanos + waitNanos);
     granted *= Math.exp((double) Math.min(0, answeredAtNanos - now) / memory);
     granted += (ran + waitNanos) / memory;
     answeredAtNanos = now;
     ended(leg);
-    if ((double) tripNanos > ran + waitNanos) {
+    boolean late = (double) tripNanos > ran + waitNanos;
+    if (late) {
       bind(now);
     }
+    return late;
   }
 
   /** The store has refused a leg, so a queue stands there. */
@@ -151,14 +162,18 @@ final class Credit<T extends Credit.Waiter> {
     forget(leg);
   }
 
-  /** For several times a second. It gives the held legs that the caller must refuse. */
-  synchronized List<T> review(long now) {
+  /**
+   * For several times a second. It gives the held legs that the caller must refuse.
+   *
+   * @param prompt whether most of the store's answers are, so that it is not just slow for a while
+   */
+  synchronized List<T> review(boolean prompt, long now) {
     boolean due = now - countedAtNanos > STANDING_NANOS;
     List<T> late = new ArrayList<>(0);
     for (Deque<T> ofKey : heldByKey.values()) {
       T oldest = ofKey.element();
-      long patience = Timeouts.waitedOutNanos(oldest.deadlineNanos() - oldest.sinceNanos());
-      if (due && legs() >= legsBefore && now - oldest.sinceNanos() > patience && legs() > 2 * limit() + SPARE) {
+      long patience = Timeouts.waitedOutNanos(prompt ? 0 : oldest.deadlineNanos() - oldest.sinceNanos());
+      if (due && legs() >= legsBefore && now - oldest.sinceNanos() > patience && legs() > room()) {
         stand(now);
       }
       ofKey.removeIf(leg -> isTooLate(leg, now) && late.add(leg));
@@ -185,7 +200,12 @@ final class Credit<T extends Credit.Waiter> {
   }
 
   private int limit() {
-    return 1 + (int) Math.max(granted, Math.min(SHORT_WAIT_NANOS / usualRunNanos, MOST_HARMLESS));
+    double harmless = Math.min(HARMLESS_NANOS / usualRunNanos, MOST_HARMLESS);
+    return 1 + (int) Math.max(granted, harmless < LEAST_HARMLESS ? 0 : harmless);
+  }
+
+  private int room() {
+    return limit() + (int) granted + SPARE;
   }
 
   /** Whether a key with one more leg would have no more than an equal share of so many. */

@@ -274,7 +274,8 @@ final class RunningQuery {
         avoided.add(failed.store());
       }
       case Setback.Failed(StoreLink store, VarveException cause) -> {
-        boolean overloaded = refused() || store.refusedSince(startedAtNanos) || context.snapshots().refusedSince(startedAtNanos);
+        // A store that cannot even give its status in time says nothing of the query.
+        boolean overloaded = refused() || store.refusedSince(startedAtNanos) || store.statusOverdue();
         fail(cause.code() == ErrorCode.TIMEOUT && overloaded ? Refusal.STORES.forFuture() : cause);
       }
     }

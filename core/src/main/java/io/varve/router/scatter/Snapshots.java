@@ -43,7 +43,6 @@ final class Snapshots {
   private List<Waiter> waiters = new ArrayList<>();
   private volatile @Nullable Snapshot serving;
   private volatile long lateSlots;
-  private volatile long refusedAtNanos;
 
   /** {@code leadersWrite} ends once the leader has written to object storage. */
   Snapshots(
@@ -53,7 +52,6 @@ final class Snapshots {
       TimelineFeed feed,
       Supplier<CompletableFuture<?>> leadersWrite) {
     this.loop = loop;
-    refusedAtNanos = loop.nanos() - 1;
     stores = new Stores(loop, rpc, zone, this::advance);
     freshness = new Freshness(loop, feed, stores, new StorageOutage(loop, stores, leadersWrite));
     epochs = new WaitingEpochs(loop, feed, stores);
@@ -86,11 +84,6 @@ final class Snapshots {
     return (ofAnyTable == 0 || snapshot == null)
         ? 0
         : ofAnyTable & ~stores.slotsAt(table, snapshot.commit());
-  }
-
-  /** Whether any query has been refused because the stores or this router were behind. */
-  boolean refusedSince(long nanos) {
-    return refusedAtNanos - nanos >= 0;
   }
 
   /** The snapshot to plan on, as soon as it holds a commit and has had its chance to be fresh. */
@@ -191,7 +184,6 @@ final class Snapshots {
                 && freshness.wasFresh()
                 && (expired || now - waiter.askedAtNanos > Timeouts.PATIENCE.toNanos()));
     if (refused) {
-      refusedAtNanos = now;
       Refusal cause = state == State.STARVED ? Refusal.ROUTER_BEHIND : Refusal.STORES_BEHIND;
       waiter.snapshot.completeExceptionally(cause.forFuture());
     } else if (expired) {

@@ -43,6 +43,8 @@ final class StoreLink {
   /** One call seems stuck, as on a slow disk, after this and a third of its time. */
   private static final Duration STUCK_CALL = Timeouts.STORE_WORKING;
 
+  private static final int RECENT_ANSWERS = 256;
+  private static final float FEW_LATE = 0.25f;
   private static final int WATCHES_A_SWEEP = 16;
   private static final int MAX_HANDICAP = 3;
   private static final int FAR_RANK = 1 << 30;
@@ -127,6 +129,10 @@ final class StoreLink {
   private volatile long noticeAtNanos;
   private long advancedAtNanos;
   private int watches;
+
+  /** Of its recent answers. Any thread writes it, since a lost update does no harm. */
+  private float lateShare = 1;
+
   private volatile int crowd = CROWD;
 
   /** Whether the store, once it answers, will be newer than others that this router has used. */
@@ -354,7 +360,7 @@ final class StoreLink {
   /** Refuses the legs that have been held for too long, and forgets shapes that are out of use. */
   private void reviewCredits(long now) {
     for (Credit<Call> credit : credits.values()) {
-      for (Call late : credit.review(now)) {
+      for (Call late : credit.review(lateShare < FEW_LATE, now)) {
         outstanding.decrementAndGet();
         refusedAtNanos = now;
         late.reply.complete(new ScanReply.Refused());
@@ -373,7 +379,8 @@ final class StoreLink {
     long now = loop.nanos();
     outstanding.decrementAndGet();
     if (reply instanceof ScanReply.Scanned scan) {
-      credit.scanned(call, now - sentAt, scan.ranNanos(), IoTurn.lagNanos(), now);
+      boolean late = credit.scanned(call, now - sentAt, scan.ranNanos(), IoTurn.lagNanos(), now);
+      lateShare += ((late ? 1 : 0) - lateShare) / RECENT_ANSWERS;
       slowStart.noteAnswer(now - sentAt, now);
     } else if (reply instanceof ScanReply.Refused) {
       credit.refused(call, now);

@@ -355,7 +355,7 @@ class CreditTest {
       pausedUntil = capacity == 0 ? now : pausedUntil;
       for (long i = dueAt(step, capacity); i > 0 && !waiting.isEmpty(); i--) {
         Call call = waiting.remove();
-        answer(call, 1_000_000_000 / capacity, 0);
+        answer(call, 0, 0);
         delayMillis.add((now - call.leg.sinceNanos) / 1_000_000);
       }
       while (!travelling.isEmpty() && arrivalOf(travelling.element()) <= now) {
@@ -374,7 +374,7 @@ class CreditTest {
   }
 
   private void review(Credit<Leg> credit) {
-    int late = credit.review(now).size();
+    int late = credit.review(trips.containsKey(NEIGHBOUR.shape()), now).size();
     refused += late;
     outstanding -= late;
     sendHeld(credit);
