@@ -37,6 +37,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [A node must prove that it shares the cluster's storage](cluster-identity.md)
 - [Retention does not believe a jump of the clock](retention-clock.md)
 - [Undo, snapshots and edits](undo.md)
+- [Closing a month](closing-a-month.md)
 
 ## Ingestion
 

@@ -52,7 +52,7 @@ public record Backfill(
    * @param again so may changes since an earlier backfill of the same files
    * @param ignoreStreams the files hold nothing that a stream has yet to read
    */
-  public record Consent(boolean overwrite, boolean again, boolean ignoreStreams) {}
+  public record Consent(boolean overwrite, boolean again, boolean ignoreStreams, boolean reopen) {}
 
   /** Of files, and of those under folders. */
   public static Backfill of(
@@ -108,7 +108,7 @@ public record Backfill(
       Lock lock =
           held != null
               ? held
-              : Lock.takeForFiles(api, table, interval, LEASE, !consent.ignoreStreams());
+              : Lock.takeForFiles(api, table, interval, LEASE, !consent.ignoreStreams(), consent.reopen());
       // A lock is right only for the files, and the wait for streams, that it was taken for.
       String unread = lock + " unread " + Disk.digestOf(files, checked, consent.ignoreStreams());
       if (held == null) {

@@ -42,14 +42,14 @@ public final class Export {
   }
 
   /** Exports the rows that a lock will hide, and leaves the lock for their backfill. */
-  public void locked(Interval interval, Path path, Duration lease) {
+  public void locked(Interval interval, Path path, Duration lease, boolean reopen) {
     Path lockFile = lockFileOf(path);
     try (ExportFile file = new ExportFile(path, table, schema)) {
       Lock unfinished = requireNotInUse(lockFile);
       if (unfinished != null) {
         Lock.release(api, unfinished.id());
       }
-      Lock lock = Lock.take(api, table, interval, lease);
+      Lock lock = Lock.take(api, table, interval, lease, reopen);
       lock.write(lockFile, true);
       Disk.delete(Path.of(lockFile + ".sent"));
       output.note("Holding lock " + lock.id() + ". To give it up: varve unlock " + lock.id());

@@ -41,8 +41,7 @@ public record LakeBackfill(
   }
 
   public void over(Interval interval, Backfill.Consent consent) {
-    run(
-        Map.of(
+ Map<String, Object> target = new HashMap<>(Map.of(
             "interval",
             interval.toString(),
             "overwrite",
@@ -51,6 +50,10 @@ public record LakeBackfill(
             consent.again(),
             "caughtUp",
             !consent.ignoreStreams()));
+ if (consent.reopen()) {
+ target.put("reopen", true);
+ }
+ run(target);
   }
 
   private void run(Map<String, ?> target) {

@@ -1,5 +1,8 @@
 package io.varve.timeline;
 
+import org.jspecify.annotations.Nullable;
+import io.varve.base.Since;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +27,8 @@ public record Change(long commit, Kind kind, long job, Interval interval, long m
    *
    * @param blockers by commit, a later one that must be undone first
    * @param obstacles by commit, what else would refuse its undo
+   * @param reopenings newest first, or null if there are none
    */
   public record History(
-      List<Change> changes, Map<Long, Long> blockers, Map<Long, String> obstacles) {}
+      List<Change> changes, Map<Long, Long> blockers, Map<Long, String> obstacles, @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reopening> reopenings) {}
 }

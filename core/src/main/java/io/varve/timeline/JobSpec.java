@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitsStreams whether its tables' streams must commit what Kafka holds before it locks
  * @param readerRights for an export by a token that may not write, a digest of that token and what
  *     it could read. Otherwise 0.
+ * @param snapshots the named ones that its statement reads, or null if it reads none
  */
 public record JobSpec(
     String table,
@@ -38,7 +39,7 @@ public record JobSpec(
     @Nullable Footprint footprint,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long replace,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsStreams,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readerRights) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readerRights,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> snapshots) {
   public static final int MAX_STATEMENT_CHARS = 4_096;
 
   /** The most unfinished jobs of a token that may not write. */
@@ -135,7 +136,7 @@ public record JobSpec(
       long replace) {
     this(
         table, interval, sql, requestId, kind, mode, request, statement, askedBy, sources,
-        footprint, replace, false, 0);
+        footprint, replace, false, 0, null);
   }
 
   /** A REPLACE or, without a request, a compaction. */
@@ -236,8 +237,7 @@ public record JobSpec(
         sources,
         footprint,
         replace,
-        awaits,
-        readerRights);
+        awaits, readerRights, snapshots);
   }
 
   public JobSpec byAReaderWith(long rights) {
@@ -254,8 +254,15 @@ public record JobSpec(
         sources,
         footprint,
         replace,
-        awaitsStreams,
-        rights);
+        awaitsStreams, rights, snapshots);
+  }
+
+  public JobSpec reading(List<String> names) {
+    return new JobSpec(table, interval, sql, requestId, kind, mode, request, statement, askedBy, sources, footprint, replace, awaitsStreams, readerRights, names.isEmpty() ? null : names);
+  }
+
+  public List<String> snapshotsRead() {
+    return Objects.requireNonNullElse(snapshots, List.of());
   }
 
   public boolean byAReader() {
@@ -276,8 +283,7 @@ public record JobSpec(
         sources,
         footprint,
         replace,
-        awaitsStreams,
-        readerRights);
+        awaitsStreams, readerRights, snapshots);
   }
 
   JobSpec withoutRequest(@Nullable String record) {
@@ -294,7 +300,6 @@ public record JobSpec(
         sources,
         null,
         replace,
-        awaitsStreams,
-        readerRights);
+        awaitsStreams, readerRights, snapshots);
   }
 }

@@ -42,6 +42,16 @@ public record Timeline(
     return new Timeline(commit, nextOrigin, tables, List.of(), List.of(), List.of(), List.of());
   }
 
+  /** With a named snapshot's tables beside its own, under names such as {@code clicks@invoices}. */
+  public Timeline withTablesAt(String snapshot, Timeline past) {
+    Index<String, TableView> all = tableIndex();
+    for (TableView table : past.tables) {
+      String name = table.name() + NamedSnapshot.AT + snapshot;
+      all = all.with(new TableView(table.id(), name, table.schema(), table.buckets()).withWidth(table.width()));
+    }
+    return new Timeline(commit, nextOrigin, all, nodes, jobs, locks, placement);
+  }
+
   /** Its tables alone, but for one. */
   public Timeline without(String table) {
     return ofTables(commit, nextOrigin, Index.of(TableView.ORDER, tables).without(table));

@@ -186,6 +186,10 @@ class TenantsTest {
     for (String tenant : FILTERS.keySet()) {
       compare(tenant, Map.of("snapshot", "invoices"));
       compare(tenant, Map.of("fastPaths", false));
+      String ids = "SELECT COUNT(*) AS n, SUM(id) AS ids FROM clicks";
+      admin.sql(ids + " AT SNAPSHOT 'invoices'", Map.of()).orThrow();
+      assertThat(as(tenant).rows(ids + " AT SNAPSHOT 'invoices'"))
+          .isEqualTo(as(tenant).sql(ids, Map.of("snapshot", "invoices")).orThrow().json());
     }
   }
 

@@ -50,6 +50,9 @@ public final class BackfillCommand implements Runnable {
       description = "With --interval: do not wait for the table's streams to catch up.")
   boolean ignoreStreams;
 
+ @Option(names = "--reopen", description = "With --interval: change a closed period.")
+ boolean reopen;
+
   @Option(names = "--allow-empty", description = "Accept files that hold no rows.")
   boolean allowEmpty;
 
@@ -62,7 +65,7 @@ public final class BackfillCommand implements Runnable {
 
   @Override
   public void run() {
-    boolean locked = lockFile != null && interval == null && !overwrite && !again && !ignoreStreams;
+    boolean locked = lockFile != null && interval == null && !overwrite && !again && !ignoreStreams && !reopen;
     if (!locked && (lockFile != null || interval == null)) {
       throw VarveException.badInput(
           "Give either --lock with the file that 'varve export --lock' wrote, or --interval and perhaps --overwrite");
@@ -100,7 +103,7 @@ public final class BackfillCommand implements Runnable {
     if (lockFile != null) {
       underLock.accept(lockFile);
     } else {
-      over.accept(Intervals.parse(interval), new Backfill.Consent(overwrite, again, ignoreStreams));
+      over.accept(Intervals.parse(interval), new Backfill.Consent(overwrite, again, ignoreStreams, reopen));
     }
   }
 }

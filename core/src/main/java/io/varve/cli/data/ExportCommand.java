@@ -43,6 +43,9 @@ public final class ExportCommand implements Runnable {
       description = "When an unused lock ends (default: ${DEFAULT-VALUE}).")
   int lockHours = 24;
 
+ @Option(names = "--reopen", description = "With --lock: the backfill may change a closed period.")
+ boolean reopen;
+
   @Override
   public void run() {
     Interval asked = interval == null ? null : Intervals.parse(interval);
@@ -56,7 +59,7 @@ public final class ExportCommand implements Runnable {
     if (!lock) {
       export.unlocked(asked, file);
     } else if (asked != null) {
-      export.locked(asked, file, Duration.ofHours(lockHours));
+      export.locked(asked, file, Duration.ofHours(lockHours), reopen);
     } else {
       throw VarveException.badInput("--lock needs an --interval of whole buckets");
     }

@@ -257,8 +257,7 @@ public final class SqlPlanner {
         return Optional.empty();
       }
     }
-    return !read.isEmpty() && read.getFirst() instanceof Source.Table(String name)
-        ? Optional.of(name)
+    return !read.isEmpty() && read.getFirst() instanceof Source.Table table ? Optional.of(table.table())
         : Optional.empty();
   }
 

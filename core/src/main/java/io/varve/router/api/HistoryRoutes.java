@@ -1,5 +1,9 @@
 package io.varve.router.api;
 
+import tools.jackson.databind.JsonNode;
+import java.util.Objects;
+import java.util.List;
+import io.varve.timeline.Reopening;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -14,9 +18,24 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Lists and undoes a table's changes. */
+/** Lists and undoes a table's changes, and closes its past to more. */
 record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
-  private record UndoRequest(@Nullable Long commit, @Nullable Boolean acceptLoss) {}
+  private record UndoRequest(@Nullable Long commit, @Nullable Boolean acceptLoss, @Nullable Boolean reopen) {}
+
+  private record CloseRequest(@Nullable String before, @Nullable Boolean reopen) {}
+
+  private record HistoryView(List<ChangeView> changes, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ReopeningView> reopenings) {
+    static HistoryView of(Change.History history) {
+      return new HistoryView(history.changes().stream().map(change -> ChangeView.of(change, history)).toList(),
+          reopeningsOf(history).stream().map(ReopeningView::of).toList());
+    }
+  }
+
+  private record ReopeningView(long commit, String type, @Nullable Long job, String interval, @Nullable String at, String askedBy) {
+    static ReopeningView of(Reopening it) {
+      return new ReopeningView(it.commit(), TableDefinition.label(it.kind()), it.job() == 0 ? null : it.job(), it.interval().toString(), JobView.time(it.millis()), it.askedBy());
+    }
+  }
 
   private record Undone(
       long job, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String warning) {}
@@ -28,7 +47,7 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
       String interval,
       @Nullable String at,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long blockedBy,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String obstacle) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String obstacle, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reopened) {
     static ChangeView of(Change change, Change.History history) {
       return new ChangeView(
           change.commit(),
@@ -37,20 +56,33 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
           change.interval().toString(),
           JobView.time(change.millis()),
           history.blockers().get(change.commit()),
-          history.obstacles().get(change.commit()));
+          history.obstacles().get(change.commit()), reopeningsOf(history).stream().anyMatch(each -> each.commit() == change.commit()));
     }
   }
 
   void addTo(HttpRoutes routes) {
     routes.add("GET", "/v1/tables/{table}/history", Access.READ, this::history);
     routes.add("POST", "/v1/tables/{table}/undo", Access.WRITE, this::undo);
+    routes.add("POST", "/v1/tables/{table}/close", Access.ADMIN, this::close);
+  }
+
+  private static List<Reopening> reopeningsOf(Change.History history) {
+    return Objects.requireNonNullElse(history.reopenings(), List.of());
+  }
+
+  private CompletableFuture<HttpResponse> close(HttpRequest request) {
+    CloseRequest asked = request.json(CloseRequest.class);
+    if (!request.json(JsonNode.class).has("before")) {
+      throw VarveException.badInput("'before' is required. It is null to open the whole table");
+    }
+    Long before = asked.before() == null ? null : Intervals.time(asked.before(), "before");
+    var close = new Command.ClosePeriod(CatalogLink.newRequest(), request.path("table"), before);
+    return catalog.write(close.reopeningIf(asked.reopen(), request.askedBy())).thenApply(commit -> HttpResponse.json(Map.of("commit", commit)));
   }
 
   private CompletableFuture<HttpResponse> history(HttpRequest request) {
     return meta.history(request.path("table"))
-        .thenApply(history ->
-            history.changes().stream().map(change -> ChangeView.of(change, history)).toList())
-        .thenApply(changes -> HttpResponse.json(Map.of("changes", changes)));
+        .thenApply(HistoryView::of).thenApply(HttpResponse::json);
   }
 
   private CompletableFuture<HttpResponse> undo(HttpRequest request) {
@@ -67,10 +99,11 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
             request.askedBy(),
             request.access().includes(Access.ADMIN),
             Boolean.TRUE.equals(asked.acceptLoss()));
-    return meta.lossInUndo(undo.table(), commit)
+    Command sent = undo.reopeningIf(asked.reopen(), request.askedBy());
+ return meta.lossInUndo(undo.table(), commit)
         .thenCompose(loss ->
             loss.isEmpty() || undo.acceptsLoss()
-                ? carryOut(undo, loss.orElse(null))
+                ? carryOut(sent, loss.orElse(null))
                 : undoIfDrop(undo, loss.get()));
   }
 
@@ -90,7 +123,7 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
         });
   }
 
-  private CompletableFuture<HttpResponse> carryOut(Command.Undo undo, @Nullable String warning) {
+  private CompletableFuture<HttpResponse> carryOut(Command undo, @Nullable String warning) {
     return catalog.write(undo).thenApply(job -> HttpResponse.json(new Undone(job, warning)));
   }
 }

@@ -48,7 +48,12 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
       @Nullable Long leaseSeconds,
       @Nullable Boolean caughtUp,
       @Nullable String keep,
-      @Nullable String backfillId) {
+      @Nullable String backfillId, @Nullable Boolean reopen) {
+    /** A request that was first sent to an earlier release must still be known as the same. */
+    String contents() {
+      return toString().replace(", reopen=null]", "]");
+    }
+
     boolean keepsUnmatched() {
       if (keep != null && !keep.equals("unmatched")) {
         throw VarveException.badInput("'keep' must be \"unmatched\"");
@@ -103,7 +108,7 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
                         flush,
                         keepsUnmatched,
                         arrival))
-                .thenCompose(command -> take(command, table, request))
+                .thenCompose(command -> take(command, table, asked.reopen(), request))
                 .thenApply(HttpResponse::json);
     if (asked.exportedAt() != null) {
       // An earlier export's input is fixed already, so no stream could add to it.
@@ -113,7 +118,7 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
         new Arrivals.Request(
             table,
             interval,
-            retried ? Digests.of("lock", table.name(), asked.toString()) : 0,
+            retried ? Digests.of("lock", table.name(), asked.contents()) : 0,
             Objects.requireNonNullElse(asked.caughtUp(), !keepsUnmatched),
             STREAM_BEHIND,
             request.abandoned());
@@ -124,13 +129,13 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
 
   /** A lock whose id never reaches the client would only block its next attempt. */
   private CompletableFuture<Locked> take(
-      Command.LockReplace command, TableView table, HttpRequest request) {
+      Command.LockReplace command, TableView table, @Nullable Boolean reopen, HttpRequest request) {
     if (request.abandoned().isDone()) {
       // To take the lock and give it up would end it for a retry that shares it.
       throw new VarveException(ErrorCode.UNAVAILABLE, "The client has hung up");
     }
     return catalog
-        .write(command.meantFor(table))
+        .write(command.meantFor(table).reopeningIf(reopen, request.askedBy()))
         .thenCompose(id ->
             catalog
                 .metadata()

@@ -1,5 +1,8 @@
 package io.varve.router.api;
 
+import java.util.TreeMap;
+import java.time.Instant;
+import io.varve.timeline.Completeness;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -18,7 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes, lists and deletes named snapshots. */
 record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
-  private record PutRequest(@Nullable List<@Nullable String> tables, @Nullable Boolean caughtUp) {
+  private record PutRequest(@Nullable List<@Nullable String> tables, @Nullable Boolean caughtUp, @Nullable String interval, @Nullable String completeThrough, @Nullable List<@Nullable String> accept) {
+    @Nullable Completeness completeness() {
+      if (accept != null && (completeThrough == null || accept.contains(null))) {
+        throw VarveException.badInput("'accept' must list names of gaps, and needs 'completeThrough'");
+      }
+      return completeThrough == null ? null : new Completeness(Intervals.time(completeThrough, "completeThrough"),
+          accept == null ? List.of() : accept.stream().map(String::valueOf).toList());
+    }
+
     @Nullable List<String> sortedTables() {
       if (tables != null && (tables.isEmpty() || tables.contains(null))) {
         throw VarveException.badInput("'tables' must list names. Leave it out to keep all tables");
@@ -29,14 +40,20 @@ record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
     }
   }
 
-  private record SnapshotView(
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+ private record SnapshotView(
       String name,
       long commit,
       @Nullable String at,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> tables) {
+      @Nullable List<String> tables, @Nullable String interval, @Nullable String completeThrough, List<String> accepted, Map<String, Map<String, Map<Integer, Long>>> offsets) {
     static SnapshotView of(NamedSnapshot snapshot) {
+      Completeness complete = snapshot.complete();
+      Map<String, Map<String, Map<Integer, Long>>> offsets = new TreeMap<>();
+      snapshot.originsByTable().forEach((table, origins) -> offsets.put(table, origins.offsets()));
+      offsets.values().removeIf(Map::isEmpty);
       return new SnapshotView(
-          snapshot.name(), snapshot.commit(), JobView.time(snapshot.millis()), snapshot.tables());
+          snapshot.name(), snapshot.commit(), JobView.time(snapshot.millis()), snapshot.tables(), snapshot.interval() == null ? null : snapshot.interval().toString(),
+ complete == null ? null : Instant.ofEpochMilli(complete.through()).toString(), complete == null ? List.of() : complete.accept(), offsets);
     }
   }
 
@@ -62,7 +79,7 @@ record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
     PutRequest asked = request.json(PutRequest.class);
     var put =
         new Command.PutSnapshot(
-            CatalogLink.newRequest(), request.path("name"), asked.sortedTables());
+            CatalogLink.newRequest(), request.path("name"), asked.sortedTables(), asked.interval() == null ? null : Intervals.parse(asked.interval()), asked.completeness());
     if (Boolean.FALSE.equals(asked.caughtUp())) {
       return write(put);
     }

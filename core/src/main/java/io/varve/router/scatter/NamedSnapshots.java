@@ -1,5 +1,6 @@
 package io.varve.router.scatter;
 
+import io.varve.timeline.NamedSnapshot;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.ErrorCode;
@@ -25,16 +26,11 @@ final class NamedSnapshots {
   CompletableFuture<Snapshot> get(String name) {
     return metadata
         .snapshots()
-        .thenCompose(all ->
-            all.snapshots().stream()
-                .filter(each -> each.name().equals(name))
-                .findFirst()
-                .map(found -> byCommit.get(found.commit(), (commit, _) -> fetch(commit)))
-                .orElseThrow(() ->
-                    new VarveException(ErrorCode.NOT_FOUND, "There is no snapshot named " + name)));
+        .thenApply(all -> all.require(name))
+        .thenCompose(found -> byCommit.get(found.commit(), (_, _) -> fetch(found)));
   }
 
-  private CompletableFuture<Snapshot> fetch(long commit) {
-    return metadata.input(commit).thenApplyAsync(Snapshot.EMPTY::advancedTo, builders);
+  private CompletableFuture<Snapshot> fetch(NamedSnapshot named) {
+    return metadata.input(named.commit()).thenApplyAsync(tables -> Snapshot.of(named, tables), builders);
   }
 }

@@ -1,5 +1,7 @@
 package io.varve.router.scatter;
 
+import io.varve.timeline.NamedSnapshot;
+import org.jspecify.annotations.Nullable;
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
 import io.varve.cluster.api.ScanReply;
@@ -19,13 +21,25 @@ record Snapshot(
     Timeline timeline,
     Map<Long, BucketArray<Long>> coverages,
     Map<Long, LiveRows> liveRows,
-    OlderMarks olderMarks) {
-  static final Snapshot EMPTY = new Snapshot(Timeline.EMPTY, Map.of(), Map.of(), OlderMarks.NONE);
+    OlderMarks olderMarks, @Nullable NamedSnapshot named) {
+  static final Snapshot EMPTY = new Snapshot(Timeline.EMPTY, Map.of(), Map.of(), OlderMarks.NONE, null);
 
   /** What every query needs to know of a table's cuts. See {@link TableView#lacksLiveRows}. */
   record LiveRows(long coverage, boolean lacking) {
     static LiveRows of(TableView table) {
       return new LiveRows(ScanReply.coverageOf(table.cuts()), table.lacksLiveRows());
+    }
+  }
+
+  static Snapshot of(NamedSnapshot named, Timeline tables) {
+    Snapshot plain = EMPTY.advancedTo(tables);
+    return new Snapshot(tables, plain.coverages, plain.liveRows, OlderMarks.NONE, named);
+  }
+
+  /** Refuses a scan of times that it has not kept. */
+  void requireCovers(TableView table, Interval read) {
+    if (named != null) {
+      named.requireCovers(table.name(), read);
     }
   }
 
@@ -52,14 +66,14 @@ record Snapshot(
       advanced.put(table.id(), coveragesOf(table).with(changes));
       live.put(table.id(), LiveRows.of(table));
     }
-    return new Snapshot(next, advanced, live, OlderMarks.NONE);
+    return new Snapshot(next, advanced, live, OlderMarks.NONE, null);
   }
 
   /** The same for the snapshot being served, which was still current at some time. */
   Snapshot advancedTo(Timeline next, long currentAtNanos) {
     Snapshot plain = advancedTo(next);
     return new Snapshot(
-        next, plain.coverages, plain.liveRows, olderMarks.advanced(timeline, currentAtNanos, next));
+        next, plain.coverages, plain.liveRows, olderMarks.advanced(timeline, currentAtNanos, next), null);
   }
 
   LiveRows liveRowsOf(TableView table) {

@@ -25,11 +25,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Runs a query that has several parts, all on one snapshot. It waits, so it needs a thread of its
+ * Runs a query that has several parts, all on one snapshot unless they name another. It waits, so it needs a thread of its
  * own.
  */
 final class CompoundQuery implements PlanRunner {
-  private final PinnedSnapshot snapshot;
+  private final PinnedTables tables;
+ private final PinnedSnapshot snapshot;
   private final LookupCache lookups;
   private final TenantCores.Share cores;
   private final Limits limits;
@@ -42,8 +43,7 @@ final class CompoundQuery implements PlanRunner {
   /** The scans of tables, in the order in which they ended. */
   private final List<Explanation.Part> parts = Collections.synchronizedList(new ArrayList<>());
 
-  CompoundQuery(
-      PinnedSnapshot snapshot,
+  CompoundQuery(PinnedTables tables,
       LookupCache lookups,
       TenantCores.Share cores,
       Limits limits,
@@ -51,7 +51,8 @@ final class CompoundQuery implements PlanRunner {
       Consumer<PlannedQuery> onRead) {
     this.onRead = onRead;
     this.systemTables = systemTables;
-    this.snapshot = snapshot;
+    this.tables = tables;
+ snapshot = tables.own();
     this.lookups = lookups;
     this.cores = cores;
     this.limits = limits;
@@ -69,7 +70,8 @@ final class CompoundQuery implements PlanRunner {
             snapshot.timeline().commit(),
             snapshot.stale(),
             partial,
-            parts.stream().map(part -> part.answer().age()).reduce(snapshot.age(), Age::and),
+            // A named snapshot's rows have no age.
+ parts.stream().filter(part -> !readsANamedSnapshot(part.plan())).map(part -> part.answer().age()).reduce(snapshot.age(), Age::and),
             parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum(),
             parts.stream().mapToLong(part -> part.answer().stats().fetched()).sum());
     return last.explain()
@@ -78,21 +80,25 @@ final class CompoundQuery implements PlanRunner {
         : result;
   }
 
+  private static boolean readsANamedSnapshot(PlannedQuery plan) {
+    return plan.source() instanceof Source.Table table && table.snapshot() != null;
+  }
+
   private Schemas schemasFor(Lexed query) {
-    return SqlService.schemasOf(snapshot.timeline(), query.tenant());
+    return SqlService.schemasOf(tables.timeline(), query.tenant());
   }
 
   /** A table that no stream feeds is looked up by its committed rows alone. */
   @Override
   public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
-    if (!(plan.source() instanceof Source.Table(String name))) {
+    if (!(plan.source() instanceof Source.Table source)) {
       return CompletableFuture.completedFuture(
           plan.source() instanceof Source.SystemTable
               ? readSystemTable(plan)
               : LocalStages.runAll(plan, limits));
     }
     onRead.accept(plan);
-    TableView table = snapshot.timeline().requireTable(name);
+    TableView table = tables.holding(source).timeline().requireTable(source.table());
     boolean settled = lookup && table.streams().isEmpty();
     return settled && limits.fastPaths()
         ? lookups.get(table, plan, () -> scan(table, plan, false))
@@ -107,7 +113,7 @@ final class CompoundQuery implements PlanRunner {
 
   private CompletableFuture<RowBatch> scan(TableView table, PlannedQuery plan, boolean live) {
     long sent = System.nanoTime();
-    CompletableFuture<Answer> answer = snapshot.run(SqlService.scanOf(plan), live);
+    CompletableFuture<Answer> answer = tables.holding((Source.Table) plan.source()).run(SqlService.scanOf(plan), live);
     Function<Answer, RowBatch> rest =
         first -> {
           parts.add(new Explanation.Part(plan, table.schema(), first, sent, System.nanoTime()));

@@ -43,7 +43,7 @@ final class ContextKeys {
           "requestId",
           "dryRun",
           "acceptLoss",
-          "caughtUp",
+          "caughtUp", "reopen",
           "final");
 
   /** Druid's own keys that would pass for slips. */

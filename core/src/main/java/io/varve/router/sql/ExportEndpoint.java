@@ -1,5 +1,9 @@
 package io.varve.router.sql;
 
+import io.varve.base.Tenant;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.run.JobPlan;
+import io.varve.cluster.SnapshotTables;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
@@ -84,11 +88,8 @@ record ExportEndpoint(
             () ->
                 metadata
                     .latest(feed)
-                    .thenApplyAsync(
-                        timeline ->
-                            tablesOf(request, admitting(http, body, timeline)).stream()
-                                .map(timeline::requireTable)
-                                .toList(),
+                    .thenComposeAsync(timeline -> SnapshotTables.load(metadata, admitting(http, body, timeline), snapshotsOf(request)), cores.poolOf(http.tenant()))
+ .thenApplyAsync(read -> tablesOf(request, read).stream().map(read.all()::requireTable).toList(),
                         cores.poolOf(http.tenant()))
                     .thenApplyAsync(
                         tables ->
@@ -141,11 +142,21 @@ record ExportEndpoint(
     return TaskEndpoint.reaching(body.queryContext().minCommit(), timeline);
   }
 
-  private List<String> tablesOf(ExportRequest request, Timeline timeline) {
+  private static List<String> snapshotsOf(ExportRequest request) {
+    return Lexed.of(request.query()).snapshots;
+  }
+
+  private List<String> tablesOf(ExportRequest request, SnapshotTables read) {
+    Tenant tenant = request.tenant();
+    if (tenant != null && !read.snapshots().isEmpty()) {
+      tenant = SnapshotFilters.checked(tenant, read.all());
+    }
     Plan plan;
     try (QueryMemory account = memory.open()) {
-      Schemas tables = new TimelineTables(timeline, _ -> null);
-      plan = SqlPlanner.planExport(request.query(), request.tenant(), tables, account).plan();
+      Schemas tables = new TimelineTables(read.all(), _ -> null);
+ JobPlan job = SqlPlanner.planExport(request.query(), tenant, tables, account);
+ read.check(job.query());
+ plan = job.plan();
     }
     requireWritable(plan.columns());
     if (plan.tables().isEmpty()) {
@@ -198,8 +209,7 @@ record ExportEndpoint(
                 objects, session.nextObjectKey(), Mappers.JSON.writeValueAsBytes(request)),
             Texts.abbreviate(
                 "To " + request.uri() + ": " + request.query().sql(), JobSpec.MAX_STATEMENT_CHARS),
-            http.askedBy(),
-            tables);
+            http.askedBy(), tables).reading(snapshotsOf(request));
     JobSpec marked = mayWrite(http) ? spec : readers.mark(spec, http.grant(), granted);
     return new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), marked, contents, tables);
   }

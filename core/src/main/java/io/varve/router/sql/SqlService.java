@@ -76,7 +76,7 @@ final class SqlService {
     QueryMemory account = memory.open();
     return CompletableFuture.completedFuture(options.chargedTo(account))
         .thenCompose(charged ->
-            execute(entry.shaped(Lexed.of(query, checked(tenant, options))), charged, entry))
+            execute(entry.shaped(lexed(query, tenant, options)), charged, entry))
         .thenCompose(result -> {
           log.answered(entry, query, result);
           return use.apply(result, account);
@@ -89,9 +89,11 @@ final class SqlService {
         });
   }
 
-  private @Nullable Tenant checked(@Nullable Tenant tenant, QueryOptions options) {
-    Timeline present = tenant == null || !options.readsThePast() ? null : runner.serving();
-    return tenant == null || present == null ? tenant : SnapshotFilters.checked(tenant, present);
+  private Lexed lexed(SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
+    Lexed plain = Lexed.of(query, tenant);
+    boolean past = options.readsThePast() || !plain.snapshots.isEmpty();
+    Timeline present = tenant == null || !past ? null : runner.serving();
+    return tenant == null || present == null ? plain : Lexed.of(query, SnapshotFilters.checked(tenant, present));
   }
 
   private CompletableFuture<SqlResult> execute(
@@ -108,7 +110,10 @@ final class SqlService {
   private CompletableFuture<SqlResult> execute(Execution execution) {
     Lexed query = execution.query;
     QueryOptions options = execution.options;
-    Timeline serving = runner.serving();
+    if (!query.snapshots.isEmpty()) {
+ return runCompound(execution);
+ }
+ Timeline serving = runner.serving();
     PlannedQuery known =
         serving == null
             ? null
@@ -192,9 +197,11 @@ final class SqlService {
 
   private CompletableFuture<Planned> plan(Execution execution, Timeline timeline) {
     Tenant tenant = execution.query.tenant();
-    return CompletableFuture.supplyAsync(
-        () -> new Planned(planner.plan(execution.query, schemasOf(timeline, tenant)), timeline),
-        cores.poolOf(tenant));
+    CompletableFuture<Timeline> tables = CompletableFuture.completedFuture(timeline);
+    for (String name : execution.query.snapshots) {
+      tables = tables.thenCombine(runner.named(name), (all, past) -> all.withTablesAt(name, past));
+    }
+    return tables.thenApplyAsync(all -> new Planned(planner.plan(execution.query, schemasOf(all, tenant)), timeline), cores.poolOf(tenant));
   }
 
   private CompletableFuture<SqlResult> run(
@@ -242,16 +249,15 @@ final class SqlService {
   private CompletableFuture<SqlResult> runCompound(Execution execution) {
     compounds.acquire(execution.query.tenant());
     return CompletableFuture.completedFuture(execution.options)
-        .thenCompose(runner::pin)
-        .thenCompose(snapshot -> runCompound(execution, snapshot))
+        .thenCompose(options -> PinnedTables.pin(runner, options, execution.query.snapshots)) .thenCompose(tables -> runCompound(execution, tables))
         .whenComplete((_, _) -> compounds.release(execution.query.tenant()));
   }
 
-  private CompletableFuture<SqlResult> runCompound(Execution execution, PinnedSnapshot snapshot) {
+  private CompletableFuture<SqlResult> runCompound(Execution execution, PinnedTables tables) {
+ PinnedSnapshot snapshot = tables.own();
     TenantCores.Share share = cores.shareOf(execution.query.tenant());
     CompoundQuery query =
-        new CompoundQuery(
-            snapshot,
+        new CompoundQuery(tables,
             lookups,
             share,
             execution.limits(),
@@ -264,7 +270,7 @@ final class SqlService {
           CompletableFuture<PinnedSnapshot> younger = snapshot.successor();
           return younger == null
               ? CompletableFuture.failedFuture(failure)
-              : younger.thenCompose(next -> runCompound(execution, next));
+              : younger.thenCompose(next -> runCompound(execution, tables.withOwn(next)));
         });
   }
 
@@ -281,8 +287,7 @@ final class SqlService {
   /** Hears of each part of a compound query. */
   private void reading(PlannedQuery part, Execution execution) {
     RouterTables.requireComplete(part, false, log, execution.options.tenant());
-    if (execution.entry != null && part.source() instanceof Source.Table(String name)) {
-      execution.entry.reads(name);
+    if (execution.entry != null && part.source() instanceof Source.Table table) { execution.entry.reads(table.table());
     }
   }
 
@@ -292,8 +297,7 @@ final class SqlService {
 
   /** Every scan of a table that a query makes is made here. */
   static TableScan scanOf(PlannedQuery plan) {
-    return new TableScan(
-        ((Source.Table) plan.source()).name(),
+    return new TableScan(((Source.Table) plan.source()).table(),
         Regrouping.of(plan).stages().getFirst(),
         plan.params());
   }

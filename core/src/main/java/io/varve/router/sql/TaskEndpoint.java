@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.cluster.SnapshotTables;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
@@ -56,14 +57,14 @@ record TaskEndpoint(
   private record Submitted(long job, String taskId) {}
 
   /** A statement, the tables it names, and those it may read beyond the interval it changes. */
-  private record Planned(
-      Timeline timeline, ReplacePlan plan, List<String> sources, List<String> reads) {
+  private record Planned(SnapshotTables read, ReplacePlan plan, List<String> sources, List<String> reads) {
+    Timeline timeline() {
+      return read.all();
+    }
+
     List<TableView> tables() {
       return Stream.concat(Stream.of(plan.target()), sources.stream())
-          .map(timeline::requireTable)
-          .toList();
-    }
-  }
+          .map(timeline()::requireTable).toList(); } }
 
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest request = SqlRequest.ofWrite(http);
@@ -79,7 +80,8 @@ record TaskEndpoint(
     long contents = contentsOf(request, requestId);
     return metadata
         .latest(feed)
-        .thenApplyAsync(timeline -> plan(query, reaching(minCommit, timeline)), pool)
+        .thenComposeAsync(timeline -> SnapshotTables.load(metadata, reaching(minCommit, timeline), Lexed.ofJob(query).snapshots), pool)
+ .thenApplyAsync(tables -> plan(query, tables), pool)
         .thenCompose(
             planned -> acceptsLoss ? CompletableFuture.completedFuture(planned) : guarded(planned))
         .thenCompose(planned -> catchUp(planned, request.queryContext()).thenApply(_ -> planned))
@@ -90,7 +92,7 @@ record TaskEndpoint(
                         job(planned, query, request.queryContext(), requestId, http.askedBy()),
                         contents,
                         planned.reads())
-                    .meantFor(planned.tables()),
+                    .meantFor(planned.tables()).reopeningIf(request.queryContext().isOn("reopen"), http.askedBy()),
             Thread::startVirtualThread)
         .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
         .thenApply(Outcome.Done::commit)
@@ -109,7 +111,7 @@ record TaskEndpoint(
     return plan.compound()
         ? CompletableFuture.completedFuture(planned)
         : guard
-            .learn(metadata, plan)
+            .learn(metadata, plan, planned.read())
             .thenRunAsync(() -> guard.checkLast(plan.query(), target, plan.interval()), pool)
             .thenApply(_ -> planned);
   }
@@ -219,21 +221,23 @@ record TaskEndpoint(
             askedBy,
             planned.sources(),
             Footprints.of(plan))
-        .awaitingStreams(awaitsStreams(planned, context));
+        .awaitingStreams(awaitsStreams(planned, context)).reading(plan.rows().statement().snapshots);
   }
 
   private FileRef upload(JobRequest request) {
     return FileCheck.upload(objects, session.nextObjectKey(), request.toJson().getBytes(UTF_8));
   }
 
-  private Planned plan(SqlQuery query, Timeline timeline) {
+  private Planned plan(SqlQuery query, SnapshotTables tables) {
     try (QueryMemory account = memory.open()) {
-      return checked(SqlPlanner.planReplace(query, timeline, account), timeline);
+      return checked(SqlPlanner.planReplace(query, tables.all(), account), tables);
     }
   }
 
   /** A column that is added later fails the job only if it has values by then. */
-  private static Planned checked(ReplacePlan plan, Timeline timeline) {
+  private static Planned checked(ReplacePlan plan, SnapshotTables tables) {
+ tables.check(plan.query());
+ Timeline timeline = tables.all();
     List<String> sources =
         Stream.concat(Stream.of(plan.target()), plan.rows().plan().tables().stream())
             .distinct()
@@ -249,6 +253,6 @@ record TaskEndpoint(
             .filter(name -> !timeline.requireTable(name).streams().isEmpty())
             .filter(name -> !name.equals(plan.target()) || plan.readsTargetElsewhere())
             .toList();
-    return new Planned(timeline, plan, sources, streamed);
+    return new Planned(tables, plan, sources, streamed);
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.Reopening;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -318,13 +319,13 @@ public final class CatalogImage {
                   .of(history, revision)
                   .ifPresent(why -> obstacles.put(revision.commit(), why)));
     }
-    return new Change.History(
+    List<Reopening> reopenings = new ClosingRules(state).of(table);
+ return new Change.History(
         named.stream()
             .flatMap(history -> history.revisions().stream().map(TableHistory.Revision::change))
             .sorted(Comparator.comparingLong(Change::commit).reversed())
             .toList(),
-        blockers,
-        obstacles);
+        blockers, obstacles, reopenings.isEmpty() ? null : reopenings);
   }
 
   /** Whether a final job cannot be confirmed until a named snapshot has gone. */

@@ -51,7 +51,7 @@ final class FileRules {
   private final State state;
   private final FileBook book;
 
-  /** Of locks' inputs that an erasure has met, and of snapshots of only some tables. */
+  /** Of locks' inputs that an erasure has met, and of snapshots of only some tables or times. */
   private final Cache<Timeline, LongSet> origins =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
@@ -201,7 +201,7 @@ final class FileRules {
     state.pinned.forEach(timeline -> holds.add(new Hold(timeline.commit(), timeline.nextOrigin())));
     Map<Long, Timeline> partial = new HashMap<>();
     state.snapshots.stream()
-        .filter(snapshot -> snapshot.tables() != null)
+        .filter(snapshot -> snapshot.tables() != null || snapshot.interval() != null)
         .forEach(each ->
             partial.put(each.commit(), Objects.requireNonNull(state.named.find(each.commit()))));
     Map<Long, List<Use>> held = new TreeMap<>();
@@ -216,7 +216,7 @@ final class FileRules {
     held.forEach((holder, kept) -> queue(holder, hidden.commit(), kept, hidden.leftAt()));
   }
 
-  /** {@code partial} has the snapshots of only some tables, which keep no other's files. */
+  /** {@code partial} has the snapshots of only some tables or times, which keep no other files. */
   private @Nullable Long firstThatNeeds(
       List<Hold> holds, Map<Long, Timeline> partial, Hidden hidden, Use use) {
     for (Hold hold : holds) {

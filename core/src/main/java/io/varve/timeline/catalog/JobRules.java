@@ -55,6 +55,10 @@ final class JobRules {
     }
     JobSpec spec = command.spec();
     TableView table = state.table(spec.table());
+    SnapshotRules.requireReadable(state, spec);
+    if (spec.changesRows()) {
+      new ClosingRules(state).admit(table, spec.locked());
+    }
     if (spec.locksHours()) {
       LockRules.requireWholeBuckets(table, spec.interval());
     } else if (spec.replace() != 0) {

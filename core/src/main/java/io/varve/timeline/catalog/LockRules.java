@@ -87,7 +87,8 @@ final class LockRules {
       // An earlier try of this request was granted, and its answer may never have come.
       return new Outcome.Done(use(first.cut().lock()).id());
     }
-    long leaseMillis = Math.max(1, command.lease().toMillis());
+    new ClosingRules(state).admit(state.table(command.table()), command.interval());
+ long leaseMillis = Math.max(1, command.lease().toMillis());
     Outcome granted = grant(command, leaseMillis);
     if (command.keepsUnmatched()) {
       if (!state.table(command.table()).schema().hasIdentity()) {

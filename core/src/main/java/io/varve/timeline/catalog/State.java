@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.Reopening;
 import io.varve.base.Version;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Job;
@@ -121,6 +122,9 @@ final class State {
 
   Index<Long, TakenFiles> takenFiles = Index.empty(TakenFiles.ORDER);
 
+ Index<Long, ClosingRules.Permit> permits = Index.empty(Order.byLong(ClosingRules.Permit::id));
+ Index<Long, Reopening> reopenings = Index.empty(Order.byLong(Reopening::commit));
+
   final FileBook files = new FileBook();
 
   State copy() {
@@ -158,6 +162,8 @@ final class State {
     pinned = other.pinned;
     histories = other.histories;
     snapshots = other.snapshots;
+ permits = other.permits;
+ reopenings = other.reopenings;
     named = other.named;
     stagedRollups = other.stagedRollups;
     carryBooks = other.carryBooks;

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.Reopening;
 import io.varve.base.Mappers;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Delta;
@@ -133,6 +134,8 @@ final class StateCodec {
     }
     if (state.rules.since(Rules.V6)) {
       state.takenFiles = channel.index(state.takenFiles, TakenFiles.class);
+ state.permits = channel.index(state.permits, ClosingRules.Permit.class);
+ state.reopenings = channel.index(state.reopenings, Reopening.class);
     }
     return state;
   }

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.Reopening;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
@@ -92,7 +93,8 @@ final class SwitchRules {
       jobs.put(job.succeeded(state.commit, 0, 0, 0, figures));
       return;
     }
-    ReplaceLock lock = lake.target(attempt);
+    SnapshotRules.requireReadable(state, job.spec());
+ ReplaceLock lock = lake.target(attempt);
     List<Long> starts = switchBuckets(lock, book);
     if (job.spec().replace() != 0) {
       ReplaceLock filled = locks.use(lock.id());
@@ -197,7 +199,8 @@ final class SwitchRules {
         new RollupRules(state, files).bucketCompacted(lock.table(), bucket, lock.cut());
       }
     } else {
-      history.record(earlier, Change.Kind.REPLACE, lock.job(), lock.cut(), starts);
+      new ClosingRules(state).changed(earlier, Reopening.Kind.REPLACE, lock.job(), lock.id(), starts);
+ history.record(earlier, Change.Kind.REPLACE, lock.job(), lock.cut(), starts);
     }
     return starts;
   }

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.Reopening;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Change;
 import io.varve.timeline.Entry;
@@ -62,7 +63,10 @@ final class UndoRules {
     if (dropped != null && !command.mayCreateTable()) {
       throw new Refusal(Outcome.Reason.FORBIDDEN, "Undoing a drop needs ADMIN access");
     }
-    var obstacles = new UndoObstacles(state);
+    if (dropped == null) {
+ new ClosingRules(state).admit(state.table(past.name()), revision.change().interval());
+ }
+ var obstacles = new UndoObstacles(state);
     obstacles
         .of(past, revision)
         .ifPresent(why -> {
@@ -96,12 +100,13 @@ final class UndoRules {
       new TakenFileRules(state).move(past.table(), state.commit);
       past = past.revivedAs(state.commit);
     }
-    jobs.recordDone(spec, revived, takeBack(past, revision, revision.before()));
+    jobs.recordDone(spec, revived, takeBack(state.commit, past, revision, revision.before()));
     new SpareRules(state, files).dropAllUnneeded(past.name());
     return state.done();
   }
 
-  private Job.Figures takeBack(TableHistory rest, Revision revision, List<Bucket> wanted) {
+  private Job.Figures takeBack(long job, TableHistory rest, Revision revision, List<Bucket> wanted) {
+    new ClosingRules(state).changed(state.table(rest.name()), Reopening.Kind.UNDO, job, 0, wanted.stream().map(Bucket::start).toList());
     history.put(regain(rest, revision));
     Job.Figures figures = restore(rest, revision, wanted);
     history.release(revision);
@@ -134,7 +139,7 @@ final class UndoRules {
         revision.before().stream()
             .map(bucket -> bucket.withEntries(lock.output(bucket.start()), List.of()))
             .toList();
-    jobs.succeed(job, takeBack(rest, revision, readable));
+    jobs.succeed(job, takeBack(job.id(), rest, revision, readable));
     SpareRules spares = new SpareRules(state, files);
     revision.before().forEach(bucket -> spares.dropUnneeded(lock.table(), bucket.start()));
     return state.done();

@@ -1,5 +1,6 @@
 package io.varve.timeline.command;
 
+import io.varve.timeline.Completeness;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -67,6 +68,11 @@ public sealed interface Command {
     Map<String, Long> ids = new TreeMap<>();
     tables.forEach(table -> ids.put(table.name(), table.id()));
     return new ForTables(ids, this);
+  }
+
+  /** This command, in a {@link Reopen} if its sender has asked for that. Call it last. */
+  default Command reopeningIf(@Nullable Boolean asked, String askedBy) {
+    return Boolean.TRUE.equals(asked) ? new Reopen(askedBy, this) : this;
   }
 
   /** Carries out a command, unless one of the names now belongs to a table with another id. */
@@ -807,11 +813,33 @@ public sealed interface Command {
   record DropTombstones(long request, String table) implements Identified {}
 
   /** Names the committed rows. {@link Outcome.Done}, with the commit that the name stands for. */
-  record PutSnapshot(long request, String name, @Nullable List<String> tables)
-      implements Identified {
+  record PutSnapshot(long request, String name, @Nullable List<String> tables,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval interval,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Completeness complete) implements Identified {
+    public PutSnapshot(long request, String name, @Nullable List<String> tables) {
+      this(request, name, tables, null, null);
+    }
+
     /** Of all tables. Otherwise they are sorted, and distinct. */
     public PutSnapshot(long request, String name) {
       this(request, name, null);
+    }
+  }
+
+  /** Sets a table's {@code closedBefore}. To lower it is to {@link Reopen}. {@link Outcome.Done}. */
+  @Since(6)
+  record ClosePeriod(long request, String table, @Nullable Long before) implements Identified {}
+
+  /** Lets a command, or the job or the lock that it starts, change a closed period. */
+  @Since(6)
+  record Reopen(String askedBy, Command change) implements Command {
+    @Override
+    public Command bare() {
+      return change.bare();
+    }
+
+    /** No table is closed until then. */
+    @Override
+    public Command beforeVersion6() {
+      return change.beforeVersion6();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.varve.worker.job;
 
+import io.varve.query.sql.relation.Source;
+import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.Provenance;
@@ -44,7 +46,7 @@ final class ExportQuery {
     context = runner.context();
     this.runner = runner;
     this.folder = folder;
-    this.mark = Provenance.completed(mark, table -> runner.tables().requireTable(table).schema());
+    this.mark = mark;
     this.query = query;
 
     input = streams() ? entriesRead() : List.of();
@@ -54,15 +56,25 @@ final class ExportQuery {
    * A compound plan waits for its parts, which need the pool's threads, so it then leaves the pool.
    */
   static CompletableFuture<ExportQuery> plan(
-      ExportRequest request, ExportFolder folder, String mark, JobScans runner) {
+      ExportRequest request, ExportFolder folder, String mark, JobScans runner, SnapshotTables tables) {
     JobPlan plan =
         SqlPlanner.planExport(
             request.query(), request.tenant(), runner.schemas(), QueryMemory.UNCOUNTED);
     Supplier<ExportQuery> resolved =
-        () -> new ExportQuery(runner, folder, mark, plan.resolve(runner.schemas(), runner));
+        () -> {
+ PlannedQuery last = plan.resolve(runner.schemas(), runner);
+ tables.check(last);
+ // Only the export of one scan has a mark. A snapshot's columns have the names of their time.
+ String completed = Provenance.completed(mark, _ -> tables.all().requireTable(tableOf(plan)).schema());
+ return new ExportQuery(runner, folder, completed, last);
+ };
     return plan.plan().compound()
         ? CompletableFuture.supplyAsync(resolved, Thread::startVirtualThread)
         : CompletableFuture.completedFuture(resolved.get());
+  }
+
+  private static String tableOf(JobPlan plan) {
+    return plan.plan().scans().stream().map(scan -> scan.source()).filter(Source.Table.class::isInstance).findFirst().orElseThrow().toString();
   }
 
   private static boolean isOrdered(PlannedQuery query) {

@@ -2,6 +2,7 @@ package io.varve.worker.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.cluster.SnapshotTables;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.Suspects;
@@ -61,7 +62,8 @@ final class JobWork {
   private final Suspects.Work watched;
   private final long lock;
   private final JobSpec spec;
-  private final CompletableFuture<Timeline> pinned;
+  private final CompletableFuture<SnapshotTables> read;
+ private final CompletableFuture<Timeline> pinned;
   private @Nullable CompletableFuture<JobSource> source;
   private @Nullable CompletableFuture<FileReader> files;
   private @Nullable CompletableFuture<ExportQuery> export;
@@ -83,7 +85,8 @@ final class JobWork {
     this.team = team;
     this.context = context;
     this.spec = spec;
-    pinned = context.metadata().input(lock);
+    read = context.metadata().input(lock).thenCompose(own -> SnapshotTables.load(context.metadata(), own, spec.snapshotsRead()));
+ pinned = read.thenApply(SnapshotTables::all);
   }
 
   WorkerContext context() {
@@ -144,8 +147,11 @@ final class JobWork {
               tables -> {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 ExportFolder folder = folderOf(request);
-                var runner = new JobScans(context, tables, () -> cancelled, _ -> ranParts = true);
-                return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);
+                var runner = new JobScans(context, tables, () -> cancelled, part -> {
+ read.resultNow().check(part);
+ ranParts = true;
+ });
+ return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner, read.resultNow());
               },
               context.jobs().executor());
     }
@@ -194,7 +200,8 @@ final class JobWork {
   private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
     Timeline tables = scans.tables();
     PlannedQuery query = plan.rows().resolve(scans.schemas(), scans);
-    retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
+    read.resultNow().check(query);
+ retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
     return PartitionedSource.keysOf(query).isEmpty()
         ? new SqlSource(context, tables, spec, query, () -> cancelled)
         : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
@@ -329,11 +336,11 @@ final class JobWork {
           JobRequest request = JobRequest.fromJson(requestText());
           leavesTombstones = request.leavesTombstones();
           ReplacePlan plan = SqlPlanner.planReplace(request.query(), tables, QueryMemory.UNCOUNTED);
-          var runner = new JobScans(context, tables, () -> cancelled, retention::check);
+          var runner = new JobScans(context, tables, () -> cancelled, this::checkPart);
           CompletableFuture<?> guarded =
               request.acceptsLoss()
                   ? CompletableFuture.allOf()
-                  : retention.learn(context.metadata(), plan);
+                  : retention.learn(context.metadata(), plan, read.resultNow());
           return guarded
               .thenComposeAsync(_ -> requireNoValueLost(plan, runner), context.jobs().executor())
               .thenCompose(_ ->
@@ -345,7 +352,12 @@ final class JobWork {
         context.jobs().executor());
   }
 
-  private List<String> sources() {
+  private void checkPart(PlannedQuery part) {
+ read.resultNow().check(part);
+ retention.check(part);
+ }
+
+ private List<String> sources() {
     return Objects.requireNonNullElse(spec.sources(), List.of());
   }
 

@@ -46,7 +46,7 @@ final class ColumnsOfFilesTest extends ApiSetting {
     Path file = dir.resolve("rows.csv");
 
     assertThatThrownBy(() -> export.unlocked(null, file)).hasMessageContaining("Run it again");
-    assertThatThrownBy(() -> export.locked(HOUR, file, Duration.ofHours(1)))
+    assertThatThrownBy(() -> export.locked(HOUR, file, Duration.ofHours(1), false))
         .hasMessageContaining("Run it again");
     assertThat(file).doesNotExist();
   }
@@ -111,7 +111,7 @@ final class ColumnsOfFilesTest extends ApiSetting {
 
   @Test
   void aBackfillMissesAColumnThatWasRenamedUnderItsLock() throws IOException {
-    export().locked(HOUR, dir.resolve("rows.csv"), Duration.ofHours(1));
+    export().locked(HOUR, dir.resolve("rows.csv"), Duration.ofHours(1), false);
     alter("{'rename': 's', 'to': 'second'}");
     Path fixed = Files.writeString(dir.resolve("fixed.csv"), "ts,n\n1,5\n");
     var nothing = new BackfillGuards.Allowed(false, Set.of());

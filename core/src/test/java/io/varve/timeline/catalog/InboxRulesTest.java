@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.timeline.Completeness;
+import java.util.function.Supplier;
 import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
 import io.varve.schema.Granularity;
@@ -142,6 +144,27 @@ final class InboxRulesTest {
     assertThat(world.table().inbox().appends()).isEmpty();
     assertThat(new FakeWriter(world, 0).readOffset()).isEqualTo(10);
     world.refuses(writer.prepare(), Reason.FENCED);
+  }
+
+  @Test
+  void onlySealedEventsMakeASnapshotComplete() {
+    startStream(1);
+    var complete = new Completeness(H, List.of());
+    Supplier<Command> put = () -> new Command.PutSnapshot(world.request(), "dec", null, null, complete);
+    for (boolean lost : List.of(true, false)) {
+      FakeWriter writer = new FakeWriter(world, 0);
+      writer.read(H, 10);
+      writer.send(writer.prepare().withLatest(Map.of(0, H + World.HOUR)));
+      assertThat(world.refuses(put.get(), Reason.CONFLICT)).contains("kafka/0 has given no event");
+      if (lost) {
+        loseTheFirstAppend();
+        world.refuses(put.get(), Reason.CONFLICT);
+      }
+    }
+    world.done(sealOfAll());
+
+    assertThat(progress().latestEvents()).as("no later than its commit").isEqualTo(Map.of(0, H));
+    world.done(put.get());
   }
 
   @Test

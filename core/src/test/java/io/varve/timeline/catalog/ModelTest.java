@@ -15,4 +15,11 @@ final class ModelTest {
   void everyPromiseHoldsAfterEveryStep(int seed) {
     new Model(seed).run(300);
   }
+
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void andBesideClosingsAndNamedSnapshots(int seed) {
+    new Model(seed).runClosing(200);
+  }
 }

@@ -1,5 +1,6 @@
 package io.varve.query.sql.bind;
 
+import io.varve.timeline.NamedSnapshot;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -289,7 +290,11 @@ public record QueryBinder(
         : newNames.stream().map(name -> ((SqlIdentifier) name).getSimple()).toList();
   }
 
+  /** The lexer has made a last part of any {@code AT SNAPSHOT}. */
   private Relation table(SqlIdentifier name) {
+    if (!name.isSimple() && name.names.getLast().startsWith(NamedSnapshot.AT)) {
+      return tableAt(name.skipLast(1), name.names.getLast());
+    }
     NamedQuery query = name.isSimple() ? named.get(name.getSimple()) : null;
     if (query != null) {
       return query.use().asRelation(name.names);
@@ -300,6 +305,13 @@ public record QueryBinder(
     return relation(
         sourceNamed(name),
         name.isSimple() ? List.of(Source.Table.SCHEMA, name.getSimple()) : name.names);
+  }
+
+  private Relation tableAt(SqlIdentifier name, String ending) {
+    if ((name.isSimple() && named.containsKey(name.getSimple())) || !(sourceNamed(name) instanceof Source.Table table)) {
+      throw SqlErrors.invalid("AT SNAPSHOT must follow the name of a table, and " + name + " is none");
+    }
+    return relation(new Source.Table(table.name() + ending), List.of(Source.Table.SCHEMA, table.name()));
   }
 
   /** A hidden table is refused at once, since later errors would tell of its columns. */

@@ -47,13 +47,12 @@ record RowFilters(Binding query) {
   boolean hides(Source source) {
     Lexed lexed = query.statement();
     return lexed.tenant() != null
-        && source instanceof Source.Table(String name)
-        && !lexed.filters.containsKey(name);
+        && source instanceof Source.Table table && !lexed.filters.containsKey(table.table());
   }
 
   /** A table that is hidden gives the same error as one that does not exist. */
-  static VarveException notFound(Source table) {
-    return SqlErrors.invalid("Table " + table + " not found");
+  static VarveException notFound(Source source) {
+ return SqlErrors.invalid("Table " + (source instanceof Source.Table table ? table.spelled() : source) + " not found");
   }
 
   /** What a table's rows must meet before anything else reads them, or null for all rows. */
@@ -63,7 +62,7 @@ record RowFilters(Binding query) {
       throw notFound(source);
     }
     Lexed filter =
-        source instanceof Source.Table(String name) ? query.statement().filters.get(name) : null;
+        source instanceof Source.Table table ? query.statement().filters.get(table.table()) : null;
     if (filter == null) {
       return null;
     }

@@ -110,7 +110,7 @@ public record Plan(
   public List<String> tables() {
     return scans.stream()
         .flatMap(scan ->
-            scan.source() instanceof Source.Table(String name) ? Stream.of(name) : Stream.empty())
+            scan.source() instanceof Source.Table table ? Stream.of(table.table()) : Stream.empty())
         .toList();
   }
 

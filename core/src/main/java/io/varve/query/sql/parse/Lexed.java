@@ -45,7 +45,10 @@ public final class Lexed {
   /** By table. */
   public final Map<String, Lexed> filters;
 
-  final int tokens;
+  /** The names that follow {@code AT SNAPSHOT}, sorted. */
+ public final List<String> snapshots;
+
+ final int tokens;
   private final @Nullable Tenant tenant;
   private final Limits limits;
 
@@ -55,8 +58,7 @@ public final class Lexed {
       List<Value> slots,
       int tokens,
       @Nullable Tenant tenant,
-      Map<String, Lexed> filters) {
-    this(query, shape, slots, tokens, tenant, filters, Limits.NONE);
+      Map<String, Lexed> filters, List<String> snapshots) { this(query, shape, slots, tokens, tenant, filters, snapshots, Limits.NONE);
   }
 
   private Lexed(
@@ -65,8 +67,8 @@ public final class Lexed {
       List<Value> slots,
       int tokens,
       @Nullable Tenant tenant,
-      Map<String, Lexed> filters,
-      Limits limits) {
+      Map<String, Lexed> filters, List<String> snapshots, Limits limits) {
+ this.snapshots = snapshots;
     this.tokens = tokens;
     this.limits = limits;
     this.tenant = tenant;
@@ -106,8 +108,7 @@ public final class Lexed {
         new Shape(shape.text, kinds.toString(), texts, shape.wide),
         all,
         tokens,
-        caller,
-        lexed);
+        caller, lexed, snapshots);
   }
 
   private static Lexed filter(String table, String condition, int slotsBefore) {
@@ -122,13 +123,13 @@ public final class Lexed {
   /** Planning keeps to this deadline and this memory, which is now charged for the tokens. */
   public Lexed within(Limits given) {
     given.memory().hold((long) BYTES_A_TOKEN * tokens);
-    return new Lexed(query, shape, slots, tokens, tenant, filters, given);
+    return new Lexed(query, shape, slots, tokens, tenant, filters, snapshots, given);
   }
 
   /** The same statement with the same answers, in which no decimal overflows. */
   public Lexed widened() {
     Shape wide = new Shape(shape.text, shape.kinds, shape.filters, true);
-    return new Lexed(query, wide, slots, tokens, tenant, filters, limits);
+    return new Lexed(query, wide, slots, tokens, tenant, filters, snapshots, limits);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.varve.query.sql.parse;
 
+import io.varve.timeline.NamedSnapshot;
+import java.util.TreeSet;
+import java.util.SortedSet;
 import io.varve.base.Texts;
 import io.varve.query.function.ExactNumbers;
 import io.varve.query.plan.Rational;
@@ -51,6 +54,11 @@ public final class Lexer {
   private static final String DOUBTFUL_LINE_ENDS = "\u000b\f\u0085\u2028\u2029";
 
   private static final String DECIMAL = "DECIMAL";
+ private static final String AT_SNAPSHOT = "AT SNAPSHOT";
+
+ /** Each is a timeline that the router or the worker must hold. */
+ private static final int MAX_SNAPSHOTS = 4;
+
 
   private static final String SMALLEST_LONG_DIGITS = "9223372036854775808";
 
@@ -60,7 +68,8 @@ public final class Lexer {
   private final StringBuilder text;
   private final StringBuilder kinds = new StringBuilder();
   private final List<Value> slots = new ArrayList<>();
-  private int at;
+  private final SortedSet<String> snapshots = new TreeSet<>();
+ private int at;
   private int depth;
   private int words;
   private int items;
@@ -95,9 +104,7 @@ public final class Lexer {
         query,
         new Lexed.Shape(text.toString(), kinds.toString(), null, false),
         slots,
-        words + items,
-        null,
-        Map.of());
+        words + items, null, Map.of(), List.copyOf(snapshots));
   }
 
   static void requireShort(String sql) {
@@ -349,8 +356,11 @@ public final class Lexer {
   private void parameter() {
     at++;
     List<Value> given = query.parameters();
-    addNumber(parameters < given.size() ? given.get(parameters) : Value.nullOf(ColumnType.STRING));
+    Value value = parameters < given.size() ? given.get(parameters) : Value.nullOf(ColumnType.STRING);
     parameters++;
+    if (value.type() != ColumnType.STRING || value.text() == null || !addSnapshot(value.text())) {
+      addNumber(value);
+    }
   }
 
   private void addNumber(Value value) {
@@ -370,8 +380,11 @@ public final class Lexer {
   }
 
   private void addString(String value) {
-    int word = text.length() - (endsWith(' ') ? 1 : 0) - DECIMAL.length();
-    if (!isDecimalAt(word)) {
+    if (addSnapshot(value)) {
+      return;
+    }
+    int word = startOfLast(DECIMAL);
+    if (word < 0) {
       addSlot(Value.ofString(value), 'S', "'");
       return;
     }
@@ -384,10 +397,32 @@ public final class Lexer {
     addNumber(number);
   }
 
-  private boolean isDecimalAt(int start) {
-    return start >= 0
+  /** Turns {@code t AT SNAPSHOT 'x'} into {@code t."@x"}, which Calcite takes for a name. */
+  private boolean addSnapshot(String name) {
+    int start = startOfLast(AT_SNAPSHOT);
+    if (start < 0) {
+      return false;
+    }
+    if (name.isEmpty() || !name.codePoints().allMatch(c -> c != '"' && !Character.isISOControl(c))) {
+      throw SqlErrors.syntax(sql, at, "AT SNAPSHOT needs a snapshot's name");
+    }
+    countItem();
+    snapshots.add(name);
+    if (snapshots.size() > MAX_SNAPSHOTS) {
+      throw SqlErrors.pastLimit("number of snapshots", MAX_SNAPSHOTS);
+    }
+    text.setLength(start);
+    text.append(".\"").append(NamedSnapshot.AT).append(name).append("\" ");
+    return true;
+  }
+
+  /** Where some words start if the text ends with them, or else -1. */
+  private int startOfLast(String ending) {
+    int start = text.length() - (endsWith(' ') ? 1 : 0) - ending.length();
+    boolean found = start >= 0
         && (start == 0 || !isWordPart(text.charAt(start - 1)))
-        && text.substring(start, start + DECIMAL.length()).equalsIgnoreCase(DECIMAL);
+        && text.substring(start, start + ending.length()).equalsIgnoreCase(ending);
+    return found ? start : -1;
   }
 
   private void addSlot(Value value, char kind, String quote) {

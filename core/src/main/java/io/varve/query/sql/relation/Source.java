@@ -1,12 +1,34 @@
 package io.varve.query.sql.relation;
 
+import org.jspecify.annotations.Nullable;
+import io.varve.timeline.NamedSnapshot;
 import io.varve.segment.column.RowBatch;
 
 /** Where a query's first stage gets its rows. */
 public sealed interface Source {
-  /** A table of the timeline. SQL sees these in the schema {@code druid}. */
+  /**
+   * A table of the timeline. SQL sees these in the schema {@code druid}.
+   *
+   * @param name for a table {@code AT SNAPSHOT}, as {@link io.varve.timeline.Timeline#withTablesAt} gives it
+   */
   record Table(String name) implements Source {
     public static final String SCHEMA = "druid";
+
+    /** Its name without that of a snapshot. */
+    public String table() {
+      int at = name.indexOf(NamedSnapshot.AT);
+      return at < 0 ? name : name.substring(0, at);
+    }
+
+    public @Nullable String snapshot() {
+      int at = name.indexOf(NamedSnapshot.AT);
+      return at < 0 ? null : name.substring(at + 1);
+    }
+
+    /** As a statement names it. */
+    public String spelled() {
+      return snapshot() == null ? name : table() + " AT SNAPSHOT '" + snapshot() + "'";
+    }
 
     @Override
     public String toString() {
