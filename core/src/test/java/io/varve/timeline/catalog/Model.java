@@ -400,9 +400,14 @@ final class Model {
 
   private void restartTwin() {
     byte[] snapshot = World.bytes(twin.image());
-    assertThat(snapshot)
-        .as("replicas write the same snapshot")
-        .isEqualTo(World.bytes(world.catalog.image()));
+    byte[] others = World.bytes(world.catalog.image());
+    if (named.isEmpty()) {
+      assertThat(snapshot).as("replicas write the same snapshot").isEqualTo(others);
+    } else {
+      // How a named timeline is written depends on which objects it shares. See StateCodec.digest.
+      assertThat(World.image(snapshot).thaw().named).isEqualTo(World.image(others).thaw().named).isEqualTo(world.catalog.image().thaw().named);
+      assertThat(World.image(snapshot).digest()).isEqualTo(World.image(others).digest());
+    }
     twin = new Catalog(World.image(snapshot));
     assertThat(twin.image().digest()).isEqualTo(world.catalog.image().digest());
     laggard = laggard.apply(World.overTheWire(Delta.between(laggard, world.follower), Delta.class));
