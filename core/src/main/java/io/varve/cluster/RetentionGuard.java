@@ -33,7 +33,7 @@ public final class RetentionGuard {
 
   /** Asks metadata about the tables in a job's plan, other than its own. Until then, all passes. */
   public CompletableFuture<?> learn(Metadata metadata, ReplacePlan plan, SnapshotTables tables) {
- retainedFrom.putAll(tables.retainedFrom());
+    retainedFrom.putAll(tables.retainedFrom());
     return Futures.allOf(
         plan.rows().plan().tables().stream()
             .filter(name -> !name.equals(plan.target()))

@@ -39,7 +39,8 @@ public record JobSpec(
     @Nullable Footprint footprint,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long replace,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsStreams,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readerRights,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> snapshots) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readerRights,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> snapshots) {
   public static final int MAX_STATEMENT_CHARS = 4_096;
 
   /** The most unfinished jobs of a token that may not write. */
@@ -237,7 +238,9 @@ public record JobSpec(
         sources,
         footprint,
         replace,
-        awaits, readerRights, snapshots);
+        awaits,
+        readerRights,
+        snapshots);
   }
 
   public JobSpec byAReaderWith(long rights) {
@@ -254,11 +257,28 @@ public record JobSpec(
         sources,
         footprint,
         replace,
-        awaitsStreams, rights, snapshots);
+        awaitsStreams,
+        rights,
+        snapshots);
   }
 
   public JobSpec reading(List<String> names) {
-    return new JobSpec(table, interval, sql, requestId, kind, mode, request, statement, askedBy, sources, footprint, replace, awaitsStreams, readerRights, names.isEmpty() ? null : names);
+    return new JobSpec(
+        table,
+        interval,
+        sql,
+        requestId,
+        kind,
+        mode,
+        request,
+        statement,
+        askedBy,
+        sources,
+        footprint,
+        replace,
+        awaitsStreams,
+        readerRights,
+        names.isEmpty() ? null : names);
   }
 
   public List<String> snapshotsRead() {
@@ -283,7 +303,9 @@ public record JobSpec(
         sources,
         footprint,
         replace,
-        awaitsStreams, readerRights, snapshots);
+        awaitsStreams,
+        readerRights,
+        snapshots);
   }
 
   JobSpec withoutRequest(@Nullable String record) {
@@ -300,6 +322,8 @@ public record JobSpec(
         sources,
         null,
         replace,
-        awaitsStreams, readerRights, snapshots);
+        awaitsStreams,
+        readerRights,
+        snapshots);
   }
 }

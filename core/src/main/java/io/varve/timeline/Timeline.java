@@ -47,7 +47,10 @@ public record Timeline(
     Index<String, TableView> all = tableIndex();
     for (TableView table : past.tables) {
       String name = table.name() + NamedSnapshot.AT + snapshot;
-      all = all.with(new TableView(table.id(), name, table.schema(), table.buckets()).withWidth(table.width()));
+      all =
+          all.with(
+              new TableView(table.id(), name, table.schema(), table.buckets())
+                  .withWidth(table.width()));
     }
     return new Timeline(commit, nextOrigin, all, nodes, jobs, locks, placement);
   }

@@ -476,7 +476,7 @@ public final class Scatter implements QueryRunner {
             options.tenant(),
             select.keys.hash(scan.params(), select.shape));
     Interval range = select.compiled.timeRange(scan.params());
- snapshot.requireCovers(table, range);
+    snapshot.requireCovers(table, range);
     long slots = askedSlots.of(table, select.compiled, query, range);
     Demand demand = demandOf(options, query.live(), deadline);
     Age age =

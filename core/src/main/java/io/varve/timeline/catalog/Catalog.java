@@ -239,8 +239,10 @@ public final class Catalog {
       case Command.Undo undo -> undos.undo(undo);
       case Command.DropTombstones drop -> new TombstoneRules(state, tasks).drop(drop.table());
       case Command.PutSnapshot put -> snapshots.put(put);
-      case Command.ClosePeriod close -> new ClosingRules(state).close(close.table(), close.before());
-      case Command.Reopen reopen -> new ClosingRules(state).reopen(reopen, () -> decide(reopen.change()));
+      case Command.ClosePeriod close ->
+          new ClosingRules(state).close(close.table(), close.before());
+      case Command.Reopen reopen ->
+          new ClosingRules(state).reopen(reopen, () -> decide(reopen.change()));
       case Command.DropSnapshot drop -> snapshots.drop(drop.name());
       case Command.ConfirmErased erased -> erasures.confirm(erased.job());
       case Command.Identify identify -> identify(identify.cluster().toString());

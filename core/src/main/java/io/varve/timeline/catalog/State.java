@@ -1,11 +1,11 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.Reopening;
 import io.varve.base.Version;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Job;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Node;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
@@ -122,8 +122,8 @@ final class State {
 
   Index<Long, TakenFiles> takenFiles = Index.empty(TakenFiles.ORDER);
 
- Index<Long, ClosingRules.Permit> permits = Index.empty(Order.byLong(ClosingRules.Permit::id));
- Index<Long, Reopening> reopenings = Index.empty(Order.byLong(Reopening::commit));
+  Index<Long, ClosingRules.Permit> permits = Index.empty(Order.byLong(ClosingRules.Permit::id));
+  Index<Long, Reopening> reopenings = Index.empty(Order.byLong(Reopening::commit));
 
   final FileBook files = new FileBook();
 
@@ -162,8 +162,8 @@ final class State {
     pinned = other.pinned;
     histories = other.histories;
     snapshots = other.snapshots;
- permits = other.permits;
- reopenings = other.reopenings;
+    permits = other.permits;
+    reopenings = other.reopenings;
     named = other.named;
     stagedRollups = other.stagedRollups;
     carryBooks = other.carryBooks;

@@ -183,8 +183,8 @@ final class TableRules {
 
   Outcome drop(String name) {
     TableView table = state.table(name);
- new ClosingRules(state).requireDroppable(table);
- streams.tableDropped(name);
+    new ClosingRules(state).requireDroppable(table);
+    streams.tableDropped(name);
     jobs.tableDropped(name);
     rollups.dropAll(name);
     history.recordDrop(table, state.book(name));

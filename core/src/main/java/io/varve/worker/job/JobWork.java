@@ -2,13 +2,13 @@ package io.varve.worker.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.varve.cluster.SnapshotTables;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.RetentionGuard;
+import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.JobRequest;
@@ -63,7 +63,7 @@ final class JobWork {
   private final long lock;
   private final JobSpec spec;
   private final CompletableFuture<SnapshotTables> read;
- private final CompletableFuture<Timeline> pinned;
+  private final CompletableFuture<Timeline> pinned;
   private @Nullable CompletableFuture<JobSource> source;
   private @Nullable CompletableFuture<FileReader> files;
   private @Nullable CompletableFuture<ExportQuery> export;
@@ -85,8 +85,12 @@ final class JobWork {
     this.team = team;
     this.context = context;
     this.spec = spec;
-    read = context.metadata().input(lock).thenCompose(own -> SnapshotTables.load(context.metadata(), own, spec.snapshotsRead()));
- pinned = read.thenApply(SnapshotTables::all);
+    read =
+        context
+            .metadata()
+            .input(lock)
+            .thenCompose(own -> SnapshotTables.load(context.metadata(), own, spec.snapshotsRead()));
+    pinned = read.thenApply(SnapshotTables::all);
   }
 
   WorkerContext context() {
@@ -147,11 +151,17 @@ final class JobWork {
               tables -> {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 ExportFolder folder = folderOf(request);
-                var runner = new JobScans(context, tables, () -> cancelled, part -> {
- read.resultNow().check(part);
- ranParts = true;
- });
- return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner, read.resultNow());
+                var runner =
+                    new JobScans(
+                        context,
+                        tables,
+                        () -> cancelled,
+                        part -> {
+                          read.resultNow().check(part);
+                          ranParts = true;
+                        });
+                return ExportQuery.plan(
+                    request, folder, Provenance.markOf(sources()), runner, read.resultNow());
               },
               context.jobs().executor());
     }
@@ -201,7 +211,7 @@ final class JobWork {
     Timeline tables = scans.tables();
     PlannedQuery query = plan.rows().resolve(scans.schemas(), scans);
     read.resultNow().check(query);
- retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
+    retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
     return PartitionedSource.keysOf(query).isEmpty()
         ? new SqlSource(context, tables, spec, query, () -> cancelled)
         : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
@@ -353,11 +363,11 @@ final class JobWork {
   }
 
   private void checkPart(PlannedQuery part) {
- read.resultNow().check(part);
- retention.check(part);
- }
+    read.resultNow().check(part);
+    retention.check(part);
+  }
 
- private List<String> sources() {
+  private List<String> sources() {
     return Objects.requireNonNullElse(spec.sources(), List.of());
   }
 

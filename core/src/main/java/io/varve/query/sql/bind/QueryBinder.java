@@ -1,6 +1,5 @@
 package io.varve.query.sql.bind;
 
-import io.varve.timeline.NamedSnapshot;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -19,6 +18,7 @@ import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.timeline.NamedSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -308,10 +308,13 @@ public record QueryBinder(
   }
 
   private Relation tableAt(SqlIdentifier name, String ending) {
-    if ((name.isSimple() && named.containsKey(name.getSimple())) || !(sourceNamed(name) instanceof Source.Table table)) {
-      throw SqlErrors.invalid("AT SNAPSHOT must follow the name of a table, and " + name + " is none");
+    if ((name.isSimple() && named.containsKey(name.getSimple()))
+        || !(sourceNamed(name) instanceof Source.Table table)) {
+      throw SqlErrors.invalid(
+          "AT SNAPSHOT must follow the name of a table, and " + name + " is none");
     }
-    return relation(new Source.Table(table.name() + ending), List.of(Source.Table.SCHEMA, table.name()));
+    return relation(
+        new Source.Table(table.name() + ending), List.of(Source.Table.SCHEMA, table.name()));
   }
 
   /** A hidden table is refused at once, since later errors would tell of its columns. */
