@@ -50,7 +50,10 @@ record NamedUploads(ObjectStore objects) {
 
   private static Stream<StoredSegment> segmentsOf(Command command) {
     return switch (command) {
-      case Command.CommitAppend append -> append.segments().stream().map(Command.Sealed::data);
+      case Command.CommitAppend append ->
+          Stream.concat(
+              append.segments().stream().map(Command.Sealed::data),
+              Stream.ofNullable(append.backlog()).flatMap(List::stream));
       case Command.Push push -> push.batches().stream().flatMap(each -> each.segments().stream());
       case Command.PushShared shared -> shared.segments().stream();
       case Command.RewriteRejects rewrite -> rewrite.segments().stream();

@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.varve.timeline.index.Order;
 import java.util.Objects;
@@ -12,7 +13,7 @@ import tools.jackson.databind.annotation.JsonDeserialize;
  *
  * @param origin the identity of these rows, for life
  * @param firstVersion the bucket's version when the origin entered it
- * @param owner the task that allocated it, or 0 if it did not come from a stream
+ * @param owner the task that allocated it, or 0 if it was never pending
  * @param data null while pending
  * @param firstCommit the earliest append commit among its rows; 0 while pending. For a replace's
  *     output it is the position at which the replace cut its input, and for the early rows of a
@@ -48,7 +49,10 @@ public record Entry(
     PUSH,
     MERGE,
     REPLACE,
-    SEAL
+    SEAL,
+    /** A stream's rows that were never live. */
+    @Since(6)
+    BACKLOG
   }
 
   /** Finds an entry in its bucket, whatever the version. */
@@ -66,16 +70,16 @@ public record Entry(
 
   /** Whether it is as a writer made it, or stands for a few such rows of a unique table. */
   public boolean appended() {
-    return source == Source.STREAM || source == Source.PUSH || fresh();
+    return source == Source.STREAM || source == Source.PUSH || source == Source.BACKLOG || fresh();
   }
 
   /**
    * Whether a committed entry is an append that stores keep in memory until a merge takes it. They
-   * have all of a stream's rows already. A large push is as good a file as a merge would make.
+   * have all of a stream's live rows already. A large push is as good a file as a merge would make.
    */
   public boolean fresh() {
     return source == Source.STREAM
-        || ((source == Source.PUSH || source == Source.SEAL)
+        || ((source == Source.PUSH || source == Source.SEAL || source == Source.BACKLOG)
             && !BulkPushes.isBulk(stored().summary().rows(), stored().summary().slots()));
   }
 

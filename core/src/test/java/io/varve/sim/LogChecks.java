@@ -140,6 +140,9 @@ final class LogChecks {
       }
       checkOutcome(command, outcome);
       countLockedMerges(before, command, outcome);
+      if (command instanceof Command.CommitAppend append && outcome instanceof Outcome.Allocated) {
+        Backlogs.count(world, before, append);
+      }
       mayChangeRows |= !(command instanceof Command.Tick);
     }
     noteLockedOutJobs(before, after);

@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -150,6 +151,34 @@ final class SimulationTest {
             "changes of columns: Widen",
             "columns added",
             "answers beside a dropped column");
+  }
+
+  @Test
+  void everyPromiseHoldsWhileBacklogsSkipTheLiveStage() {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    long cuts = Simulation.OVERWRITING + Simulation.CUTTING;
+    List<Seeds.Report> reports =
+        List.of(
+            Seeds.run(Simulation.BACKLOGGED + Simulation.FIRST_SPLITTING_SEED, 100),
+            Seeds.run(-Simulation.BACKLOGGED - 30, 30),
+            Seeds.run(Simulation.BACKLOGGED + Simulation.DELAYING, 30),
+            Seeds.run(Simulation.BACKLOGGED + Simulation.UNFINALIZED, 20),
+            Seeds.run(
+                Simulation.BACKLOGGED + Simulation.FIRST_LAKE_SEED + Simulation.ALTERING + cuts, 80),
+            Seeds.run(Simulation.BACKLOGGED + Simulation.FIRST_UNIQUE_SEED + cuts, 40));
+
+    assertThat(reports.stream().flatMap(each -> each.violations().values().stream()))
+        .map(Violation::getMessage)
+        .isEmpty();
+    assertThat(reports.stream().flatMap(each -> each.tally().keySet().stream()))
+        .contains(
+            "backlogs behind live rows",
+            "backlogs under a lock",
+            "backlogs under a flush",
+            "backlogs that hand over",
+            "backlogs of heirs",
+            "backlogs beside a backfill's cut",
+            "backlogs that are late for a cut");
   }
 
   @Test

@@ -37,6 +37,9 @@ final class Users {
             .toList();
     repeat(world.oneOf(List.of(60, 150, 600)), this::stream);
     producers.forEach(producer -> repeat(700, () -> push(producer)));
+    if (Backlogs.areIn(world)) {
+      repeat(1_500, () -> Backlogs.surge(cluster));
+    }
     repeat(120, this::query);
     repeat(100, this::queryNewRollups);
     if (Delays.areIn(world)) {

@@ -13,6 +13,9 @@ enum Weather {
 
   static Weather random(World world) {
     int draw = world.between(1, 100);
+    if (Backlogs.areIn(world)) {
+      return STORM;
+    }
     if (Delays.areIn(world)) {
       return draw <= 35 ? ROUTINE : STORM;
     }

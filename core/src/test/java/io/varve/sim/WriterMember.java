@@ -127,7 +127,10 @@ final class WriterMember extends Member {
     World world = host.world;
     boolean cramped = cluster.shape.cramped();
     long memory = cramped ? world.between(1_000, 8_000) : ROOMY_BYTES;
-    RecordSource source = cluster.broker.consumer(host, cramped ? world.between(8, 20) : 1_000);
+    boolean backlogs = Backlogs.areIn(world);
+    RecordSource source =
+        cluster.broker.consumer(
+            host, backlogs ? world.between(4, 12) : cramped ? world.between(8, 20) : 1_000);
     readers.put(task.id(), new Reader(table.id(), task, source));
     StreamTask started =
         new StreamTask(
@@ -138,7 +141,8 @@ final class WriterMember extends Member {
                 cluster.commitPeriod,
                 Duration.ofMillis(125),
                 () -> memory,
-                1),
+                1,
+                backlogs ? world.between(0, 16) : Long.MAX_VALUE),
             source,
             table,
             task);

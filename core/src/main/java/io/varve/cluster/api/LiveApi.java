@@ -47,9 +47,8 @@ public final class LiveApi {
   public enum Need {
     /** Its next chunks, as they come. */
     MORE,
-    /** The same, but a backlog must gather speed slowly, since it makes many queries dearer. */
+    /** Only a store of protocol 5 sends this and the next. Both count as {@link #MORE}. */
     GENTLY,
-    /** Its next chunk, but no backlog at full speed, since queries are waiting. */
     NO_RUSH,
     /** Its next chunk, and a pause in its reading, since the store can hardly take more. */
     PAUSE,

@@ -97,7 +97,7 @@ public final class Publisher {
     intake = new Intake(env.meter());
     var context =
         new ReplicaContext(
-            env, cache, tailMemory, storage, ingestionMustYield, intake, this::republishSoon);
+            env, cache, tailMemory, storage, intake, this::republishSoon);
 
     standby = new Standby(context);
     staged = new StagedFiles(cache, inTurn);

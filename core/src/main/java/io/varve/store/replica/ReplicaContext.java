@@ -15,11 +15,10 @@ record ReplicaContext(
     SegmentCache cache,
     TailMemory tailMemory,
     StorageReads storage,
-    BooleanSupplier ingestionMustYield,
     Intake intake,
     Runnable onNews) {
   ReplicaContext of(long table) {
     return new ReplicaContext(
-        env, cache, tailMemory, storage, ingestionMustYield, intake.of(table), onNews);
+        env, cache, tailMemory, storage, intake.of(table), onNews);
   }
 }

@@ -229,7 +229,7 @@ final class TaskMirror {
     signsOfLife++;
     long asked = seq;
     state = state == State.IGNORED ? state : State.ASKING;
-    LiveApi.Need need = need();
+    LiveApi.Need need = target.tail.strained() ? LiveApi.Need.PAUSE : LiveApi.Need.MORE;
     // A writer paces itself by the last poll, so that must leave it nothing to wait for.
     boolean mayBeLast = need != LiveApi.Need.PAUSE && shown != null && shown.committed() == seq;
     int permits = resumes ? 1 : 0;
@@ -275,16 +275,6 @@ final class TaskMirror {
         .env()
         .rpc()
         .call(address, LiveApi.POLL, poll, target.pace().pollTimeout(), this::hearPart);
-  }
-
-  private LiveApi.Need need() {
-    if (target.tail.strained()) {
-      return LiveApi.Need.PAUSE;
-    }
-    if (target.context.ingestionMustYield().getAsBoolean()) {
-      return LiveApi.Need.NO_RUSH;
-    }
-    return target.context.env().cores().hasManyScans() ? LiveApi.Need.GENTLY : LiveApi.Need.MORE;
   }
 
   /** On an I/O thread. */

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.StoredSegment;
 import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -43,7 +44,7 @@ final class AppendRules {
       return book.allocate().repeat(command.seq());
     }
     Outcome outcome =
-        state.attempt(() -> new Edit(book, null).apply(command.buckets(), List.of(), List.of()));
+        state.attempt(() -> new Edit(book, null).apply(command.buckets(), List.of(), List.of(), List.of()));
     put(tasks.book(book.id()).withAllocate(new Answer(command.seq(), outcome)));
     return outcome;
   }
@@ -76,9 +77,10 @@ final class AppendRules {
     TakeBackRules takeBacks = new TakeBackRules(state, files);
     Rewind rewind = takeBacks.before(book.table(), task, command);
     command.advances().forEach(advance -> advance(book.table(), task, advance));
+    List<StoredSegment> backlog = Objects.requireNonNullElse(command.backlog(), List.of());
     Outcome outcome =
         new Edit(book, command.lateFor())
-            .apply(command.successors(), command.segments(), command.unused());
+            .apply(command.successors(), command.segments(), backlog, command.unused());
     if (state.table(book.table()).schema().hasIdentity()) {
       new InboxRules(state, files).addRead(book.table(), task, command);
     }
@@ -139,7 +141,7 @@ final class AppendRules {
       allocations = book.allocationIndex();
     }
 
-    Outcome apply(List<Long> newBuckets, List<Command.Sealed> segments, List<Long> unused) {
+    Outcome apply(List<Long> newBuckets, List<Command.Sealed> segments, List<StoredSegment> backlog, List<Long> unused) {
       Refusal.limit(
           allocations.size() + newBuckets.size() - segments.size() - unused.size(),
           MAX_PENDING_A_TASK,
@@ -148,6 +150,7 @@ final class AppendRules {
       // Minting goes first, so that a bucket is not emptied only to be opened again.
       newBuckets.forEach(this::mint);
       segments.forEach(this::seal);
+      backlog.forEach(this::addBacklog);
       unused.forEach(origin -> buckets.dropPending(take(origin)));
       buckets.save();
       put(book.withAllocations(allocations));
@@ -183,8 +186,30 @@ final class AppendRules {
               sealed.data(),
               state.commit,
               state.commit);
+      buckets.put(bucket.without(pending.key()).with(onItsSide(bucket, committed)));
+    }
+
+    private void addBacklog(StoredSegment segment) {
+      if (unique) {
+        throw Refusal.invalid("A unique table takes a backlog through its inbox");
+      }
+      files.refer(segment.file());
+      Bucket bucket = buckets.open(buckets.bucketOf(segment));
+      Entry entry =
+          new Entry(
+              state.nextId++,
+              bucket.version(),
+              Entry.Source.BACKLOG,
+              0,
+              segment,
+              state.commit,
+              state.commit);
+      buckets.put(bucket.with(onItsSide(bucket, entry)));
+    }
+
+    private Entry onItsSide(Bucket bucket, Entry entry) {
       long side = new BackfillCuts(state.table(book.table())).sideOf(bucket.start(), lateFor);
-      buckets.put(bucket.without(pending.key()).with(buckets.onSide(side, bucket, committed)));
+      return buckets.onSide(side, bucket, entry);
     }
 
     private Allocation take(long origin) {

@@ -277,6 +277,7 @@ public sealed interface Command {
    * @param filtered the number of records that the table's filter dropped within the advances
    * @param spans what has been read of the partitions that advance
    * @param lateFor the arrivals in whose hours it has rows, all of records past their ends
+   * @param backlog the rows that were in no chunk. They get their origins with this commit.
    */
   record CommitAppend(
       long task,
@@ -291,7 +292,8 @@ public sealed interface Command {
       long lastChunk,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<StoredSegment> backlog)
       implements Command {
     public CommitAppend(
         long task,
@@ -317,6 +319,7 @@ public sealed interface Command {
           flushed,
           lastChunk,
           filtered,
+          null,
           null,
           null);
     }

@@ -119,7 +119,7 @@ public final class LiveLog {
   }
 
   private boolean staysOpen(Call call, long now) {
-    return (call.poll().need() == Need.MORE || call.poll().need() == Need.GENTLY)
+    return call.poll().need() != Need.PAUSE
         && now - call.atNanos() < pollHold.toNanos() * LivePace.PUSHED_HOLDS;
   }
 

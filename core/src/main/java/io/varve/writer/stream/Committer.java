@@ -22,6 +22,7 @@ final class Committer {
   record Plan(
       Generation generation,
       TableSchema schema,
+      int groups,
       OriginPool.Cut origins,
       List<Advance> advances,
       Map<Integer, ReadSpan> spans,
@@ -45,7 +46,7 @@ final class Committer {
   private void upload(Plan plan, Consumer<Outcome.Allocated> then) {
     channel.await(
         CompletableFuture.supplyAsync(
-            () -> plan.generation().upload(env, plan.schema(), plan.origins().filled()),
+            () -> plan.generation().upload(env, plan.schema(), plan.origins().filled(), plan.groups()),
             env.background()),
         uploaded -> {
           channel.report(STORAGE, null);
@@ -77,7 +78,8 @@ final class Committer {
             plan.spans().isEmpty() ? null : plan.spans(),
             plan.generation().lateFor().isEmpty()
                 ? null
-                : List.copyOf(plan.generation().lateFor()));
+                : List.copyOf(plan.generation().lateFor()),
+ uploaded.backlog().isEmpty() ? null : uploaded.backlog());
     channel.submit(
         command,
         outcome -> {

@@ -1,5 +1,8 @@
 package io.varve.writer.stream;
 
+import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import io.varve.base.Interval;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.schema.TableSchema;
@@ -27,12 +30,15 @@ import org.jspecify.annotations.Nullable;
 /** The chunks that one commit will cover. Once it is cut, nothing more is added. */
 final class Generation {
   /** Where a generation's rows and rejects were stored. */
-  record Uploaded(List<Sealed> segments, @Nullable FileRef rejects) {}
+  record Uploaded(List<Sealed> segments, List<StoredSegment> backlog, @Nullable FileRef rejects) {}
 
   private final List<BucketedRows> batches = new ArrayList<>();
+  private final List<BucketedRows> backlog = new ArrayList<>();
+  private final LongSet backlogBuckets = new LongOpenHashSet();
   private final List<RejectedRecord> rejects = new ArrayList<>();
   private final SortedSet<Long> lateFor = new TreeSet<>();
   private long heapBytes;
+  private long liveBytes;
   private long rows;
   private long filtered;
   private boolean holdsCut;
@@ -42,14 +48,34 @@ final class Generation {
     if (chunk.rows().rows().rows() > 0) {
       batches.add(chunk.rows());
     }
+    liveBytes += chunkBytes;
+    count(chunk, chunkBytes);
+  }
+
+  /** The same for rows that skip the live stage, and so fill no origin. */
+  void addBacklog(DecodedRecords chunk, long chunkBytes) {
+    backlog.add(chunk.rows());
+    LongStream.of(chunk.rows().buckets()).forEach(backlogBuckets::add);
+    count(chunk, chunkBytes);
+  }
+
+  private void count(DecodedRecords chunk, long chunkBytes) {
     rejects.addAll(chunk.rejects());
     filtered += chunk.filtered();
     heapBytes += chunkBytes;
     rows += chunk.rows().rows().rows();
   }
 
+  boolean hasBacklog() {
+    return !backlog.isEmpty();
+  }
+
+  int backlogBuckets() {
+    return backlogBuckets.size();
+  }
+
   boolean hasRowsIn(Interval hours) {
-    return batches.stream()
+    return Stream.concat(batches.stream(), backlog.stream())
         .flatMapToLong(each -> LongStream.of(each.buckets()))
         .anyMatch(hours::contains);
   }
@@ -76,6 +102,11 @@ final class Generation {
     return heapBytes;
   }
 
+  /** The part of {@link #heapBytes} that its published chunks go on holding after its commit. */
+  long liveBytes() {
+    return liveBytes;
+  }
+
   long rows() {
     return rows;
   }
@@ -91,32 +122,37 @@ final class Generation {
   /**
    * Encodes and stores everything. It blocks.
    *
-   * @param origins one for each bucket that has rows, in the buckets' order
+   * @param origins one for each bucket that has rows outside the backlog, in the buckets' order
+   * @param groups between how many groups of slots a backlog's large buckets are divided
    */
-  Uploaded upload(WriterEnv env, TableSchema schema, List<Long> origins) {
+  Uploaded upload(WriterEnv env, TableSchema schema, List<Long> origins, int groups) {
+    // One bucket's copy at a time: in a wide table, even that of one row is large.
+    List<EncodedSegment> segments = new ArrayList<>();
+    for (List<Block> runs : byBucket(batches).values()) {
+      // Stores have these rows in memory until a merge replaces them.
+      segments.add(SegmentWriter.writeWithoutRollups(schema, RowBatch.concat(runs)));
+    }
+    int sealed = segments.size();
+    byBucket(backlog)
+        .forEach((bucket, runs) -> {
+          RowBatch all = RowBatch.concat(runs);
+          var one = new BucketedRows(new long[] {bucket}, new int[] {all.rows()}, all);
+          segments.addAll(SegmentPack.encode(schema, one, groups, HeapBudget.unlimited()));
+        });
+    List<StoredSegment> stored = SegmentPack.upload(env, segments);
     return new Uploaded(
-        batches.isEmpty() ? List.of() : uploadRows(env, schema, origins),
+        IntStream.range(0, sealed).mapToObj(i -> new Sealed(origins.get(i), stored.get(i))).toList(),
+        List.copyOf(stored.subList(sealed, stored.size())),
         rejects.isEmpty() ? null : env.uploadRejects(rejects));
   }
 
-  private List<Sealed> uploadRows(WriterEnv env, TableSchema schema, List<Long> origins) {
+  private static SortedMap<Long, List<Block>> byBucket(List<BucketedRows> chunks) {
     SortedMap<Long, List<Block>> runs = new TreeMap<>();
-    for (BucketedRows batch : batches) {
-      for (int run = 0; run < batch.buckets().length; run++) {
-        runs.computeIfAbsent(batch.buckets()[run], _ -> new ArrayList<>()).add(batch.run(run));
+    for (BucketedRows chunk : chunks) {
+      for (int run = 0; run < chunk.buckets().length; run++) {
+        runs.computeIfAbsent(chunk.buckets()[run], _ -> new ArrayList<>()).add(chunk.run(run));
       }
     }
-    // One bucket's copy at a time: in a wide table, even that of one row is large.
-    // It gets no rollups, since stores have its rows in memory until a merge replaces it.
-    List<EncodedSegment> segments =
-        runs.values().stream()
-            .map(blocks ->
-                SegmentWriter.write(
-                    schema, List.of(RowBatch.concat(blocks)), false, HeapBudget.unlimited()))
-            .toList();
-    List<StoredSegment> stored = SegmentPack.upload(env, segments);
-    return IntStream.range(0, stored.size())
-        .mapToObj(run -> new Sealed(origins.get(run), stored.get(run)))
-        .toList();
+    return runs;
   }
 }

@@ -157,9 +157,11 @@ final class Offsets {
                     || each.records >= MAX_UNCOMMITTED_RECORDS + RecordSource.MAX_RECORDS);
   }
 
-  /** The offsets that could be read now. */
-  synchronized long lag() {
-    return partitions.values().stream()
+  /** The offsets that could be read now in some partitions. */
+  synchronized long lag(IntPredicate among) {
+    return partitions.entrySet().stream()
+        .filter(each -> among.test(each.getKey()))
+        .map(Map.Entry::getValue)
         .mapToLong(partition -> Math.max(0, partition.end - partition.published.offset()))
         .sum();
   }

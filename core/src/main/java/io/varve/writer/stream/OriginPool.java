@@ -81,6 +81,16 @@ final class OriginPool {
     return wanted;
   }
 
+  /**
+   * The same for a backlog's rows, which fill no origin. The task still needs one until their
+   * commit, since flushes and hand-overs wait only for a task that has any.
+   */
+  List<Long> lackingAny(long[] buckets) {
+    return buckets.length == 0 || openCount > 0 || spares() > 0
+        ? List.of()
+        : List.of(buckets[buckets.length - 1]);
+  }
+
   private boolean hasNoSpare(long bucket) {
     BucketOrigins own = byBucket.get(bucket);
     return own == null || own.spares.isEmpty();

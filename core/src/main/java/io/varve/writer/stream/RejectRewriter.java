@@ -168,7 +168,7 @@ final class RejectRewriter {
     int done = 0;
     long heldBytes = 0;
     long filtered = 0;
-    int maxBuckets = StreamTask.maxBuckets(schema);
+    int maxBuckets = TaskLimits.maxBuckets(schema);
     int step = StreamTask.MAX_CHUNK_CELLS / width;
     Set<Long> buckets = new HashSet<>();
     while (done < records.size()

@@ -41,33 +41,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two cycles run side by side on one loop. Reading fetches records, allocates what origins they
  * lack, and publishes them as a chunk. Committing cuts the published chunks off as a generation,
- * uploads it and commits it. Reading pauses at a bound or for stores, and the task never goes back:
+ * uploads it and commits it. A backlog's rows are in no chunk, and show only with that commit. Reading pauses at a bound or for stores, and the task never goes back:
  * when it is fenced it ends, and a new task starts from the committed offsets.
  *
  * <p>The public methods may be called on any thread.
  */
 public final class StreamTask {
-  /** Bounds how fast scattered times can add segments. */
-  static final int MAX_BUCKETS = 1_000;
-
-  private static final int MIN_BUCKETS = 16;
-
-  /** The most that a command takes for one segment, apart from its columns' totals. */
-  private static final int SEGMENT_BYTES = 256;
-
-  /** The most that one column's count and sum take there. */
-  private static final int TOTALS_BYTES = 16;
-
   /** Short records make big rows in a wide table, so a fetch's size in bytes is no bound. */
   static final int MAX_CHUNK_CELLS = 1 << 19;
-
-  /** Below every flush that is asked for. An heir answers it unasked, to end its inheritance. */
-  private static final long OWN_FLUSH = 1;
-
-  /**
-   * Long enough after a hand-over for the change that ends the task. If none comes, it reads on.
-   */
-  private static final Duration HAND_OVER_PAUSE = Duration.ofSeconds(5);
 
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
   private static final String ALLOCATING = "allocating";
@@ -77,7 +58,6 @@ public final class StreamTask {
   private final Loop loop;
   private final String stream;
   private final List<Integer> partitions;
-  private final boolean inherits;
   private final TaskLimits limits;
   private final Executor helpers;
   private final SuspectRecords suspects;
@@ -85,10 +65,9 @@ public final class StreamTask {
   private final PartitionReader reader;
   private final Committer committer;
   private final TaskMeters meters;
-  private final LiveLog live;
-  private final CutReporter reporter;
-  private final Followers followers;
-  private final CatchUp catchUp;
+  private final LiveStage live;
+  private final CommitDemands demands;
+  private final Lag lag;
   private final Backlog backlog;
   private final IntSupplier finalizedProtocol;
   private final RetentionClock retentionClock;
@@ -104,14 +83,7 @@ public final class StreamTask {
   private @Nullable Generation committing;
   private long allocations;
   private long publishedBytes;
-  private long flushSeen;
-  private long flushCut;
-  private long handOverSeen;
-  private long handedOver;
-  private boolean leaving;
-
-  /** Whether it has read again all that it can of what earlier tasks showed. */
-  private boolean caughtUp;
+  private int groups;
 
   /** Whether it shows nothing new, and reads to see if the decoder takes its objection back. */
   private boolean lookingAhead;
@@ -134,7 +106,7 @@ public final class StreamTask {
     this.limits = limits;
     stream = task.stream();
     partitions = task.partitions();
-    inherits = task.inherits();
+    groups = table.width().stored();
     schema = table.schema();
     helpers = env.background();
     suspects = new SuspectRecords(env.suspects(), table.id(), stream);
@@ -145,24 +117,13 @@ public final class StreamTask {
     reader = new PartitionReader(channel, source, suspects, this::takePositions);
     committer = new Committer(channel, env);
     meters = new TaskMeters(env.metrics(), table.name(), task);
-    live = new LiveLog(loop, limits.pollHold());
-    reporter = new CutReporter(loop, channel, env.metadata());
-    followers = new Followers(loop);
-    catchUp = new CatchUp(loop);
+    live = new LiveStage(loop, limits.pollHold(), new CutReporter(loop, channel, env.metadata()));
+    demands = new CommitDemands(channel, task);
+    lag = new Lag(limits.backlogRecords(), task.lagging());
     backlog = new Backlog(loop, source::receiving, task.lagging());
     finalizedProtocol = env.finalizedProtocol();
     retentionClock = new RetentionClock(loop);
-    caughtUp = !inherits;
     loop.await(channel.ended(), _ -> release(), _ -> release());
-  }
-
-  /**
-   * Reading waits for the next commit once this many buckets have rows, and no chunk has more. So a
-   * commit names under twice as many segments, which leave a third of a command free.
-   */
-  static int maxBuckets(TableSchema schema) {
-    int each = SEGMENT_BYTES + TOTALS_BYTES * schema.columns().size();
-    return Math.min(MAX_BUCKETS, MetaApi.MAX_COMMAND_BYTES / 3 / each);
   }
 
   public void start() {
@@ -175,6 +136,7 @@ public final class StreamTask {
 
   private void beginReading() {
     backlog.started(offsets.unreadEnds());
+    lag.note(offsets.lag(reader::canRead));
     reportLag();
     readOn();
   }
@@ -207,18 +169,12 @@ public final class StreamTask {
       if (own != null) {
         channel.hearLogged(own);
       }
-      leaving |= own != null && own.leaving();
-      caughtUp |= own != null && !own.inherits();
+      demands.hear(table);
+      groups = table.width().stored();
       StreamView view = table.stream(stream);
       watersheds = Watersheds.of(table, view);
       rejectsFull = view != null && view.rejecting() == StreamView.Rejecting.FULL;
       stalled = rejectsFull || channel.hasProblems();
-      for (Flush flush : table.flushes()) {
-        if (flush.tasks().contains(channel.task())) {
-          flushSeen = Math.max(flushSeen, flush.id());
-          handOverSeen = Math.max(handOverSeen, flush.handOver() ? flush.id() : 0);
-        }
-      }
       commitIfDue();
     });
   }
@@ -235,13 +191,8 @@ public final class StreamTask {
     }
   }
 
-  /** A store counts as having taken the parts that it was sent, since those are few and small. */
   public CompletableFuture<LiveReply> poll(LivePoll poll, Consumer<LiveReply> parts) {
-    followers.hear(poll);
-    if (poll.need() == LiveApi.Need.ROOM) {
-      return CompletableFuture.completedFuture(LiveReply.nothingAfter(poll.afterSeq()));
-    }
-    return live.poll(poll, parts.andThen(part -> followers.hear(poll.after(part.seq()))));
+    return live.poll(poll, parts);
   }
 
   public TaskProgress progress() {
@@ -283,17 +234,16 @@ public final class StreamTask {
     reader.holdOnly(bytesBeyondShare());
     paused =
         uncommittedBytes() >= memoryBytes()
-            || origins.openCount() >= bucketRoom()
+            || origins.openCount() + open.backlogBuckets() >= limits.bucketRoom(schema)
             || offsets.mostUncommitted() >= Offsets.MAX_UNCOMMITTED_RECORDS
             // The rows that a predecessor showed are read again, if that takes little more room.
-            || (rejectsFull && (caughtUp || publishedBytes >= TaskLimits.MAX_MEMORY_BYTES));
+            || (rejectsFull && (demands.isCaughtUp() || publishedBytes >= TaskLimits.MAX_MEMORY_BYTES));
     if (paused) {
       return;
     }
-    if (reporter.isStuck()) {
+    if (live.isCutStuck()) {
       channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
-    } else if (followers.behind(catchUp.rushing()) && !restoresShownRows()) {
-      live.endPushes();
+    } else if (!restoresShownRows() && live.awaitsStores()) {
       meters.heldForStores(WAIT_FOR_STORES);
       channel.schedule(WAIT_FOR_STORES, this::readOn);
     } else if (unpublished.isEmpty()) {
@@ -312,7 +262,7 @@ public final class StreamTask {
    * back. So it does not wait for stores, within the room that its predecessor had.
    */
   private boolean restoresShownRows() {
-    return !caughtUp
+    return !demands.isCaughtUp()
         && publishedBytes < memoryBytes()
         && owed.areKnownToRemain(offsets.positions());
   }
@@ -339,7 +289,7 @@ public final class StreamTask {
     if (chunk != null && holdsBack(records)) {
       return;
     }
-    if (chunk != null && chunk.rows().buckets().length <= bucketRoom()) {
+    if (chunk != null && chunk.rows().buckets().length <= limits.bucketRoom(schema)) {
       publishOnItsSide(chunk, records);
     } else {
       split(records, records.records().size() / 2);
@@ -378,7 +328,7 @@ public final class StreamTask {
       return false;
     }
     Records due =
-        caughtUp
+        demands.isCaughtUp()
             ? new Records(List.of(), Map.of(), Map.of())
             : owed.among(records, offsets.positions());
     if (!due.next().isEmpty() && due.next().equals(records.next())) {
@@ -407,7 +357,7 @@ public final class StreamTask {
   private long readingMillis() {
     long now = retentionClock.millis();
     Duration retention = schema.retention();
-    return caughtUp || retention == null
+    return demands.isCaughtUp() || retention == null
         ? now
         : schema.segmentGranularity().floor(now - retention.toMillis()) + retention.toMillis();
   }
@@ -444,12 +394,13 @@ public final class StreamTask {
   }
 
   private void allocateAndPublish(DecodedRecords chunk, Records records, List<Long> lateFor) {
-    if (leaving || isHandingOver()) {
+    if (demands.stopsReading()) {
       channel.schedule(TaskChannel.RETRY_DELAY, () -> decode(records));
       commitIfDue();
       return;
     }
-    List<Long> lacking = origins.lacking(chunk.rows().buckets());
+    long[] buckets = chunk.rows().buckets();
+    List<Long> lacking = skipsLiveStage() ? origins.lackingAny(buckets) : origins.lacking(buckets);
     if (lacking.isEmpty()) {
       channel.report(ALLOCATING, null);
       publish(chunk);
@@ -481,7 +432,7 @@ public final class StreamTask {
   }
 
   private void allocateAgain(List<Long> buckets) {
-    if (leaving || isHandingOver()) {
+    if (demands.stopsReading()) {
       readOn();
     } else {
       allocate(buckets, this::readOn);
@@ -495,41 +446,56 @@ public final class StreamTask {
     reader.holdOnly(bytesBeyondShare());
   }
 
-  /** An heir first reads what it owes. */
-  private boolean isHandingOver() {
-    return handOverSeen > handedOver && caughtUp;
+  /**
+   * Whether the next rows skip the live stage. An heir first shows what it owes. Once a generation
+   * has such rows, no cut could count later ones before its commit.
+   */
+  private boolean skipsLiveStage() {
+    return open.hasBacklog()
+        || (lag.isBacklog()
+            && finalizedProtocol.getAsInt() >= 6
+            && !schema.hasIdentity()
+            && !restoresShownRows());
   }
 
   private void publish(DecodedRecords chunk) {
-    if (chunk.rows().buckets().length > 0) {
-      var filled = origins.fill(chunk.rows(), loop.nanos());
+    long bytes = chunk.heapBytes();
+    publishedBytes += bytes;
+    if (chunk.rows().buckets().length == 0) {
+      open.add(chunk, bytes);
+    } else if (skipsLiveStage()) {
+      if (!open.hasBacklog()) {
+        holdCut(open);
+        live.publishEmptyChunk(schema);
+      }
+      open.addBacklog(chunk, bytes);
+    } else {
+      long[] filled = origins.fill(chunk.rows(), loop.nanos());
       if (schema.hasIdentity()) {
         backlog.heldUntilCommit();
       } else {
         live.publish(filled, chunk.rows());
-        followers.published(live.seq());
       }
+      open.add(chunk, bytes);
     }
-    long bytes = chunk.heapBytes();
-    open.add(chunk, bytes);
-    publishedBytes += bytes;
   }
 
   private void advance(Records records) {
-    long lagBefore = offsets.lag();
     long passed = offsets.advance(records);
+    lag.note(offsets.lag(reader::canRead));
+    commitDue |= open.hasBacklog() && !lag.isBacklog();
     backlog.published(records);
     if (open.rejected() > 0
         && !open.holdsCut()
         && records.records().stream()
             .anyMatch(record -> record.lacksSchema() || suspects.blameOf(record) != null)) {
+      // An heir cannot tell such a record from one whose row was shown.
       holdCut(open);
     }
-    if (passed > 0 && !schema.hasIdentity() && reporter.hasReported(live.seq())) {
-      commitUnlessAChunkFollows(open, live.seq());
+    if (passed > 0 && !schema.hasIdentity() && live.hasReportedAll()) {
+      commitUnlessAChunkFollows(open, live.lastChunk());
     }
     reportCut();
-    catchUp.read(passed, offsets.lag(), lagBefore);
     channel.reportOtherFields(decoder.nearKeys().otherFields());
     checkCaughtUp();
     commitIfDue();
@@ -537,10 +503,7 @@ public final class StreamTask {
     channel.execute(this::readOn);
   }
 
-  /**
-   * An heir cannot tell a record that was blamed, or lacked its schema, from one whose row was
-   * shown. So no cut passes the former before its commit, which comes soon.
-   */
+  /** No cut passes what is read from now on before its commit, which comes soon. */
   private void holdCut(Generation generation) {
     generation.holdCut();
     channel.schedule(
@@ -557,7 +520,7 @@ public final class StreamTask {
       channel.schedule(
           LONGEST_HOLD,
           () -> {
-            commitDue |= open.equals(generation) && live.seq() == chunk;
+            commitDue |= open.equals(generation) && live.lastChunk() == chunk;
             commitIfDue();
           });
     }
@@ -565,7 +528,7 @@ public final class StreamTask {
 
   private void reportCut() {
     if (!open.holdsCut() && (committing == null || !committing.holdsCut())) {
-      reporter.reached(live.seq(), offsets.published(partitions));
+      live.reportCut(offsets.published(partitions));
     }
   }
 
@@ -577,13 +540,15 @@ public final class StreamTask {
     channel.schedule(Backlog.CHECK_EVERY, this::watchBacklog);
   }
 
-  /** From protocol 6 on, routers go by sightings. */
+  /** From protocol 6 on, routers go by sightings, and this only keeps tasks from being combined. */
   private void reportLag() {
-    channel.reportLagging(finalizedProtocol.getAsInt() < 6 && backlog.lags());
+    channel.reportLagging(finalizedProtocol.getAsInt() < 6 ? backlog.lags() : lag.isBacklog());
   }
 
   private void checkCaughtUp() {
-    caughtUp = caughtUp || offsets.passedPredecessors(this::publishes);
+    if (!demands.isCaughtUp() && offsets.passedPredecessors(this::publishes)) {
+      demands.noteCaughtUp();
+    }
   }
 
   private boolean publishes(int partition) {
@@ -591,17 +556,8 @@ public final class StreamTask {
         && (!lookingAhead || owed.remainAt(partition, offsets.positions().get(partition)));
   }
 
-  /**
-   * All tasks commit early in each period, so that one merge can sweep up what they wrote. They are
-   * spread a little, or on a shared machine they would take every core at once.
-   */
   private void scheduleTick() {
-    long period = limits.commitPeriod().toMillis();
-    long turn =
-        Math.floorMod(HashCommon.murmurHash3(channel.task()), limits.commitSpread().toMillis() + 1);
-    long delay = period - Math.floorMod(loop.wallMillis() - turn, period);
-    // A timer that fires a moment early must not tick twice.
-    channel.schedule(Duration.ofMillis(delay < period / 10 ? delay + period : delay), this::tick);
+    channel.schedule(limits.untilCommit(channel.task(), loop.wallMillis()), this::tick);
   }
 
   private void tick() {
@@ -612,12 +568,11 @@ public final class StreamTask {
   }
 
   private void commitIfDue() {
-    commitDue |= leaving;
-    if (commitDue && inherits && caughtUp) {
-      flushSeen = Math.max(flushSeen, OWN_FLUSH);
+    commitDue |= demands.isLeaving();
+    if (commitDue) {
+      demands.noteCommitDue();
     }
-    // A flush also waits for the rows that a predecessor showed.
-    boolean flush = flushSeen > flushCut && caughtUp;
+    boolean flush = demands.awaitsFlush();
     boolean full =
         open.heapBytes() >= memoryBytes() / 2
             || offsets.mostUncommitted() >= Offsets.MAX_UNCOMMITTED_RECORDS / 2;
@@ -625,18 +580,19 @@ public final class StreamTask {
     if (committing == null && !allocating && (commitDue || flush || full)) {
       commitDue = false;
       OriginPool.Cut cut =
-          leaving || isHandingOver() ? origins.cutAll() : origins.cut(loop.nanos());
+          demands.stopsReading() ? origins.cutAll() : origins.cut(loop.nanos());
       List<Advance> advances = offsets.cut();
       if (flush || !advances.isEmpty() || !cut.unused().isEmpty()) {
         commit(
             new Committer.Plan(
                 open,
                 schema,
+                groups,
                 cut,
                 advances,
                 reader.spansOf(advances),
-                flush ? flushSeen : flushCut,
-                live.seq()));
+                demands.answerFlush(),
+                live.lastChunk()));
       }
     }
     if (paused) {
@@ -651,33 +607,21 @@ public final class StreamTask {
     committing = generation;
     open = new Generation();
     backlog.cut();
-    flushCut = plan.flushed();
     committer.commit(
         plan,
         done -> {
           committing = null;
           backlog.committed();
-          reporter.committed(plan.lastChunk());
-          readOnAfterHandOver(plan.flushed());
+          live.committed(generation, plan.lastChunk(), done.commit());
+          demands.committed(plan.flushed());
           offsets.commitCut();
           reportCut();
           retentionClock.hear(done.retentionMillis());
           origins.add(plan.origins().successors(), done, loop.nanos());
-          live.markCommitted(plan.lastChunk(), generation.heapBytes());
-          if (generation.rows() > 0) {
-            followers.committed(done.commit());
-          }
           meters.committed(generation, Duration.ofNanos(loop.nanos() - cutAt));
           commitIfDue();
           account();
         });
-  }
-
-  private void readOnAfterHandOver(long flushed) {
-    long answered = handOverSeen;
-    if (isHandingOver() && flushed >= answered) {
-      channel.schedule(HAND_OVER_PAUSE, () -> handedOver = Math.max(handedOver, answered));
-    }
   }
 
   private void account() {
@@ -689,12 +633,6 @@ public final class StreamTask {
 
   private long uncommittedBytes() {
     return open.heapBytes() + (committing == null ? 0 : committing.heapBytes());
-  }
-
-  /** A segment takes room for each column however few its rows are, until it is uploaded. */
-  private int bucketRoom() {
-    long fitting = memoryBytes() / SegmentPack.leastBytes(schema, 2);
-    return Math.clamp(fitting, MIN_BUCKETS, maxBuckets(schema));
   }
 
   private long memoryBytes() {

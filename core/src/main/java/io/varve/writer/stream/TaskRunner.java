@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import io.varve.timeline.Entry;
 import io.varve.base.Loop;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
@@ -161,7 +162,9 @@ public final class TaskRunner implements AutoCloseable {
             breadth
                 * Math.min(
                     memoryBytes / Math.max(breadth, totalBreadth), TaskLimits.MAX_MEMORY_BYTES),
-        Math.min(breadth, Pools.CORES));
+        Math.min(breadth, Pools.CORES),
+        // Fewer would make a file that stores take into their tails all the same.
+        (long) breadth * Entry.MAX_FRESH_ROWS);
   }
 
   private static int breadthOf(Task task) {

@@ -161,7 +161,7 @@ abstract class ReplicaRig implements Rpc {
     var storage = new StorageReads(env, () -> true, () -> {});
     var context =
         new ReplicaContext(
-            env, cache, tailMemory, storage, () -> false, new Intake(new SlotMeter()), () -> {});
+            env, cache, tailMemory, storage, new Intake(new SlotMeter()), () -> {});
     return new TableReplica(
         context, new FollowedShards(schema.keyColumn(), ShardRange.whole(slots)));
   }

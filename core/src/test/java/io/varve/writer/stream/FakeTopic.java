@@ -22,6 +22,7 @@ final class FakeTopic implements RecordSource {
   static final int MAX_RECORDS = 3_000;
 
   boolean holdsMemory;
+  int fetchMillis = 100;
 
   /** The leader's, which new records get. */
   int epoch = LogPosition.NO_EPOCH;
@@ -87,7 +88,7 @@ final class FakeTopic implements RecordSource {
   @Override
   public CompletableFuture<Fetch> fetch(Topic known, SortedMap<Integer, LogPosition> from) {
     CompletableFuture<Fetch> fetch = new CompletableFuture<>();
-    loop.schedule(Duration.ofMillis(100), () -> fetch.complete(read(known, from)));
+    loop.schedule(Duration.ofMillis(fetchMillis), () -> fetch.complete(read(known, from)));
     return fetch;
   }
 

@@ -9,7 +9,6 @@ import io.varve.schema.Slots;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,72 +74,28 @@ class FollowersTest {
 
   @Test
   void aTaskWaitsForStoresThatTakeItsChunksButDoNotPublishItsCommits() {
-    LongConsumer publishedThrough =
-        commit -> {
-          var _ =
-              rig.task()
-                  .poll(
-                      new LivePoll(0, chunks(), WriterRig.ID, Slots.ALL, Need.MORE, commit),
-                      _ -> {});
-        };
-    feed(30, () -> publishedThrough.accept(0));
+    feed(30, () -> pollHavingPublished(0));
     long chunks = chunks();
-    feed(50, () -> publishedThrough.accept(0));
+    feed(50, () -> pollHavingPublished(0));
     assertThat(chunks()).isEqualTo(chunks);
 
-    feed(5, () -> publishedThrough.accept(rig.meta.timeline().commit()));
+    feed(5, () -> pollHavingPublished(rig.meta.timeline().commit()));
     assertThat(rig.visible()).isEqualTo(rig.produced());
   }
 
   @Test
-  void busyStoresSlowABacklogButNotWhatArrives() {
-    feed(30, () -> poll(Slots.ALL, Need.NO_RUSH));
-    assertThat(rig.visible()).isEqualTo(rig.produced());
-
-    rig.produce(0, 0, 100 * FakeTopic.MAX_RECORDS);
-    feed(1, () -> poll(Slots.ALL, Need.MORE));
+  void aBacklogWaitsForStoresThatDoNotPublishItsCommits() {
+    rig.backlogRecords = 100;
     rig.restartWriter();
     rig.loop.run(100);
-    feed(30, () -> poll(Slots.ALL, Need.NO_RUSH));
-    long slowly = chunks();
-    assertThat(slowly).isBetween(4L, 7L);
-
-    feed(30, () -> poll(Slots.ALL, Need.MORE));
-    assertThat(chunks() - slowly).isGreaterThan(25);
-  }
-
-  @Test
-  void whatArrivedDuringAnOutageIsABacklogToo() {
-    rig.memoryBytes = 1;
-    rig.objects.setFailing(true);
-    feed(60, () -> poll(Slots.ALL, Need.NO_RUSH));
     rig.produce(0, 0, 100 * FakeTopic.MAX_RECORDS);
-    long before = chunks();
+    feed(30, () -> pollHavingPublished(0));
+    long read = rig.committed().size();
+    feed(50, () -> pollHavingPublished(0));
+    assertThat(rig.committed()).hasSize(Math.toIntExact(read)).hasSizeLessThan(100_000);
 
-    rig.memoryBytes = 64 << 20;
-    rig.objects.setFailing(false);
-    feed(50, () -> poll(Slots.ALL, Need.NO_RUSH));
-
-    assertThat(chunks() - before).isBetween(2L, 6L);
-  }
-
-  @Test
-  void underManyQueriesABacklogGathersSpeedGradually() {
-    rig.memoryBytes = 1;
-    rig.objects.setFailing(true);
-    feed(20, () -> poll(Slots.ALL, Need.GENTLY));
-    feed(60, () -> {});
-    rig.produce(0, 0, 100 * FakeTopic.MAX_RECORDS);
-    long before = chunks();
-    rig.memoryBytes = 64 << 20;
-    rig.objects.setFailing(false);
-
-    feed(20, () -> {});
-    feed(30, () -> poll(Slots.ALL, Need.GENTLY));
-    assertThat(chunks() - before).isBetween(3L, 20L);
-
-    feed(200, () -> poll(Slots.ALL, Need.GENTLY));
-    assertThat(chunks() - before).isGreaterThan(100);
+    feed(120, () -> pollHavingPublished(rig.meta.timeline().commit()));
+    assertThat(rig.visible()).isEqualTo(rig.produced());
   }
 
   /** N870. */
@@ -209,6 +164,11 @@ class FollowersTest {
 
   private long chunks() {
     return WriterRig.held(rig.task()).seq();
+  }
+
+  private void pollHavingPublished(long commit) {
+    var poll = new LivePoll(0, chunks(), WriterRig.ID, Slots.ALL, Need.MORE, commit);
+    var _ = rig.task().poll(poll, _ -> {});
   }
 
   private void poll(long slots, Need need) {

@@ -239,7 +239,7 @@ class RejectedRecordsTest {
     rig.loop.run(3_000);
     rig.retention = null;
     rig.putTable();
-    rig.meta.maxCommandBytes = 2 * StreamTask.MAX_BUCKETS * 64;
+    rig.meta.maxCommandBytes = 2 * TaskLimits.MAX_BUCKETS * 64;
     while (!files().isEmpty()) {
       assertThat(rewriter().replay(rig.table(), STREAM, files(), List.of(), List.of(), 0, 0).rows())
           .isPositive();

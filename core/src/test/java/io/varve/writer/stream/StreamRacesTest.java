@@ -188,7 +188,7 @@ class StreamRacesTest {
     IntStream.range(0, 6_000).forEach(hour -> rig.produce(hour % 2, hour, 1));
     rig.loop.run(8_000);
     assertThat(rig.meta.applied(CommitAppend.class))
-        .allMatch(commit -> commit.segments().size() < 2 * StreamTask.MAX_BUCKETS);
+        .allMatch(commit -> commit.segments().size() < 2 * TaskLimits.MAX_BUCKETS);
     rig.assertAllCommittedOnce();
   }
 }

@@ -70,6 +70,8 @@ public final class WriterRig {
   boolean feedLags;
 
   long memoryBytes = 64 << 20;
+  long backlogRecords = Long.MAX_VALUE;
+  int protocol = Version.PROTOCOL;
   Duration commitEvery = Duration.ofSeconds(1);
   public @Nullable Duration retention;
 
@@ -142,7 +144,7 @@ public final class WriterRig {
         () -> ObjectKeys.of(own, ++uploads),
         new SimpleMeterRegistry(),
         suspects,
-        () -> Version.PROTOCOL);
+        () -> protocol);
   }
 
   private void followTimeline() {
@@ -154,7 +156,7 @@ public final class WriterRig {
 
   private StreamTask start(TableView table, Task task) {
     TaskLimits limits =
-        new TaskLimits(LivePace.USUAL.hold(), commitEvery, Duration.ZERO, () -> memoryBytes, 1);
+        new TaskLimits(LivePace.USUAL.hold(), commitEvery, Duration.ZERO, () -> memoryBytes, 1, backlogRecords);
     StreamTask started = new StreamTask(loop, env(), limits, topic, table, task);
     started.start();
     return started;

@@ -1,0 +1,115 @@
+package io.varve.writer.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.timeline.Entry;
+import io.varve.timeline.Task;
+import io.varve.timeline.Width;
+import io.varve.timeline.command.Command;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A backlog's rows reach stores only as files. */
+final class BacklogFilesTest {
+  private static final int BACKLOG = 40 * FakeTopic.MAX_RECORDS;
+
+  private final WriterRig rig = new WriterRig(1);
+
+  BacklogFilesTest() {
+    rig.backlogRecords = 2 * FakeTopic.MAX_RECORDS;
+  }
+
+  @Test
+  void aBacklogIsNeverLiveAndTheRowsAfterItAre() {
+    rig.produce(0, 0, BACKLOG);
+    rig.withStream();
+    for (int step = 0; step < 300 && rig.committed().size() < BACKLOG; step++) {
+      assertThat(WriterRig.held(rig.task()).chunks()).allMatch(chunk -> chunk.rows().rows() == 0);
+      rig.loop.run(100);
+    }
+    rig.assertAllCommittedOnce();
+    assertThat(entries()).allMatch(entry -> entry.source() == Entry.Source.BACKLOG);
+
+    rig.objects.setFailing(true);
+    rig.produce(0, 0, 5);
+    rig.loop.run(1_000);
+    assertThat(rig.visible()).hasSize(BACKLOG + 5);
+    assertThat(rig.table().tasks()).noneMatch(Task::lagging);
+  }
+
+  @Test
+  void aBusyHourIsDividedByTheTablesGroupsAndALateOneIsNot() {
+    rig.meta.done(new Command.SetWidth(WriterRig.TABLE, rig.table().width(), new Width(4, 4, 4, 0)));
+    rig.topic.fetchMillis = 10;
+    rig.produce(0, 0, 10);
+    rig.produce(0, 1, BACKLOG);
+    rig.withStream().loop.run(3_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(entries()).filteredOn(Entry::fresh).hasSize(1);
+    assertThat(entries())
+        .filteredOn(entry -> !entry.fresh())
+        .extracting(entry -> Long.bitCount(entry.stored().summary().slots()))
+        .containsExactly(16, 16, 16, 16);
+  }
+
+  @Test
+  void aBacklogShowsSoonHoweverRareCommitsAre() {
+    rig.commitEvery = Duration.ofHours(1);
+    rig.produce(0, 0, BACKLOG);
+    rig.withStream().loop.run(1_500);
+    assertThat(rig.visible()).isNotEmpty();
+    assertThat(rig.table().tasks()).allMatch(Task::lagging);
+
+    rig.loop.run(4_000);
+    assertThat(rig.visible()).isEqualTo(rig.produced());
+  }
+
+  @Test
+  void aHandOverKeepsWhatWasReadOfABacklog() {
+    rig.produce(0, 0, BACKLOG);
+    rig.withStream().loop.run(550);
+    long read = rig.task().progress().read().get(0);
+    assertThat(rig.committed()).hasSizeLessThan(Math.toIntExact(read));
+
+    rig.meta.done(new Command.DrainSession(rig.table().tasks().getFirst().session()));
+    rig.loop.run(500);
+
+    assertThat(rig.committed()).hasSizeBetween(Math.toIntExact(read), BACKLOG - 1);
+  }
+
+  /** K19 */
+  @Test
+  void whatCameDuringAStallOfStorageIsABacklog() {
+    rig.memoryBytes = 100_000;
+    rig.withStream().objects.setFailing(true);
+    rig.produce(0, 0, BACKLOG);
+    rig.loop.run(10_000);
+    rig.memoryBytes = 64 << 20;
+    rig.objects.setFailing(false);
+    rig.loop.run(5_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(
+            entries().stream()
+                .filter(entry -> entry.source() == Entry.Source.STREAM)
+                .mapToLong(entry -> entry.stored().summary().rows())
+                .sum())
+        .isLessThan(BACKLOG / 4);
+  }
+
+  @Test
+  void untilTheUpgradeIsFinalizedABacklogIsLive() {
+    rig.protocol = 5;
+    rig.produce(0, 0, BACKLOG);
+    rig.withStream().loop.run(6_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(entries()).allMatch(entry -> entry.source() == Entry.Source.STREAM);
+  }
+
+  private List<Entry> entries() {
+    return rig.table().buckets().stream().flatMap(bucket -> bucket.committed().stream()).toList();
+  }
+}
