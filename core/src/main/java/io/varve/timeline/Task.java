@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param leaveBy 0, or when on the lease clock it is replaced at the latest. Until then its owner
  *     reads no more, and commits what it has shown.
  * @param otherFields digests of the near keys that some record has had beside a column's own
- * @param lagging before rules 6, whether records may have waited for seconds to be read
+ * @param lagging whether it may have a backlog. Before rules 6 that marks answers. From then on it only
+ *     keeps its stream's tasks from being combined.
  */
 public record Task(
     long id,

@@ -13,7 +13,7 @@ final class BrokenBacklogRulesTest {
   private static final int SEEDS = 400;
 
   enum Runs {
-    LONG(Simulation.DELAYING),
+    PLAIN(0),
     CUTS(Simulation.FIRST_LAKE_SEED + Simulation.OVERWRITING + Simulation.CUTTING),
     UNIQUE(Simulation.FIRST_UNIQUE_SEED);
 
@@ -29,11 +29,10 @@ final class BrokenBacklogRulesTest {
       delimiter = '|',
       textBlock =
           """
-          a cut passes a backlog | LONG | AGES_ARE_TRUE | writer/stream/StreamTask | holdCut(open); live.publishEmptyChunk | live.publishEmptyChunk
-          live rows overtake a backlog's commit | LONG | ANSWERS_ARE_PREFIXES | writer/stream/StreamTask | !committing.holdsCut() | true
-          a commit leaves its backlog out | LONG | ACKNOWLEDGED_ROWS_ARE_KEPT | timeline/catalog/AppendRules | backlog.forEach(this::addBacklog); | ;
+          a cut passes a backlog | PLAIN | AGES_ARE_TRUE | writer/stream/StreamTask | holdCut(open); live.publishEmptyChunk | live.publishEmptyChunk
+          a commit leaves its backlog out | PLAIN | ACKNOWLEDGED_ROWS_ARE_KEPT | timeline/catalog/AppendRules | backlog.forEach(this::addBacklog); | ;
           a backlog is late for every cut | CUTS | NO_ROW_COUNTS_TWICE | timeline/catalog/AppendRules | bucket.with(onItsSide(bucket, entry)) | bucket.with(entry)
-          a backlog has both sides of a cut | CUTS | ACKNOWLEDGED_ROWS_ARE_KEPT | writer/stream/Generation | batches.stream(), backlog.stream() | batches.stream(), batches.stream()
+          a backlog has both sides of a cut | CUTS | NO_ROW_COUNTS_TWICE | writer/stream/Generation | batches.stream(), backlog.stream() | batches.stream(), batches.stream()
           a backlog passes by the seals | UNIQUE | APPENDS_AND_REPLACES_COEXIST | writer/stream/StreamTask | && !schema.hasIdentity() && !restoresShownRows() | && !restoresShownRows()
           """)
   void theSimulationNotices(

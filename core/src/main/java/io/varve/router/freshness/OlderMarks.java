@@ -17,7 +17,7 @@ import java.util.Objects;
 /**
  * The lagging marks of protocol 5, for the tables of one snapshot that lack committed offsets. That
  * is so until the upgrade is finalized, and until then a writer may give no sightings. It goes when
- * protocol 5 does, with {@link Task#lagging} and the writers' {@code Backlog}.
+ * protocol 5 does, with the writers' {@code Backlog}.
  */
 public record OlderMarks(Map<Long, Marks> byTable) {
   public static final OlderMarks NONE = new OlderMarks(Map.of());

@@ -56,7 +56,8 @@ record HandOverRules(State state, TaskRules tasks) {
       for (StreamView stream : table.streams()) {
         List<Task> own = table.tasksOf(stream.name());
         if (!own.isEmpty()) {
-          List<Share> shares = plan.add(own, count(stream, own, writers.size()));
+          List<Share> shares =
+              staysApart(stream, own, writers) ? plan.keep(own) : plan.add(own, count(stream, own, writers.size()));
           streams.add(new Planned(table.name(), stream.name(), own, shares));
         }
       }
@@ -94,9 +95,25 @@ record HandOverRules(State state, TaskRules tasks) {
   /** Answers are partial until an heir has caught up, so it waits for no other task to leave. */
   private int count(StreamView stream, List<Task> own, int writers) {
     int count = Math.min(mostTasks(stream), writers == 0 ? own.size() : writers);
-    boolean urgent =
-        own.stream().anyMatch(Task::inherits) && own.stream().anyMatch(this::hasPendingOrigins);
-    return urgent ? Math.max(count, own.size()) : count;
+    return isUrgent(own) ? Math.max(count, own.size()) : count;
+  }
+
+  private boolean isUrgent(List<Task> own) {
+    return own.stream().anyMatch(Task::inherits) && own.stream().anyMatch(this::hasPendingOrigins);
+  }
+
+  /**
+   * Whether a stream that has too many tasks keeps them for now. To combine them stops them all,
+   * which helps one that lags only if it brings in another writer.
+   */
+  private boolean staysApart(StreamView stream, List<Task> own, List<Long> writers) {
+    int wanted = Math.min(mostTasks(stream), writers.size());
+    if (!state.rules.since(Rules.V6) || wanted == 0 || own.size() <= wanted) {
+      return false;
+    }
+    long reading = own.stream().map(Task::session).distinct().filter(writers::contains).count();
+    boolean lags = own.stream().anyMatch(task -> task.lagging() || task.inherits());
+    return isUrgent(own) || (lags && reading >= wanted);
   }
 
   /** A task that only moves goes by itself. Those that exchange partitions go together. */

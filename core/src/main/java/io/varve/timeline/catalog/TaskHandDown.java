@@ -19,6 +19,9 @@ final class TaskHandDown {
   /** For each stream, whether all the tasks that the command has ended were keeping up. */
   private final Map<List<String>, Boolean> level = new HashMap<>();
 
+  /** The streams of which the command has ended a task that lagged, or whose writer was lost. */
+  private final Set<List<String>> backlogs = new HashSet<>();
+
   private final Set<Long> justCreated = new HashSet<>();
   private long commit;
 
@@ -32,6 +35,9 @@ final class TaskHandDown {
     // A task may be made without a writer, only to be replaced by one that has.
     boolean keptUp = justCreated.contains(task.id()) ? !task.lagging() : endsLevel(task);
     level.merge(List.of(table, task.stream()), keptUp, Boolean::logicalAnd);
+    if (task.lagging() || hasLostItsWriter(task)) {
+      backlogs.add(List.of(table, task.stream()));
+    }
   }
 
   /** Its next tasks read another topic, so the last ones vouch for nothing. */
@@ -45,15 +51,24 @@ final class TaskHandDown {
     justCreated.add(task.id());
     return state.rules.since(Rules.V5)
         ? task.knowing(otherFieldsOf(table, task))
-            .withLagging(
-                !state.rules.since(Rules.V6)
-                    && !level.getOrDefault(List.of(table, task.stream()), false))
+            .withLagging(beginsLagging(List.of(table, task.stream())))
         : task;
+  }
+
+  /** Before rules 6 the flag marks answers, so a task has it unless it is known not to lag. */
+  private boolean beginsLagging(List<String> stream) {
+    return state.rules.since(Rules.V6)
+        ? backlogs.contains(stream)
+        : !level.getOrDefault(stream, false);
   }
 
   /** One that has lost its writer could not say that it lags. */
   private boolean endsLevel(Task task) {
-    return task.keepsUp() && (task.session() == 0 || state.nodes.has(task.session()));
+    return task.keepsUp() && !hasLostItsWriter(task);
+  }
+
+  private boolean hasLostItsWriter(Task task) {
+    return task.session() != 0 && !state.nodes.has(task.session());
   }
 
   private Set<Long> otherFieldsOf(String table, Task task) {
@@ -65,6 +80,7 @@ final class TaskHandDown {
       commit = state.commit;
       otherFields.clear();
       level.clear();
+      backlogs.clear();
       justCreated.clear();
     }
   }

@@ -74,6 +74,42 @@ final class TaskPlan {
   /** Divides a stream into so many shares, whose writers are known after {@link #place}. */
   List<Share> add(List<Task> tasks, int count) {
     int stream = streams++;
+    List<Share> shares = sharesOf(stream, tasks);
+    while (shares.size() < count) {
+      shares.add(new Share(stream, Long.MAX_VALUE, List.of(), 0));
+    }
+    Deque<Integer> loose = new ArrayDeque<>();
+    while (shares.size() > count) {
+      loose.addAll(shares.removeLast().partitions);
+    }
+    evenOut(shares, loose);
+    shares.forEach(this::keepWriter);
+    return shares;
+  }
+
+  /**
+   * Leaves a stream's tasks their partitions, but divides those that have no writer among all the
+   * writers, of which there must be some.
+   */
+  List<Share> keep(List<Task> tasks) {
+    int stream = streams++;
+    List<Share> shares =
+        sharesOf(stream, tasks.stream().filter(task -> task.session() != 0).toList());
+    Deque<Integer> loose = new ArrayDeque<>();
+    tasks.stream().filter(task -> task.session() == 0).forEach(t -> loose.addAll(t.partitions()));
+    List<Share> parts = new ArrayList<>();
+    int count = Math.min(Math.min(loose.size(), writers.size()), HandOverRules.MAX_TASKS_A_STREAM);
+    while (parts.size() < count) {
+      parts.add(new Share(stream, Long.MAX_VALUE, List.of(), 0));
+    }
+    evenOut(parts, loose);
+    shares.addAll(parts);
+    shares.forEach(this::keepWriter);
+    return shares;
+  }
+
+  /** First those of the tasks that can stay, one on each writer. */
+  private List<Share> sharesOf(int stream, List<Task> tasks) {
     List<Share> shares = new ArrayList<>();
     List<Share> displaced = new ArrayList<>();
     Set<Long> used = new HashSet<>();
@@ -85,15 +121,6 @@ final class TaskPlan {
     // As many as there are writers without a task of this stream go to those.
     displaced.stream().limit(writers.size() - used.size()).forEach(share -> share.session = 0);
     shares.addAll(displaced);
-    while (shares.size() < count) {
-      shares.add(new Share(stream, Long.MAX_VALUE, List.of(), 0));
-    }
-    Deque<Integer> loose = new ArrayDeque<>();
-    while (shares.size() > count) {
-      loose.addAll(shares.removeLast().partitions);
-    }
-    evenOut(shares, loose);
-    shares.forEach(this::keepWriter);
     return shares;
   }
 

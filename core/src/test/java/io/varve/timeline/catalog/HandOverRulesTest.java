@@ -97,6 +97,7 @@ final class HandOverRulesTest {
     FakeWriter heir = new FakeWriter(world, 1);
     heir.read(H, 10);
     heir.send(heir.prepare(List.of(), 1));
+    reportLevel(tasks());
     world.pass(Duration.ofSeconds(1));
     survivor.commit();
 
@@ -104,10 +105,63 @@ final class HandOverRulesTest {
   }
 
   @Test
+  void aDeadWritersPartitionsAreDividedAmongAllOthersUntilNoneLags() {
+    join(0, 4);
+    start(STREAM, 4, 24);
+    List<Task> survivors = loseLastWriter();
+
+    assertThat(tasks()).containsAll(survivors).noneMatch(Task::leaving);
+    List<Task> parts = tasks().stream().filter(task -> !survivors.contains(task)).toList();
+    assertThat(parts).allMatch(task -> task.partitions().size() == 2);
+    assertThat(parts)
+        .map(Task::session)
+        .containsExactlyInAnyOrderElementsOf(survivors.stream().map(Task::session).toList());
+
+    reportLevel(parts.subList(1, 3));
+    world.restart();
+    world.pass(Duration.ofSeconds(30));
+    assertThat(tasks()).hasSize(6).noneMatch(Task::leaving);
+
+    reportLevel(parts);
+    world.pass(Duration.ofSeconds(1));
+    assertSettled();
+  }
+
+  @Test
+  void aNewWriterGetsItsShareOfAStreamThatStillLags() {
+    join(0, 3);
+    start(STREAM, 3, 24);
+    loseLastWriter();
+    join(3, 4);
+    assertSettled();
+  }
+
+  @Test
+  void aSpareWriterTakesADeadWritersTaskWhole() {
+    join(0, 4);
+    start(STREAM, 3, 24);
+    List<Task> survivors = loseLastWriter();
+    assertThat(tasks()).containsAll(survivors);
+    assertSettled();
+  }
+
+  private List<Task> loseLastWriter() {
+    List<Task> all = tasks();
+    world.done(new Command.CloseSession(all.getLast().session()));
+    return all.subList(0, all.size() - 1);
+  }
+
+  private void reportLevel(List<Task> some) {
+    some.forEach(task -> world.done(new Command.ReportTask(task.id(), null, null, false)));
+  }
+
+  @Test
   void aWriterThatKeepsGettingLostTakesNoTaskFromAHealthyOne() {
     join(0, 2);
     start(STREAM, 2, 2);
     world.done(new Command.CloseSession(world.taskOf(1).session()));
+    reportLevel(tasks());
+    world.pass(Duration.ofSeconds(1));
     List<Task> undisturbed = tasks();
     for (int life = 0; life < 10; life++) {
       long session = world.join("writer-1", Node.WRITER);
@@ -178,6 +232,7 @@ final class HandOverRulesTest {
   /** No task commits, so each that is asked to leave makes new heirs. */
   private void settleHeirs() {
     for (int round = 0; round < 8; round++) {
+      reportLevel(tasks());
       for (Task task : tasks()) {
         if (task.inherits()) {
           world.submit(

@@ -47,7 +47,7 @@ final class BacklogFilesTest {
     rig.withStream().loop.run(3_000);
 
     rig.assertAllCommittedOnce();
-    assertThat(entries()).filteredOn(Entry::fresh).hasSize(1);
+    assertThat(rig.table().buckets().getFirst().committed()).singleElement().matches(Entry::fresh);
     assertThat(entries())
         .filteredOn(entry -> !entry.fresh())
         .extracting(entry -> Long.bitCount(entry.stored().summary().slots()))
@@ -64,6 +64,21 @@ final class BacklogFilesTest {
 
     rig.loop.run(4_000);
     assertThat(rig.visible()).isEqualTo(rig.produced());
+  }
+
+  @Test
+  void laterRowsDoNotShowBeforeABacklogIsCommitted() {
+    rig.objects.setFailing(true);
+    rig.produce(0, 0, BACKLOG / 8);
+    rig.withStream().loop.run(2_000);
+    rig.produce(0, 0, 5);
+    rig.loop.run(1_000);
+    assertThat(rig.published()).hasSize(5);
+    assertThat(rig.visible()).isEmpty();
+
+    rig.objects.setFailing(false);
+    rig.loop.run(3_000);
+    rig.assertAllCommittedOnce();
   }
 
   @Test
