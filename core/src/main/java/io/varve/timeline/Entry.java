@@ -1,7 +1,7 @@
 package io.varve.timeline;
 
-import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import io.varve.base.Since;
 import io.varve.timeline.index.Order;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.varve.sim;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.varve.known.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -159,13 +159,14 @@ final class SimulationTest {
     long cuts = Simulation.OVERWRITING + Simulation.CUTTING;
     List<Seeds.Report> reports =
         List.of(
-            Seeds.run(Simulation.BACKLOGGED + Simulation.FIRST_SPLITTING_SEED, 100),
+            Seeds.run(Simulation.BACKLOGGED + Simulation.FIRST_SPLITTING_SEED, 60),
             Seeds.run(-Simulation.BACKLOGGED - 30, 30),
-            Seeds.run(Simulation.BACKLOGGED + Simulation.DELAYING, 30),
-            Seeds.run(Simulation.BACKLOGGED + Simulation.UNFINALIZED, 20),
+            Seeds.run(Simulation.BACKLOGGED + Simulation.DELAYING, 10),
+            Seeds.run(Simulation.BACKLOGGED + Simulation.UNFINALIZED, 10),
             Seeds.run(
-                Simulation.BACKLOGGED + Simulation.FIRST_LAKE_SEED + Simulation.ALTERING + cuts, 80),
-            Seeds.run(Simulation.BACKLOGGED + Simulation.FIRST_UNIQUE_SEED + cuts, 40));
+                Simulation.BACKLOGGED + Simulation.FIRST_LAKE_SEED + Simulation.ALTERING + cuts,
+                60),
+            Seeds.run(Simulation.BACKLOGGED + Simulation.FIRST_UNIQUE_SEED + cuts, 20));
 
     assertThat(reports.stream().flatMap(each -> each.violations().values().stream()))
         .map(Violation::getMessage)

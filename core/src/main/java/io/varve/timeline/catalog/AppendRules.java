@@ -1,10 +1,10 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.StoredSegment;
 import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Rewind;
+import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Task;
 import io.varve.timeline.catalog.TaskBook.Allocation;
 import io.varve.timeline.catalog.TaskBook.Answer;
@@ -44,7 +44,8 @@ final class AppendRules {
       return book.allocate().repeat(command.seq());
     }
     Outcome outcome =
-        state.attempt(() -> new Edit(book, null).apply(command.buckets(), List.of(), List.of(), List.of()));
+        state.attempt(
+            () -> new Edit(book, null).apply(command.buckets(), List.of(), List.of(), List.of()));
     put(tasks.book(book.id()).withAllocate(new Answer(command.seq(), outcome)));
     return outcome;
   }
@@ -141,7 +142,11 @@ final class AppendRules {
       allocations = book.allocationIndex();
     }
 
-    Outcome apply(List<Long> newBuckets, List<Command.Sealed> segments, List<StoredSegment> backlog, List<Long> unused) {
+    Outcome apply(
+        List<Long> newBuckets,
+        List<Command.Sealed> segments,
+        List<StoredSegment> backlog,
+        List<Long> unused) {
       Refusal.limit(
           allocations.size() + newBuckets.size() - segments.size() - unused.size(),
           MAX_PENDING_A_TASK,

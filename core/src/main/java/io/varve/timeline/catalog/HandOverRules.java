@@ -57,7 +57,9 @@ record HandOverRules(State state, TaskRules tasks) {
         List<Task> own = table.tasksOf(stream.name());
         if (!own.isEmpty()) {
           List<Share> shares =
-              staysApart(stream, own, writers) ? plan.keep(own) : plan.add(own, count(stream, own, writers.size()));
+              staysApart(stream, own, writers)
+                  ? plan.keep(own)
+                  : plan.add(own, count(stream, own, writers.size()));
           streams.add(new Planned(table.name(), stream.name(), own, shares));
         }
       }

@@ -277,6 +277,7 @@ public sealed interface Command {
    * @param filtered the number of records that the table's filter dropped within the advances
    * @param spans what has been read of the partitions that advance
    * @param lateFor the arrivals in whose hours it has rows, all of records past their ends
+   * @param latest the greatest event time that each partition has within its advance
    * @param backlog the rows that were in no chunk. They get their origins with this commit.
    */
   record CommitAppend(
@@ -293,8 +294,10 @@ public sealed interface Command {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> latest,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<StoredSegment> backlog)
       implements Command {
+
     public CommitAppend(
         long task,
         long seq,
@@ -321,7 +324,32 @@ public sealed interface Command {
           filtered,
           null,
           null,
+          null,
           null);
+    }
+
+    public CommitAppend withLatest(@Nullable Map<Integer, Long> times) {
+      return new CommitAppend(
+          task,
+          seq,
+          segments,
+          unused,
+          advances,
+          rejected,
+          rejectedFile,
+          successors,
+          flushed,
+          lastChunk,
+          filtered,
+          spans,
+          lateFor,
+          times,
+          backlog);
+    }
+
+    @Override
+    public Command beforeVersion6() {
+      return withLatest(null);
     }
 
     @Override

@@ -46,7 +46,9 @@ final class Committer {
   private void upload(Plan plan, Consumer<Outcome.Allocated> then) {
     channel.await(
         CompletableFuture.supplyAsync(
-            () -> plan.generation().upload(env, plan.schema(), plan.origins().filled(), plan.groups()),
+            () ->
+                plan.generation()
+                    .upload(env, plan.schema(), plan.origins().filled(), plan.groups()),
             env.background()),
         uploaded -> {
           channel.report(STORAGE, null);
@@ -76,10 +78,9 @@ final class Committer {
             plan.lastChunk(),
             plan.generation().filtered(),
             plan.spans().isEmpty() ? null : plan.spans(),
-            plan.generation().lateFor().isEmpty()
-                ? null
-                : List.copyOf(plan.generation().lateFor()),
- uploaded.backlog().isEmpty() ? null : uploaded.backlog());
+            plan.generation().lateFor().isEmpty() ? null : List.copyOf(plan.generation().lateFor()),
+            plan.generation().latest().toMap(),
+            uploaded.backlog().isEmpty() ? null : uploaded.backlog());
     channel.submit(
         command,
         outcome -> {

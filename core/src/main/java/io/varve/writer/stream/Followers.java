@@ -15,8 +15,8 @@ import java.util.Deque;
  * Paces a task by the stores that follow it, so that what they cannot take yet stays in its source.
  *
  * <p>The task reads only a few chunks ahead of them, and not at all while they are late to publish
- * its commits. Just the best store of each slot counts, so one that is slow, paused or dead holds up
- * nothing.
+ * its commits. Just the best store of each slot counts, so one that is slow, paused or dead holds
+ * up nothing.
  */
 final class Followers {
   private static final int MAX_CHUNKS_AHEAD = 3;
@@ -75,8 +75,7 @@ final class Followers {
         && clock.nanos() - recent.getFirst().atNanos > Timeouts.STORES_LAG.toNanos()) {
       dueCommit = recent.removeFirst().commit;
     }
-    return clock.nanos() - publishedAtNanos < MAX_WAIT.toNanos()
-        && trails();
+    return clock.nanos() - publishedAtNanos < MAX_WAIT.toNanos() && trails();
   }
 
   private boolean trails() {

@@ -1,8 +1,5 @@
 package io.varve.writer.stream;
 
-import java.util.stream.Stream;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import io.varve.base.Interval;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.schema.TableSchema;
@@ -17,6 +14,8 @@ import io.varve.timeline.command.Command.Sealed;
 import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.live.BucketedRows;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks that one commit will cover. Once it is cut, nothing more is added. */
@@ -37,6 +37,7 @@ final class Generation {
   private final LongSet backlogBuckets = new LongOpenHashSet();
   private final List<RejectedRecord> rejects = new ArrayList<>();
   private final SortedSet<Long> lateFor = new TreeSet<>();
+  private final LatestEvents latest = new LatestEvents();
   private long heapBytes;
   private long liveBytes;
   private long rows;
@@ -62,6 +63,7 @@ final class Generation {
   private void count(DecodedRecords chunk, long chunkBytes) {
     rejects.addAll(chunk.rejects());
     filtered += chunk.filtered();
+    latest.addAll(chunk.latest());
     heapBytes += chunkBytes;
     rows += chunk.rows().rows().rows();
   }
@@ -115,6 +117,10 @@ final class Generation {
     return filtered;
   }
 
+  LatestEvents latest() {
+    return latest;
+  }
+
   int rejected() {
     return rejects.size();
   }
@@ -141,7 +147,9 @@ final class Generation {
         });
     List<StoredSegment> stored = SegmentPack.upload(env, segments);
     return new Uploaded(
-        IntStream.range(0, sealed).mapToObj(i -> new Sealed(origins.get(i), stored.get(i))).toList(),
+        IntStream.range(0, sealed)
+            .mapToObj(i -> new Sealed(origins.get(i), stored.get(i)))
+            .toList(),
         List.copyOf(stored.subList(sealed, stored.size())),
         rejects.isEmpty() ? null : env.uploadRejects(rejects));
   }

@@ -2,13 +2,10 @@ package io.varve.writer.stream;
 
 import io.varve.base.Loop;
 import io.varve.cluster.ErasedRows;
-import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.WriterApi.TaskProgress;
-import io.varve.cluster.metadata.MetaApi;
 import io.varve.schema.TableSchema;
-import io.varve.timeline.Flush;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -16,13 +13,10 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Command.Advance;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
-import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
-import io.varve.writer.live.LiveLog;
 import io.varve.writer.source.RecordSource;
 import io.varve.writer.source.RecordSource.Records;
 import io.varve.writer.source.RecordSource.SourceRecord;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -41,8 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two cycles run side by side on one loop. Reading fetches records, allocates what origins they
  * lack, and publishes them as a chunk. Committing cuts the published chunks off as a generation,
- * uploads it and commits it. A backlog's rows are in no chunk, and show only with that commit. Reading pauses at a bound or for stores, and the task never goes back:
- * when it is fenced it ends, and a new task starts from the committed offsets.
+ * uploads it and commits it. A backlog's rows are in no chunk, and show only with that commit.
+ * Reading pauses at a bound or for stores, and the task never goes back: when it is fenced it ends,
+ * and a new task starts from the committed offsets.
  *
  * <p>The public methods may be called on any thread.
  */
@@ -75,6 +70,7 @@ public final class StreamTask {
   private final Offsets offsets = new Offsets();
   private final Deque<Records> unpublished = new ArrayDeque<>();
   private TableSchema schema;
+
   private ChunkDecoder decoder;
   private OwedRecords owed = new OwedRecords(Map.of(), Map.of());
   private Watersheds watersheds = Watersheds.NONE;
@@ -110,7 +106,8 @@ public final class StreamTask {
     schema = table.schema();
     helpers = env.background();
     suspects = new SuspectRecords(env.suspects(), table.id(), stream);
-    decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects);
+
+    decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
     decoder.leaveOut(ErasedRows.of(table));
     recallOtherFields(table);
     channel = new TaskChannel(task, loop, env.metadata());
@@ -157,7 +154,7 @@ public final class StreamTask {
       if (!schema.equals(table.schema())) {
         schema = table.schema();
         List<Long> known = decoder.nearKeys().otherFields();
-        decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects);
+        decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
         decoder.nearKeys().recall(known);
       }
       decoder.leaveOut(ErasedRows.of(table));
@@ -237,7 +234,8 @@ public final class StreamTask {
             || origins.openCount() + open.backlogBuckets() >= limits.bucketRoom(schema)
             || offsets.mostUncommitted() >= Offsets.MAX_UNCOMMITTED_RECORDS
             // The rows that a predecessor showed are read again, if that takes little more room.
-            || (rejectsFull && (demands.isCaughtUp() || publishedBytes >= TaskLimits.MAX_MEMORY_BYTES));
+            || (rejectsFull
+                && (demands.isCaughtUp() || publishedBytes >= TaskLimits.MAX_MEMORY_BYTES));
     if (paused) {
       return;
     }
@@ -579,8 +577,7 @@ public final class StreamTask {
     // A cut would close the origins of the chunk that waits, which would then allocate again.
     if (committing == null && !allocating && (commitDue || flush || full)) {
       commitDue = false;
-      OriginPool.Cut cut =
-          demands.stopsReading() ? origins.cutAll() : origins.cut(loop.nanos());
+      OriginPool.Cut cut = demands.stopsReading() ? origins.cutAll() : origins.cut(loop.nanos());
       List<Advance> advances = offsets.cut();
       if (flush || !advances.isEmpty() || !cut.unused().isEmpty()) {
         commit(

@@ -1,6 +1,5 @@
 package io.varve.writer.stream;
 
-import io.varve.timeline.Entry;
 import io.varve.base.Loop;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
@@ -12,6 +11,7 @@ import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.cluster.api.WriterApi.TaskSighting;
 import io.varve.cluster.metadata.MetaApi.StreamName;
 import io.varve.cluster.node.StreamKeys;
+import io.varve.timeline.Entry;
 import io.varve.timeline.Node;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;

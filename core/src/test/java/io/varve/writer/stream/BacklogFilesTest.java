@@ -40,7 +40,8 @@ final class BacklogFilesTest {
 
   @Test
   void aBusyHourIsDividedByTheTablesGroupsAndALateOneIsNot() {
-    rig.meta.done(new Command.SetWidth(WriterRig.TABLE, rig.table().width(), new Width(4, 4, 4, 0)));
+    rig.meta.done(
+        new Command.SetWidth(WriterRig.TABLE, rig.table().width(), new Width(4, 4, 4, 0)));
     rig.topic.fetchMillis = 10;
     rig.produce(0, 0, 10);
     rig.produce(0, 1, BACKLOG);

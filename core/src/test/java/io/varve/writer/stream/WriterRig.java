@@ -156,7 +156,13 @@ public final class WriterRig {
 
   private StreamTask start(TableView table, Task task) {
     TaskLimits limits =
-        new TaskLimits(LivePace.USUAL.hold(), commitEvery, Duration.ZERO, () -> memoryBytes, 1, backlogRecords);
+        new TaskLimits(
+            LivePace.USUAL.hold(),
+            commitEvery,
+            Duration.ZERO,
+            () -> memoryBytes,
+            1,
+            backlogRecords);
     StreamTask started = new StreamTask(loop, env(), limits, topic, table, task);
     started.start();
     return started;
