@@ -11,6 +11,7 @@ import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.cluster.api.WriterApi.TaskSighting;
 import io.varve.cluster.metadata.MetaApi.StreamName;
 import io.varve.cluster.node.StreamKeys;
+import io.varve.timeline.Entry;
 import io.varve.timeline.Node;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
@@ -161,7 +162,9 @@ public final class TaskRunner implements AutoCloseable {
             breadth
                 * Math.min(
                     memoryBytes / Math.max(breadth, totalBreadth), TaskLimits.MAX_MEMORY_BYTES),
-        Math.min(breadth, Pools.CORES));
+        Math.min(breadth, Pools.CORES),
+        // Fewer would make a file that stores take into their tails all the same.
+        (long) breadth * Entry.MAX_FRESH_ROWS);
   }
 
   private static int breadthOf(Task task) {
