@@ -13,6 +13,7 @@ import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SegmentSummary;
+import io.varve.timeline.Completeness;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.Job;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,28 @@ final class InboxRulesTest {
     assertThat(world.table().inbox().appends()).isEmpty();
     assertThat(new FakeWriter(world, 0).readOffset()).isEqualTo(10);
     world.refuses(writer.prepare(), Reason.FENCED);
+  }
+
+  @Test
+  void onlySealedEventsMakeASnapshotComplete() {
+    startStream(1);
+    var complete = new Completeness(H, List.of());
+    Supplier<Command> put =
+        () -> new Command.PutSnapshot(world.request(), "dec", null, null, complete);
+    for (boolean lost : List.of(true, false)) {
+      FakeWriter writer = new FakeWriter(world, 0);
+      writer.read(H, 10);
+      writer.send(writer.prepare().withLatest(Map.of(0, H + World.HOUR)));
+      assertThat(world.refuses(put.get(), Reason.CONFLICT)).contains("kafka/0 has given no event");
+      if (lost) {
+        loseTheFirstAppend();
+        world.refuses(put.get(), Reason.CONFLICT);
+      }
+    }
+    world.done(sealOfAll());
+
+    assertThat(progress().latestEvents()).as("no later than its commit").isEqualTo(Map.of(0, H));
+    world.done(put.get());
   }
 
   @Test

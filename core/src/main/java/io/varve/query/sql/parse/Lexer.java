@@ -6,12 +6,15 @@ import io.varve.query.plan.Rational;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
+import io.varve.timeline.NamedSnapshot;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * Takes the values out of a statement in one pass, and drops its comments and spare white space.
@@ -51,6 +54,10 @@ public final class Lexer {
   private static final String DOUBTFUL_LINE_ENDS = "\u000b\f\u0085\u2028\u2029";
 
   private static final String DECIMAL = "DECIMAL";
+  private static final String AT_SNAPSHOT = "AT SNAPSHOT";
+
+  /** Each is a timeline that the router or the worker must hold. */
+  private static final int MAX_SNAPSHOTS = 4;
 
   private static final String SMALLEST_LONG_DIGITS = "9223372036854775808";
 
@@ -60,6 +67,7 @@ public final class Lexer {
   private final StringBuilder text;
   private final StringBuilder kinds = new StringBuilder();
   private final List<Value> slots = new ArrayList<>();
+  private final SortedSet<String> snapshots = new TreeSet<>();
   private int at;
   private int depth;
   private int words;
@@ -97,7 +105,8 @@ public final class Lexer {
         slots,
         words + items,
         null,
-        Map.of());
+        Map.of(),
+        List.copyOf(snapshots));
   }
 
   static void requireShort(String sql) {
@@ -349,8 +358,12 @@ public final class Lexer {
   private void parameter() {
     at++;
     List<Value> given = query.parameters();
-    addNumber(parameters < given.size() ? given.get(parameters) : Value.nullOf(ColumnType.STRING));
+    Value value =
+        parameters < given.size() ? given.get(parameters) : Value.nullOf(ColumnType.STRING);
     parameters++;
+    if (value.type() != ColumnType.STRING || value.text() == null || !addSnapshot(value.text())) {
+      addNumber(value);
+    }
   }
 
   private void addNumber(Value value) {
@@ -370,8 +383,11 @@ public final class Lexer {
   }
 
   private void addString(String value) {
-    int word = text.length() - (endsWith(' ') ? 1 : 0) - DECIMAL.length();
-    if (!isDecimalAt(word)) {
+    if (addSnapshot(value)) {
+      return;
+    }
+    int word = startOfLast(DECIMAL);
+    if (word < 0) {
       addSlot(Value.ofString(value), 'S', "'");
       return;
     }
@@ -384,10 +400,34 @@ public final class Lexer {
     addNumber(number);
   }
 
-  private boolean isDecimalAt(int start) {
-    return start >= 0
-        && (start == 0 || !isWordPart(text.charAt(start - 1)))
-        && text.substring(start, start + DECIMAL.length()).equalsIgnoreCase(DECIMAL);
+  /** Turns {@code t AT SNAPSHOT 'x'} into {@code t."@x"}, which Calcite takes for a name. */
+  private boolean addSnapshot(String name) {
+    int start = startOfLast(AT_SNAPSHOT);
+    if (start < 0) {
+      return false;
+    }
+    if (name.isEmpty()
+        || !name.codePoints().allMatch(c -> c != '"' && !Character.isISOControl(c))) {
+      throw SqlErrors.syntax(sql, at, "AT SNAPSHOT needs a snapshot's name");
+    }
+    countItem();
+    snapshots.add(name);
+    if (snapshots.size() > MAX_SNAPSHOTS) {
+      throw SqlErrors.pastLimit("number of snapshots", MAX_SNAPSHOTS);
+    }
+    text.setLength(start);
+    text.append(".\"").append(NamedSnapshot.AT).append(name).append("\" ");
+    return true;
+  }
+
+  /** Where some words start if the text ends with them, or else -1. */
+  private int startOfLast(String ending) {
+    int start = text.length() - (endsWith(' ') ? 1 : 0) - ending.length();
+    boolean found =
+        start >= 0
+            && (start == 0 || !isWordPart(text.charAt(start - 1)))
+            && text.substring(start, start + ending.length()).equalsIgnoreCase(ending);
+    return found ? start : -1;
   }
 
   private void addSlot(Value value, char kind, String quote) {
