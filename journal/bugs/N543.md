@@ -1,4 +1,4 @@
-# N543: on stores that are short of processor time, a flood harms light queries (partly fixed)
+# N543: on stores that are short of processor time, a flood harms light queries (fixed)
 
 **Found by** putting back a model in which a store's scans, polls and statuses share one queue.
 
@@ -30,3 +30,7 @@ A router with over 128 legs at a store now pings it, at most ten times a second.
 
 **Still open.** The first test also wants a p99 under 50 ms. In one queue that allows five heavy legs in flight, from the flood's first moment. Refusing so early would refuse a dashboard's panels too.
 The router would have to hold legs in a queue of its own, which was not built.
+
+## Fixed
+
+The router now [holds legs](../credit.md), and the first test passes with its limits unchanged.

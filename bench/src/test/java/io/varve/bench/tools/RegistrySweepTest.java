@@ -242,7 +242,7 @@ final class RegistrySweepTest {
         Duration.ofMillis(50),
         () -> {
           Reply light = client.sql("SELECT COUNT(*) AS n FROM many WHERE id = 7", Map.of());
-          // A store that is short of CPU refuses light queries too (N543).
+          // A store that is short of CPU may refuse light queries too.
           assertThat(light.status() + light.body()).matches("(?s)200.*\"n\":1}.*|429.*");
           return light.ok() && outcome.isDone();
         });
