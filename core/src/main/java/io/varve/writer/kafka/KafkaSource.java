@@ -309,8 +309,12 @@ public final class KafkaSource implements RecordSource {
       LogPosition before = cursor.position();
       harvest.startPartition();
       cursor.readInto(harvest);
-      if (!cursor.position().equals(before)) {
+      boolean moved = !cursor.position().equals(before);
+      if (moved) {
         next.put(cursor.partition(), cursor.position());
+      }
+      // A full chunk has few of a task's partitions, and all the others' records wait too.
+      if (moved || cursor.end() > cursor.position().offset()) {
         ends.put(cursor.partition(), Math.max(cursor.end(), cursor.position().offset()));
       }
     }

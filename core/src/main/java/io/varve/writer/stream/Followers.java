@@ -70,19 +70,20 @@ final class Followers {
   }
 
   /** Whether the task should wait before it reads another chunk. */
-  synchronized boolean behind() {
+  synchronized boolean behind(boolean needsTails) {
     while (!recent.isEmpty()
         && clock.nanos() - recent.getFirst().atNanos > Timeouts.STORES_LAG.toNanos()) {
       dueCommit = recent.removeFirst().commit;
     }
-    return clock.nanos() - publishedAtNanos < MAX_WAIT.toNanos() && trails();
+    return clock.nanos() - publishedAtNanos < MAX_WAIT.toNanos() && trails(needsTails);
   }
 
-  private boolean trails() {
+  private boolean trails(boolean needsTails) {
     long horizon = clock.nanos() - PATIENCE.toNanos();
     for (int slot = 0; slot < Slots.COUNT; slot++) {
       if (askedAtNanos[slot] - horizon > 0
-          && (publishedSeq - takenSeq[slot] >= MAX_CHUNKS_AHEAD || shownCommit[slot] < dueCommit)) {
+          && ((needsTails && publishedSeq - takenSeq[slot] >= MAX_CHUNKS_AHEAD)
+              || shownCommit[slot] < dueCommit)) {
         return true;
       }
     }

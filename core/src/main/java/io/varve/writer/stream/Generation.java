@@ -8,14 +8,14 @@ import io.varve.segment.SegmentWriter;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Command.Sealed;
 import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.live.BucketedRows;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -34,7 +34,7 @@ final class Generation {
 
   private final List<BucketedRows> batches = new ArrayList<>();
   private final List<BucketedRows> backlog = new ArrayList<>();
-  private final LongSet backlogBuckets = new LongOpenHashSet();
+  private final Long2LongOpenHashMap backlogRows = new Long2LongOpenHashMap();
   private final List<RejectedRecord> rejects = new ArrayList<>();
   private final SortedSet<Long> lateFor = new TreeSet<>();
   private final LatestEvents latest = new LatestEvents();
@@ -56,7 +56,9 @@ final class Generation {
   /** The same for rows that skip the live stage, and so fill no origin. */
   void addBacklog(DecodedRecords chunk, long chunkBytes) {
     backlog.add(chunk.rows());
-    LongStream.of(chunk.rows().buckets()).forEach(backlogBuckets::add);
+    for (int run = 0; run < chunk.rows().buckets().length; run++) {
+      backlogRows.addTo(chunk.rows().buckets()[run], chunk.rows().size(run));
+    }
     count(chunk, chunkBytes);
   }
 
@@ -73,7 +75,13 @@ final class Generation {
   }
 
   int backlogBuckets() {
-    return backlogBuckets.size();
+    return backlogRows.size();
+  }
+
+  /** Whether most of its backlog makes files so small that stores take them into their tails. */
+  boolean hasThinBacklog() {
+    long thin = backlogRows.values().longStream().filter(n -> n <= Entry.MAX_FRESH_ROWS).sum();
+    return 2 * thin > backlogRows.values().longStream().sum();
   }
 
   boolean hasRowsIn(Interval hours) {

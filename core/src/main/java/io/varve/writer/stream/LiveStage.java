@@ -18,6 +18,7 @@ final class LiveStage {
   private final LiveLog log;
   private final CutReporter reporter;
   private final Followers followers;
+  private boolean thinBacklog;
 
   LiveStage(Loop loop, Duration pollHold, CutReporter reporter) {
     this.reporter = reporter;
@@ -65,9 +66,12 @@ final class LiveStage {
     return reporter.isStuck();
   }
 
-  /** Whether reading should wait for the stores, which are then made to say how far they are. */
-  boolean awaitsStores() {
-    boolean behind = followers.behind();
+  /**
+   * Whether reading should wait for the stores, which are then made to say how far they are. A
+   * backlog needs no room in their tails, unless its last commit did.
+   */
+  boolean awaitsStores(boolean readsBacklog) {
+    boolean behind = followers.behind(!readsBacklog || thinBacklog);
     if (behind) {
       log.endPushes();
     }
@@ -77,6 +81,7 @@ final class LiveStage {
   void committed(Generation generation, long lastChunk, long commit) {
     reporter.committed(lastChunk);
     log.markCommitted(lastChunk, generation.liveBytes());
+    thinBacklog = generation.hasThinBacklog();
     if (generation.rows() > 0) {
       followers.committed(commit);
     }

@@ -241,7 +241,7 @@ public final class StreamTask {
     }
     if (live.isCutStuck()) {
       channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
-    } else if (!restoresShownRows() && live.awaitsStores()) {
+    } else if (!restoresShownRows() && live.awaitsStores(skipsLiveStage())) {
       meters.heldForStores(WAIT_FOR_STORES);
       channel.schedule(WAIT_FOR_STORES, this::readOn);
     } else if (unpublished.isEmpty()) {
@@ -560,7 +560,8 @@ public final class StreamTask {
 
   private void tick() {
     scheduleTick();
-    commitDue = true;
+    // A backlog's own timer gives it larger files.
+    commitDue |= !open.hasBacklog();
     commitIfDue();
     account();
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A task leaves rows in its source while no store of some slot can take them. */
@@ -90,12 +91,27 @@ class FollowersTest {
     rig.loop.run(100);
     rig.produce(0, 0, 100 * FakeTopic.MAX_RECORDS);
     feed(30, () -> pollHavingPublished(0));
-    long read = rig.committed().size();
+    long read = rig.task().progress().read().get(0);
     feed(50, () -> pollHavingPublished(0));
     assertThat(rig.committed()).hasSize(Math.toIntExact(read)).hasSizeLessThan(100_000);
 
     feed(120, () -> pollHavingPublished(rig.meta.timeline().commit()));
     assertThat(rig.visible()).isEqualTo(rig.produced());
+  }
+
+  /** K19. The slower source gives each commit too few rows for a file that is read in place. */
+  @ParameterizedTest
+  @CsvSource({"60, true", "100, false"})
+  void fullTailsHoldABacklogOnlyIfItsFilesWouldGoThere(int fetchMillis, boolean clears) {
+    rig.backlogRecords = 100;
+    rig.topic.fetchMillis = fetchMillis;
+    rig.restartWriter();
+    rig.loop.run(100);
+    rig.produce(0, 0, 8 * 1_000 / fetchMillis * FakeTopic.MAX_RECORDS);
+
+    feed(110, () -> poll(Slots.ALL, Need.PAUSE));
+
+    assertThat(rig.task().progress().lag() < 100).isEqualTo(clears);
   }
 
   /** N870. */
