@@ -464,6 +464,7 @@ public final class Scatter implements QueryRunner {
     TableView table = snapshot.timeline().requireTable(scan.table());
     Prepared select = prepare(scan.select(), table.schema());
     Interval range = select.compiled.timeRange(scan.params());
+    snapshot.requireCovers(table, range);
     int shape = Flow.shapeOf(select.shape, range, loop.wallMillis());
     ScanRequest.Query query =
         new ScanRequest.Query(

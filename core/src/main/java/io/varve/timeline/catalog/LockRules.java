@@ -87,6 +87,7 @@ final class LockRules {
       // An earlier try of this request was granted, and its answer may never have come.
       return new Outcome.Done(use(first.cut().lock()).id());
     }
+    new ClosingRules(state).admit(state.table(command.table()), command.interval());
     long leaseMillis = Math.max(1, command.lease().toMillis());
     Outcome granted = grant(command, leaseMillis);
     if (command.keepsUnmatched()) {
