@@ -1,6 +1,7 @@
 package io.varve.bench.ops;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.LocalCluster;
@@ -209,6 +210,35 @@ class ManualExamplesTest {
         .isEqualTo("succeeded");
     assertThat(varve.rows("SELECT SUM(price) AS n FROM billed WHERE " + month).toString())
         .isEqualTo("[{\"n\":500}]");
+    requireOtherWaysInToBeGuarded(varve);
+  }
+
+  private static void requireOtherWaysInToBeGuarded(VarveClient varve) throws IOException {
+    String table = "/v1/tables/billed";
+    varve.putTable("billed", varve.get(table).toString());
+    assertThat(varve.get(table).path("closedBefore").asString()).isEqualTo("2026-01-01T00:00:00Z");
+    assertThat(varve.send("DELETE", table, "").status()).isEqualTo(409);
+    assertThatThrownBy(() -> varve.append("billed", "{\"ts\": \"2100-01-01T00:00:00Z\"}"))
+        .hasMessageContaining("maxFuture");
+    String named =
+        "{\"query\": \"SELECT SUM(cents) AS n FROM billed AT SNAPSHOT ? WHERE TIME_IN_INTERVAL(__time, '2025-12-31/P1D')\", \"parameters\": [{\"type\": \"VARCHAR\", \"value\": \"dec\"}]}";
+    assertThat(varve.send("POST", "/v1/sql", named).json().toString()).isEqualTo("[{\"n\":600}]");
+
+    String script =
+        """
+        V=%s DAY=2025-12-05/P1D
+        bin/varve export billed day.csv --interval $DAY
+        bin/varve backfill billed day.csv --interval $DAY --overwrite || echo refused
+        bin/varve backfill billed day.csv --interval $DAY --overwrite --reopen
+        bin/varve backfill billed %s/december/ --interval 2025-12-01/P1M --overwrite --allow-null price || echo refused
+        COMMIT=$(curl $V/v1/tables/billed/history | jq '.changes[0] | select(.reopened) | .commit')
+        curl $V/v1/tables/billed/undo -d "{\\"commit\\": $COMMIT}" || echo refused
+        curl $V/v1/tables/billed/undo -d "{\\"commit\\": $COMMIT, \\"reopen\\": true}"
+        """
+            .formatted(ROUTER, lake);
+    assertThat(run("reopen", script).split("is closed before", -1)).hasSize(4);
+    assertThat(varve.get(table + "/history").path("reopenings").findValuesAsString("type"))
+        .containsExactly("undo", "replace", "replace", "replace", "replace");
   }
 
   private static VarveClient.Reply export(String query, String folder) {
