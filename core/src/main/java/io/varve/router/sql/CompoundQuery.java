@@ -105,7 +105,7 @@ final class CompoundQuery implements PlanRunner {
     TableView table = tables.holding(source).timeline().requireTable(source.table());
     boolean settled = lookup && table.streams().isEmpty();
     return settled && limits.fastPaths()
-        ? lookups.get(table, plan, () -> scan(table, plan, false))
+        ? lookups.get(table, tables.namedCommitOf(source), plan, () -> scan(table, plan, false))
         : scan(table, plan, !settled);
   }
 

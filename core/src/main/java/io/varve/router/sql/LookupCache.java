@@ -28,8 +28,7 @@ final class LookupCache {
 
   private static final int ENTRY_BYTES = 4096;
 
-  private record Key(
-      long table, List<Select> stages, Map<Integer, List<Window>> windows, Params params) {}
+  private record Key(long table, long snapshot, List<Select> stages, Map<Integer, List<Window>> windows, Params params) {}
 
   private record Kept(List<Bucket> buckets, RowBatch rows) {}
 
@@ -40,10 +39,15 @@ final class LookupCache {
           .executor(Runnable::run)
           .build();
 
-  /** {@code read} runs the plan on that table's committed rows. */
+  /**
+   * The plan's rows, from an earlier read if the table is the same.
+   *
+   * @param snapshot the commit of a named one, which may refuse a plan that others answer, or 0
+   * @param read runs the plan on that table's committed rows
+   */
   CompletableFuture<RowBatch> get(
-      TableView table, PlannedQuery plan, Supplier<CompletableFuture<RowBatch>> read) {
-    Key key = new Key(table.id(), plan.stages(), plan.windows(), plan.params());
+      TableView table, long snapshot, PlannedQuery plan, Supplier<CompletableFuture<RowBatch>> read) {
+    Key key = new Key(table.id(), snapshot, plan.stages(), plan.windows(), plan.params());
     Kept known = kept.getIfPresent(key);
     if (known != null && known.buckets().equals(table.buckets())) {
       return CompletableFuture.completedFuture(known.rows());

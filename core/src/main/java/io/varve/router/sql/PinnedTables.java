@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * What a compound query reads: its own snapshot, and those that it names {@code AT SNAPSHOT}. Only
  * its own holds anything on stores, and so needs closing.
  */
-record PinnedTables(PinnedSnapshot own, Map<String, PinnedSnapshot> named) {
+record PinnedTables(PinnedSnapshot own, boolean ownIsNamed, Map<String, PinnedSnapshot> named) {
   static CompletableFuture<PinnedTables> pin(
       QueryRunner runner, QueryOptions options, List<String> names) {
     Map<String, CompletableFuture<PinnedSnapshot>> pinning = new TreeMap<>();
@@ -31,12 +31,12 @@ record PinnedTables(PinnedSnapshot own, Map<String, PinnedSnapshot> named) {
         .thenApply(own -> {
           Map<String, PinnedSnapshot> named = new TreeMap<>();
           pinning.forEach((name, pinned) -> named.put(name, pinned.resultNow()));
-          return new PinnedTables(own, named);
+          return new PinnedTables(own, options.snapshot() != null, named);
         });
   }
 
   PinnedTables withOwn(PinnedSnapshot younger) {
-    return new PinnedTables(younger, named);
+    return new PinnedTables(younger, ownIsNamed, named);
   }
 
   /** All of them, for planning. */
@@ -50,5 +50,10 @@ record PinnedTables(PinnedSnapshot own, Map<String, PinnedSnapshot> named) {
 
   PinnedSnapshot holding(Source.Table table) {
     return table.snapshot() == null ? own : Objects.requireNonNull(named.get(table.snapshot()));
+  }
+
+  /** The commit of the named snapshot that a table is read from, or 0. */
+  long namedCommitOf(Source.Table table) {
+    return ownIsNamed || table.snapshot() != null ? holding(table).timeline().commit() : 0;
   }
 }
