@@ -28,7 +28,12 @@ final class LookupCache {
 
   private static final int ENTRY_BYTES = 4096;
 
-  private record Key(long table, long snapshot, List<Select> stages, Map<Integer, List<Window>> windows, Params params) {}
+  private record Key(
+      long table,
+      long snapshot,
+      List<Select> stages,
+      Map<Integer, List<Window>> windows,
+      Params params) {}
 
   private record Kept(List<Bucket> buckets, RowBatch rows) {}
 
@@ -46,7 +51,10 @@ final class LookupCache {
    * @param read runs the plan on that table's committed rows
    */
   CompletableFuture<RowBatch> get(
-      TableView table, long snapshot, PlannedQuery plan, Supplier<CompletableFuture<RowBatch>> read) {
+      TableView table,
+      long snapshot,
+      PlannedQuery plan,
+      Supplier<CompletableFuture<RowBatch>> read) {
     Key key = new Key(table.id(), snapshot, plan.stages(), plan.windows(), plan.params());
     Kept known = kept.getIfPresent(key);
     if (known != null && known.buckets().equals(table.buckets())) {
