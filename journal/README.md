@@ -6,6 +6,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 ## Start here
 
 - [The job, the target and the baseline](job-and-target.md)
+- [Where the time goes](where-the-time-goes.md)
 - [An upgrade copies nothing](upgrades.md)
 - [The catalog's state is immutable, and deltas are differences](catalog-state.md)
 - [400 days of entries, packed](four-hundred-days.md)

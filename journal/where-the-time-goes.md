@@ -7,3 +7,93 @@ The largest single machine that could be watched has 32 GiB of disk, and a real 
 
 1. In each phase, how far is the cluster from its hardware's limit, and do its machines compute, send, or wait?
 2. At which rates of queries and of events does it break, and what runs out first?
+
+## Method
+
+Each figure is from one run on 22 AMD EPYC virtual machines with 114 cores. The job had its full size: 1.3 billion rows at the start, of which 1.1 billion were the last 62 minutes,
+300,000 events a second through 48 writers, 1,500 queries a second, and a replace every 30 s. Older history was thin, and the steady part lasted 3 minutes, not 5.
+
+| Role | Machines and cores |
+| --- | --- |
+| Writers | 3 of 8, with 16 processes each |
+| Stores; workers | 4 of 8; 2 of 8. Each had 24 GB of disk. |
+| Routers; replicas | 2 of 4; 3 of 2 |
+| Kafka; generator | 1 of 6; 1 of 8 |
+| SeaweedFS | 5 of 2, and 1 of 4 with the filer |
+
+Traffic went through tunnels that use the machines' cores. A round trip took at least 2 ms, and no storage server sent over 300 MB a second. Hosts withheld 2 to 12% of most machines' cores, and 41% of one router's.
+So latencies are several times those of [one quiet machine](../docs/performance.md). Shares and counts carry over better than times do.
+
+```sh
+bench/where/record.py MACHINE.gz DATA_DIR &      # on each machine
+bin/varve bench --url ROUTERS --broker BROKER --variant full --warmup 60 --duration 460 --window 5 \
+  --ladder 5000,10000,15000,20000,30000,40000 --every-step --step 10
+bench/where/report.py *.gz steady=FROM-TO backlog=FROM-TO
+
+# The same figures on one machine, for the phases that the bench names
+bench/where/record.py run.gz /var/tmp/run bin/varve bench --dir /var/tmp/run --variant full --ladder && bench/where/report.py run.gz
+```
+
+Writers got SIGTERM at 245 s and were started at 365 s. A store was killed at 460 s, and started 2 s later. The recorder reads the kernel's counters for each thread, and each node's metrics, every 2 s.
+*Sending* is time in the kernel, most of which we take to be the network's. Figures with slashes are for half of the machines or processes, 90% of them, and the last. Methods' shares are from Flight Recorder.
+
+## At `3487abb5`
+
+None of 2,173,925 answers was wrong.
+
+### How long, and the limit
+
+| Phase | Took | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| A query | 7.5 ms, and the slowest 1% 34 to 41 ms | 4.1 ms | Two round trips, and [0.1 ms of work](cpu-a-query.md#each-class-against-its-roofline) |
+| An event, until visible | 270 to 330 ms, and the slowest 1% 0.5 to 1.6 s | 8 ms | Round trips to Kafka and to a store, and the query |
+| An event, until committed | Up to 1 s of gathering, and then 100/111/117 ms. 2.3% of commits took over 300 ms. | 29 ms | The fetch, a small PUT of 23 ms, and two round trips for the commit |
+| Compacting the live hour, 384 million rows | 31 s. The workers were done after about 24 and 28. | 12 s | 7.1 GB go once to workers and twice to stores, at 1.8 GB a second. Its 69 CPU seconds would take 4 s. |
+| A backfill of 753 million rows | 52 s | 23 s | The same, for 14 GB |
+| A backlog of two minutes, from the writers' start | They read after 36/50/54 s, and had cleared it after 74/88/106 s. | 8 s | Kafka sends 2.5 GB at 300 MB a second. At 2.5 µs a row, 72 cores need 1.3 s. |
+| A killed store | Ready after 21 s. No query failed. | 3 s | The supervisor's 2 s, and a JVM's start. Its files are on its disk. |
+| The first queries after the load | 25 s with a p99 over 2 s, and 609 timeouts | None | All files were on the stores' disks. |
+| Loading history | 504 s | 390 s | The generator sends 117 GB of CSV at 300 MB a second. The writers' cores would need 102 s. |
+| The most queries a second | 30,000 without a refusal, at a p99 of 241 ms. Only 5,000 and 15,000 had a p99 under 100 ms. Of 40,000 it served 34,800. | 320,000 | 0.1 ms each on the stores' 32 cores. At their measured 0.12 ms, the routers' 8 cores allow 66,000. |
+| The most events a second | 1,000,000 held, at a query p99 of 27 ms. At 1,500,000 that was 717 ms, and 241 answers were marked. | 29,000,000 | 2.5 µs a row on 72 cores. The one broker's link allows 4,300,000. |
+
+The delays until visible are from the ladder's steps up to 30,000, since the timed part holds the backlog. The last row is from two checked runs of 45 s on new tables with thin history.
+The second was to have 2,000,000, but the senders fell behind, so **the rate at which intake breaks was not found.**
+
+### What the machines did
+
+Each cell has the percent of cores that were computing, sending, waiting for a disk, withheld by the host, and idle.
+
+| Phase | Writers | Stores | Workers | Routers | They waited for |
+| --- | --- | --- | --- | --- | --- |
+| Steady | 12, 6, 0, 5, 78 | 15, 9, 0, 6, 70 | 14, 10, 0, 8, 67 | 7, 15, 0, 24, 52 | Timers: 150 ms for a fetch, and 1 s for a commit. Of a commit's 100 ms, its PUT takes 41, and the leader 50, with a PUT of 23 to the witness. |
+| Compaction | 13, 6, 0, 5, 78 | 22, 14, 0, 10, 53 | 25, 18, 0, 14, 42 | | Storage. The job used 2.2 of 16 cores, and a PUT took 380 to 440 ms. |
+| Backfill | Stopped | 22, 15, 0, 14, 47 | 29, 21, 0, 3, 46 | 9, 11, 0, 9, 68 | Storage. The job used 3.6 cores, a GET took 360 ms and a PUT 450. |
+| Backlog, 20 to 70 s | 61, 13, 0, 6, 20 | 34, 18, 0, 11, 36 | 31, 24, 0, 5, 39 | 10, 14, 0, 19, 56 | First cores, of which compilers took half. Then `CatchUp`, which held 25 to 35 of the 48 tasks. |
+| A store's restart | 20, 6, 0, 6, 69 | 29, 13, 0, 9, 48 | 15, 11, 0, 6, 68 | 9, 14, 0, 16, 59 | Its rehearsal, for 11 s |
+| The first 30 s | 22, 7, 0, 22, 50 | 45, 23, 1, 4, 26 | 24, 18, 0, 16, 41 | 15, 14, 0, 30, 40 | The stores' cores: scans took 7.7, layouts 5.1 and compilers 2.0. |
+| Loading history | 20, 9, 0, 13, 58 | 4, 17, 1, 14, 64 | 18, 14, 0, 10, 57 | 6, 19, 0, 24, 51 | The links of the generator and the routers |
+| 30,000 queries | 15, 7, 0, 15, 63 | 50, 19, 1, 6, 23 | 29, 20, 0, 2, 48 | 38, 35, 0, 6, 19 | Cores. On average 16 of the stores' threads waited for one. |
+| 40,000 queries | 16, 6, 0, 8, 70 | 50, 18, 0, 4, 26 | 33, 16, 0, 3, 47 | 47, 34, 0, 9, 9 | The routers' cores, and the windows of busy keys |
+| 1,500,000 events | 19, 9, 0, 24, 48 | 24, 16, 0, 7, 52 | 24, 15, 0, 4, 57 | 8, 12, 0, 9, 71 | The senders. Tails held 450 to 650 MB, ten times the usual. |
+
+At the steady load Varve took 11.9 cores: stores 5.5, writers 3.1, workers 1.9, routers 0.9 and replicas 0.6. A query spent a mean of 6.0 ms in its router.
+Of that, 2 ms were the round trip, 1.1 the stores' scans and 0.4 the router's work. The other 2.5 were not traced, but the router with the worse host had 3.6 ms more than the other.
+
+### Why the last were last
+
+| The last | Why |
+| --- | --- |
+| The slowest 1% of queries | A slower machine, and other work. The routers' means were 4.2 and 7.8 ms. With neither events nor a large replace, the p99 fell to 14 ms. |
+| The busiest store, at 1.7 cores against a median of 1.3 | More work. It received a fifth more fresh rows than the least busy. |
+| The last writers to clear their backlog | A fault. 14 sessions of starved writers ended as their tasks began, 11 of them on the machine of the last two. |
+| The last worker of a compaction | More work. In the first compaction, the other began 8 s later. |
+| 614 timeouts and 209 refusals, as the backlog cleared | A fault. During a backfill of 763 million rows the stores' disks filled up, since their caches' bound exceeded the free space. Two stores then fetched 800 ranges a second. |
+
+### What to change
+
+1. **Stores derive the same layouts again after every rewrite, on both copies.** That takes more than all scans at the steady load, 1.8 cores against 1.7, and 3.5 to 5.3 cores during a replace or a backlog.
+   Three quarters of it or more is the rollup for large keys. Their absence is also the likeliest cause of the slow first queries. Stores are busy, so they need less to do.
+2. **A backlog takes 13 times its limit.** A third of that passes before a row is read, and in the rest tasks mostly wait. That is coordination.
+3. **A query costs the stores 0.4 ms at best,** four times its roofline.
+4. A replace is within three times its limit, which storage sets. Events wait for timers that were chosen to save requests, and are well within the promised 5 s.
