@@ -51,6 +51,9 @@ final class UnsentIdsTest {
     "token_first, 220161, ",
     "by_kind, 1007, ",
     "by_kind, 2801, by_kind",
+    "by_kind, 1801, by_kind",
+    "by_kind, 10072801, by_kind",
+    "by_kind, 18012801, ",
     "token line, 1801, token",
     "token line, 1801220161, ",
     "id kind, 2801, id",
@@ -96,7 +99,9 @@ final class UnsentIdsTest {
                     new Transform.Derived("token_first", "COALESCE(token, CAST(id AS VARCHAR))"),
                     new Transform.Derived(
                         "by_kind", "CASE WHEN kind = 'VIEW' THEN id ELSE line END")),
-                null));
+                null),
+            null,
+            null);
     var schema =
         new ProtobufSchema(
             TextFormat.parse(PROTO, FileDescriptorProto.class).toByteArray(),

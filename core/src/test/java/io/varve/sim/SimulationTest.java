@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.varve.known.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,6 +151,35 @@ final class SimulationTest {
             "changes of columns: Widen",
             "columns added",
             "answers beside a dropped column");
+  }
+
+  @Test
+  void everyPromiseHoldsWhileBacklogsSkipTheLiveStage() {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    long cuts = Simulation.OVERWRITING + Simulation.CUTTING;
+    List<Seeds.Report> reports =
+        List.of(
+            Seeds.run(Simulation.BACKLOGGED + Simulation.FIRST_SPLITTING_SEED, 60),
+            Seeds.run(-Simulation.BACKLOGGED - 30, 30),
+            Seeds.run(Simulation.BACKLOGGED + Simulation.DELAYING, 10),
+            Seeds.run(Simulation.BACKLOGGED + Simulation.UNFINALIZED, 10),
+            Seeds.run(
+                Simulation.BACKLOGGED + Simulation.FIRST_LAKE_SEED + Simulation.ALTERING + cuts,
+                60),
+            Seeds.run(Simulation.BACKLOGGED + Simulation.FIRST_UNIQUE_SEED + cuts, 20));
+
+    assertThat(reports.stream().flatMap(each -> each.violations().values().stream()))
+        .map(Violation::getMessage)
+        .isEmpty();
+    assertThat(reports.stream().flatMap(each -> each.tally().keySet().stream()))
+        .contains(
+            "backlogs behind live rows",
+            "backlogs under a lock",
+            "backlogs under a flush",
+            "backlogs that hand over",
+            "backlogs of heirs",
+            "backlogs beside a backfill's cut",
+            "backlogs that are late for a cut");
   }
 
   @Test

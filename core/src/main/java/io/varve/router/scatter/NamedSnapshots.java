@@ -2,9 +2,8 @@ package io.varve.router.scatter;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.varve.base.ErrorCode;
-import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Metadata;
+import io.varve.timeline.NamedSnapshot;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -25,16 +24,13 @@ final class NamedSnapshots {
   CompletableFuture<Snapshot> get(String name) {
     return metadata
         .snapshots()
-        .thenCompose(all ->
-            all.snapshots().stream()
-                .filter(each -> each.name().equals(name))
-                .findFirst()
-                .map(found -> byCommit.get(found.commit(), (commit, _) -> fetch(commit)))
-                .orElseThrow(() ->
-                    new VarveException(ErrorCode.NOT_FOUND, "There is no snapshot named " + name)));
+        .thenApply(all -> all.require(name))
+        .thenCompose(found -> byCommit.get(found.commit(), (_, _) -> fetch(found)));
   }
 
-  private CompletableFuture<Snapshot> fetch(long commit) {
-    return metadata.input(commit).thenApplyAsync(Snapshot.EMPTY::advancedTo, builders);
+  private CompletableFuture<Snapshot> fetch(NamedSnapshot named) {
+    return metadata
+        .input(named.commit())
+        .thenApplyAsync(tables -> Snapshot.of(named, tables), builders);
   }
 }

@@ -95,9 +95,7 @@ public final class Publisher {
     storage = new StorageReads(env, () -> current != null, this::republishSoon);
     tailMemory = new TailMemory(env.bounds().tailBytes());
     intake = new Intake(env.meter());
-    var context =
-        new ReplicaContext(
-            env, cache, tailMemory, storage, ingestionMustYield, intake, this::republishSoon);
+    var context = new ReplicaContext(env, cache, tailMemory, storage, intake, this::republishSoon);
 
     standby = new Standby(context);
     staged = new StagedFiles(cache, inTurn);

@@ -3,7 +3,6 @@ package io.varve.store.replica;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.StoreEnv;
 import io.varve.store.tail.TailMemory;
-import java.util.function.BooleanSupplier;
 
 /**
  * What the replicas of all a store's tables share.
@@ -15,11 +14,9 @@ record ReplicaContext(
     SegmentCache cache,
     TailMemory tailMemory,
     StorageReads storage,
-    BooleanSupplier ingestionMustYield,
     Intake intake,
     Runnable onNews) {
   ReplicaContext of(long table) {
-    return new ReplicaContext(
-        env, cache, tailMemory, storage, ingestionMustYield, intake.of(table), onNews);
+    return new ReplicaContext(env, cache, tailMemory, storage, intake.of(table), onNews);
   }
 }

@@ -110,6 +110,9 @@ final class TableRules {
       state.put(TableBook.empty(name));
     } else {
       TableSchema schema = Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(old));
+      if (state.rules.since(Rules.V6)) {
+        schema = TombstoneRules.notingOtherSources(old.schema(), schema);
+      }
       if (mayChangeShownRows(old.schema(), schema)) {
         endTasks(old, state.rules.since(Rules.V5) && schema.keepsValuesOf(old.schema()));
       }
@@ -177,11 +180,13 @@ final class TableRules {
   private static boolean readAlike(TableSchema one, TableSchema other) {
     return one.time().equals(other.time())
         && one.columns().equals(other.columns())
-        && Objects.equals(one.retention(), other.retention());
+        && Objects.equals(one.retention(), other.retention())
+        && Objects.equals(one.maxFuture(), other.maxFuture());
   }
 
   Outcome drop(String name) {
     TableView table = state.table(name);
+    new ClosingRules(state).requireDroppable(table);
     streams.tableDropped(name);
     jobs.tableDropped(name);
     rollups.dropAll(name);

@@ -12,6 +12,7 @@ import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Carry;
+import io.varve.timeline.Completeness;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
@@ -67,6 +68,11 @@ public sealed interface Command {
     Map<String, Long> ids = new TreeMap<>();
     tables.forEach(table -> ids.put(table.name(), table.id()));
     return new ForTables(ids, this);
+  }
+
+  /** This command, in a {@link Reopen} if its sender has asked for that. Call it last. */
+  default Command reopeningIf(@Nullable Boolean asked, String askedBy) {
+    return Boolean.TRUE.equals(asked) ? new Reopen(askedBy, this) : this;
   }
 
   /** Carries out a command, unless one of the names now belongs to a table with another id. */
@@ -277,6 +283,8 @@ public sealed interface Command {
    * @param filtered the number of records that the table's filter dropped within the advances
    * @param spans what has been read of the partitions that advance
    * @param lateFor the arrivals in whose hours it has rows, all of records past their ends
+   * @param latest the greatest event time that each partition has within its advance
+   * @param backlog the rows that were in no chunk. They get their origins with this commit.
    */
   record CommitAppend(
       long task,
@@ -291,8 +299,11 @@ public sealed interface Command {
       long lastChunk,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
-      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor)
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> latest,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<StoredSegment> backlog)
       implements Command {
+
     public CommitAppend(
         long task,
         long seq,
@@ -318,7 +329,33 @@ public sealed interface Command {
           lastChunk,
           filtered,
           null,
+          null,
+          null,
           null);
+    }
+
+    public CommitAppend withLatest(@Nullable Map<Integer, Long> times) {
+      return new CommitAppend(
+          task,
+          seq,
+          segments,
+          unused,
+          advances,
+          rejected,
+          rejectedFile,
+          successors,
+          flushed,
+          lastChunk,
+          filtered,
+          spans,
+          lateFor,
+          times,
+          backlog);
+    }
+
+    @Override
+    public Command beforeVersion6() {
+      return withLatest(null);
     }
 
     @Override
@@ -656,6 +693,7 @@ public sealed interface Command {
    * @param round the last that its carry has finished, so that a late copy cannot end the next
    * @param files those that the job has read, if the table is to remember them
    * @param erased the tombstones of a final job
+   * @param restated the ids of the columns that a statement has given other values
    */
   record CommitReplace(
       long lock,
@@ -663,11 +701,12 @@ public sealed interface Command {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> oldCarries,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int round,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) TakenFiles.@Nullable Claim files,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) Tombstones.@Nullable Left erased)
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) Tombstones.@Nullable Left erased,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> restated)
       implements Command {
     public CommitReplace(
         long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries, int round) {
-      this(lock, parts, oldCarries, round, null, null);
+      this(lock, parts, oldCarries, round, null, null, null);
     }
 
     public CommitReplace(long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries) {
@@ -780,11 +819,41 @@ public sealed interface Command {
   record DropTombstones(long request, String table) implements Identified {}
 
   /** Names the committed rows. {@link Outcome.Done}, with the commit that the name stands for. */
-  record PutSnapshot(long request, String name, @Nullable List<String> tables)
+  record PutSnapshot(
+      long request,
+      String name,
+      @Nullable List<String> tables,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval interval,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Completeness complete)
       implements Identified {
+    public PutSnapshot(long request, String name, @Nullable List<String> tables) {
+      this(request, name, tables, null, null);
+    }
+
     /** Of all tables. Otherwise they are sorted, and distinct. */
     public PutSnapshot(long request, String name) {
       this(request, name, null);
+    }
+  }
+
+  /**
+   * Sets a table's {@code closedBefore}. To lower it is to {@link Reopen}. {@link Outcome.Done}.
+   */
+  @Since(6)
+  record ClosePeriod(long request, String table, @Nullable Long before) implements Identified {}
+
+  /** Lets a command, or the job or the lock that it starts, change a closed period. */
+  @Since(6)
+  record Reopen(String askedBy, Command change) implements Command {
+    @Override
+    public Command bare() {
+      return change.bare();
+    }
+
+    /** No table is closed until then. */
+    @Override
+    public Command beforeVersion6() {
+      return change.beforeVersion6();
     }
   }
 

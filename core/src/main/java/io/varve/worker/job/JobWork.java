@@ -8,6 +8,7 @@ import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.RetentionGuard;
+import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.JobRequest;
@@ -38,7 +39,6 @@ import io.varve.worker.lake.FileReader;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Packer;
 import io.varve.worker.rewrite.Passes;
-import io.varve.worker.rewrite.ReplaceWriter;
 import io.varve.worker.rewrite.Rewriter;
 import io.varve.worker.rewrite.RowWriter;
 import java.util.ArrayList;
@@ -61,6 +61,7 @@ final class JobWork {
   private final Suspects.Work watched;
   private final long lock;
   private final JobSpec spec;
+  private final CompletableFuture<SnapshotTables> read;
   private final CompletableFuture<Timeline> pinned;
   private @Nullable CompletableFuture<JobSource> source;
   private @Nullable CompletableFuture<FileReader> files;
@@ -73,6 +74,7 @@ final class JobWork {
   private volatile boolean cancelled;
   private volatile boolean ranParts;
   private volatile boolean leavesTombstones;
+  private volatile List<Integer> restated = List.of();
 
   /** {@code watched} counts what the context's threads for jobs allocate. */
   JobWork(
@@ -83,7 +85,12 @@ final class JobWork {
     this.team = team;
     this.context = context;
     this.spec = spec;
-    pinned = context.metadata().input(lock);
+    read =
+        context
+            .metadata()
+            .input(lock)
+            .thenCompose(own -> SnapshotTables.load(context.metadata(), own, spec.snapshotsRead()));
+    pinned = read.thenApply(SnapshotTables::all);
   }
 
   WorkerContext context() {
@@ -131,7 +138,7 @@ final class JobWork {
     TableSchema schema = table.schema();
     TimeWindow window =
         spec.kind() == JobSpec.Kind.LOAD
-            ? TimeWindow.retained(schema, request.millis())
+            ? TimeWindow.retained(schema, request.millis()).upToMaxFuture(schema, request.millis())
             : TimeWindow.replacing(spec.interval());
     return new FileReader(context, lake, request, table, window, this::checkLock);
   }
@@ -144,8 +151,17 @@ final class JobWork {
               tables -> {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 ExportFolder folder = folderOf(request);
-                var runner = new JobScans(context, tables, () -> cancelled, _ -> ranParts = true);
-                return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);
+                var runner =
+                    new JobScans(
+                        context,
+                        tables,
+                        () -> cancelled,
+                        part -> {
+                          read.resultNow().check(part);
+                          ranParts = true;
+                        });
+                return ExportQuery.plan(
+                    request, folder, Provenance.markOf(sources()), runner, read.resultNow());
               },
               context.jobs().executor());
     }
@@ -186,14 +202,20 @@ final class JobWork {
   }
 
   private Function<Packer, RowWriter> writers(Timeline tables) {
-    TableSchema target = tables.requireTable(spec.table()).schema();
+    TableView target = tables.requireTable(spec.table());
     return packer ->
-        new ReplaceWriter(target, spec.interval(), context.capacity().heldBytes(), packer);
+        new SiftingWriter(target, spec.interval(), context.capacity().heldBytes(), packer);
+  }
+
+  /** For the commit: the columns that its statement gives other values, or null if it has none. */
+  @Nullable List<Integer> restated() {
+    return restated.isEmpty() ? null : restated;
   }
 
   private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
     Timeline tables = scans.tables();
     PlannedQuery query = plan.rows().resolve(scans.schemas(), scans);
+    read.resultNow().check(query);
     retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
     return PartitionedSource.keysOf(query).isEmpty()
         ? new SqlSource(context, tables, spec, query, () -> cancelled)
@@ -327,13 +349,16 @@ final class JobWork {
     return pinned.thenComposeAsync(
         tables -> {
           JobRequest request = JobRequest.fromJson(requestText());
-          leavesTombstones = request.leavesTombstones();
           ReplacePlan plan = SqlPlanner.planReplace(request.query(), tables, QueryMemory.UNCOUNTED);
-          var runner = new JobScans(context, tables, () -> cancelled, retention::check);
+          if (request.usesTombstones()) {
+            leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
+            restated = plan.restated();
+          }
+          var runner = new JobScans(context, tables, () -> cancelled, this::checkPart);
           CompletableFuture<?> guarded =
               request.acceptsLoss()
                   ? CompletableFuture.allOf()
-                  : retention.learn(context.metadata(), plan);
+                  : retention.learn(context.metadata(), plan, read.resultNow());
           return guarded
               .thenComposeAsync(_ -> requireNoValueLost(plan, runner), context.jobs().executor())
               .thenCompose(_ ->
@@ -343,6 +368,11 @@ final class JobWork {
                       : CompletableFuture.completedFuture(use.apply(plan, runner)));
         },
         context.jobs().executor());
+  }
+
+  private void checkPart(PlannedQuery part) {
+    read.resultNow().check(part);
+    retention.check(part);
   }
 
   private List<String> sources() {

@@ -153,7 +153,11 @@ final class RejectRewriter {
     TableSchema schema = table.schema();
     ChunkDecoder decoder =
         new ChunkDecoder(
-            schema, Runnable::run, 1, new SuspectRecords(env.suspects(), table.id(), stream));
+            schema,
+            Runnable::run,
+            1,
+            new SuspectRecords(env.suspects(), table.id(), stream),
+            Clock.SYSTEM);
     decoder.leaveOut(ErasedRows.of(table));
     decoder.nearKeys().recall(Task.otherFieldsOf(table.tasksOf(stream)));
     var schemas =
@@ -168,7 +172,7 @@ final class RejectRewriter {
     int done = 0;
     long heldBytes = 0;
     long filtered = 0;
-    int maxBuckets = StreamTask.maxBuckets(schema);
+    int maxBuckets = TaskLimits.maxBuckets(schema);
     int step = StreamTask.MAX_CHUNK_CELLS / width;
     Set<Long> buckets = new HashSet<>();
     while (done < records.size()
