@@ -9,7 +9,11 @@ import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.TableScan;
 import io.varve.timeline.command.Command;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -71,6 +75,27 @@ final class WideQueriesTest {
 
     assertThat(legs).isBetween(3, 2 * ofOne);
     assertThat(countOf(until(newest))).isLessThan(110);
+  }
+
+  /** The simulation checks each answer against its commit, while rows come. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "8, true"})
+  void onlyABusyRouterSharesTheAnswersOfOneKey(int aMillisecond, boolean shares) {
+    long newest =
+        script.cluster.ledger.rows().stream().mapToLong(row -> row.time).max().orElseThrow();
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    for (int i = 0; i < 600 * aMillisecond; i++) {
+      // One in ten ends before the newest row.
+      long end = i % 10 == 0 ? world.random.nextLong(1, newest) : Script.THE_HOUR.end() - i % 7;
+      var question = new Question(Question.Kind.TOTALS, new Interval(0, end), 1 + i % 3, true);
+      world.afterMillis(i / aMillisecond, () -> answers.add(script.router(1).ask(question)));
+    }
+    world.run(300);
+    script.stream(20);
+    world.run(1_000);
+
+    assertThat(answers).allMatch(answer -> answer.state() == Future.State.SUCCESS);
+    assertThat(legs < answers.size() * 3 / 4).isEqualTo(shares);
   }
 
   @Test

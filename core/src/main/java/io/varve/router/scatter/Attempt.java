@@ -10,9 +10,9 @@ import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.ScanRequest.Want;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.QueryMemory;
-import io.varve.query.exec.ScanStats;
 import io.varve.router.freshness.Ages;
 import io.varve.segment.column.RowBatch;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -71,10 +71,12 @@ final class Attempt implements Round.Requests {
     this.plan = plan;
     want = legs.size() == 1 ? Want.ROWS : Want.PARTIAL;
     round = new Round(legs);
-    adHoc =
-        legs.stream()
-            .filter(leg -> needsView.test(leg.store()) || !leg.followed(plan.commit()))
-            .toList();
+    adHoc = new ArrayList<>(0);
+    for (Leg leg : legs) {
+      if (needsView.test(leg.store()) || !leg.followed(plan.commit())) {
+        adHoc.add(leg);
+      }
+    }
     this.onSilence = onSilence;
   }
 
@@ -158,10 +160,11 @@ final class Attempt implements Round.Requests {
   @Override
   public void answered(List<Leg> legs, List<ScanReply> replies, List<StoreLink> unfinished) {
     stopScans(unfinished);
-    List<Scanned> scans = replies.stream().map(Scanned.class::cast).toList();
     if (want == Want.ROWS) {
-      guarded(() -> finish(legs, scans, rowsOf(scans.getFirst())));
+      Scanned only = (Scanned) replies.getFirst();
+      guarded(() -> finish(List.of(legs.getFirst().store().name), only, rowsOf(only)));
     } else {
+      List<Scanned> scans = replies.stream().map(Scanned.class::cast).toList();
       context.mergers().execute(() -> guarded(() -> merge(legs, scans)));
     }
   }
@@ -202,7 +205,10 @@ final class Attempt implements Round.Requests {
             .thenAccept(merged -> {
               RowBatch rows = merged.finish();
               limits.memory().hold(rows.heapBytes());
-              finish(legs, replies, rows);
+              finish(
+                  legs.stream().map(leg -> leg.store().name).distinct().toList(),
+                  replies.stream().reduce(Attempt::together).orElseThrow(),
+                  rows);
             })
             .exceptionally(failure -> {
               result.completeExceptionally(VarveException.of(failure));
@@ -210,13 +216,21 @@ final class Attempt implements Round.Requests {
             });
   }
 
-  private void finish(List<Leg> legs, List<Scanned> replies, RowBatch rows) {
+  /** What two replies say besides their rows. */
+  private static Scanned together(Scanned one, Scanned other) {
+    return new Scanned(
+        0,
+        one.partial() || other.partial(),
+        one.stats().plus(other.stats()),
+        new byte[0],
+        Math.max(one.newest(), other.newest()),
+        0);
+  }
+
+  private void finish(List<String> nodes, Scanned all, RowBatch rows) {
     replyCharge.release();
-    boolean partial = plan.marked() || replies.stream().anyMatch(Scanned::partial);
-    List<String> nodes = legs.stream().map(leg -> leg.store().name).distinct().toList();
-    ScanStats stats = replies.stream().map(Scanned::stats).reduce(ScanStats::plus).orElseThrow();
-    context.stores().noteAnswer(stats.fetched() > 0 && adHoc.isEmpty());
-    long newest = replies.stream().mapToLong(Scanned::newest).max().orElseThrow();
+    boolean partial = plan.marked() || all.partial();
+    context.stores().noteAnswer(all.stats().fetched() > 0 && adHoc.isEmpty());
     result.complete(
         new Answered(
             new Answer(
@@ -226,8 +240,8 @@ final class Attempt implements Round.Requests {
                 partial,
                 partial ? Ages.ofPartial(plan.table()) : plan.age(),
                 nodes,
-                stats,
-                newest)));
+                all.stats(),
+                all.newest())));
   }
 
   private VarveException wrongCoverage(StoreLink store) {

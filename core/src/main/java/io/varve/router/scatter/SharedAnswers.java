@@ -8,13 +8,16 @@ import io.varve.query.exec.CompiledSelect;
 import io.varve.query.plan.Params;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.Supplier;
 
 /**
- * Gives one answer to all the queries that ask many stores the same thing at one commit.
+ * Gives one answer to all the queries that ask the same thing at one commit. That pays if they need many stores, or if the router is busy.
  *
  * <p>Dashboards' windows end now, so no two are equal. They may differ in their ends as long as the
  * stores know of no row between those.
@@ -22,6 +25,14 @@ import java.util.function.Supplier;
 final class SharedAnswers {
   /** With fewer, the stores' own cached results cost hardly more. */
   private static final int MIN_STORES = 3;
+
+  /**
+   * A router is busy from 4,096 queries a second. Below that few meet within a commit, and stores
+   * need to see them, since they derive layouts from what they are asked.
+   */
+  private static final int BUSY_QUERIES = 512;
+
+  private static final long BUSY_NANOS = Duration.ofMillis(125).toNanos();
 
   private static final long MAX_BYTES = CompiledSelect.MAX_CACHED_BYTES / 4;
   private static final int MAX_ANSWER_BYTES = 32 << 10;
@@ -67,6 +78,12 @@ final class SharedAnswers {
           .asMap();
 
   private final Counter shared;
+  private final AtomicInteger asked = new AtomicInteger();
+  private volatile long countedAtNanos;
+  private volatile boolean wasBusy;
+
+  /** Hashes of the last few thousand questions. Any thread writes it, since it is only a hint. */
+  private final int[] recent = new int[4_096];
 
   SharedAnswers(MeterRegistry metrics) {
     shared = metrics.counter("varve.query.shared");
@@ -75,9 +92,9 @@ final class SharedAnswers {
   /** {@code ask} runs the query itself, if need be. */
   CompletableFuture<Answer> get(
       ScanPlan plan, CompletableFuture<?> cancellation, Supplier<CompletableFuture<Answer>> ask) {
-    // A store that is not asked may have later rows, which a stored rollup covers.
-    if (plan.slots() != Slots.ALL
-        || Long.bitCount(plan.anchors()) < MIN_STORES
+    boolean popular = isBusy(plan.demand().askedAtNanos()) && wasAskedLately(plan);
+    boolean wide = plan.slots() == Slots.ALL && Long.bitCount(plan.anchors()) >= MIN_STORES;
+    if (!(wide || (popular && asksAllThatMayMatch(plan)))
         || !plan.query().fastPaths()
         || !plan.select().select().grouped()
         || plan.range().start() >= plan.range().end()) {
@@ -88,7 +105,7 @@ final class SharedAnswers {
     if (known == null
         || known.commit != plan.commit()
         || !(known.answer.isDone() || known.deadlineNanos - plan.deadlineNanos() <= 0)) {
-      return lead(question, plan, ask);
+      return lead(question, plan, popular ? 1 : MIN_STORES, ask);
     }
     CompletableFuture<Optional<Answer>> awaited = known.answer.copy();
     if (!awaited.isDone()) {
@@ -101,8 +118,31 @@ final class SharedAnswers {
             .orElseGet(ask));
   }
 
+  private boolean isBusy(long now) {
+    if (asked.incrementAndGet() % BUSY_QUERIES == 0) {
+      wasBusy = now - countedAtNanos < BUSY_NANOS;
+      countedAtNanos = now;
+    }
+    return wasBusy && now - countedAtNanos < 2 * BUSY_NANOS;
+  }
+
+  /** Keeping an answer has a cost, and most keys' are never asked for again. */
+  private boolean wasAskedLately(ScanPlan plan) {
+    int hash = HashCommon.mix(31 * plan.flow().hashCode() + Long.hashCode(plan.range().start()));
+    int slot = Math.floorMod(hash, recent.length);
+    boolean known = recent[slot] == hash;
+    recent[slot] = hash;
+    return known;
+  }
+
+  /** A store that is not asked may have later rows, which a stored rollup covers. */
+  private static boolean asksAllThatMayMatch(ScanPlan plan) {
+    int key = plan.table().schema().keyColumn();
+    return (plan.select().keyFilter(plan.query().params(), key).slotsToRead() & ~plan.slots()) == 0;
+  }
+
   private CompletableFuture<Answer> lead(
-      Question question, ScanPlan plan, Supplier<CompletableFuture<Answer>> ask) {
+      Question question, ScanPlan plan, int minStores, Supplier<CompletableFuture<Answer>> ask) {
     Params params = plan.query().params();
     int bytes =
         Math.clamp(
@@ -125,7 +165,7 @@ final class SharedAnswers {
               failure == null
                   && answer.commit() == run.commit
                   && !answer.partial()
-                  && answer.nodes().size() >= MIN_STORES
+                  && answer.nodes().size() >= minStores
                   && answer.rows().heapBytes() <= MAX_ANSWER_BYTES;
           if (shares && answer.newest() < run.end) {
             Run done =

@@ -62,10 +62,7 @@ final class ScanWork {
     Interval times = select.timeRange(params);
     pieces = new Pieces(scan, request.slots(), layout);
     Interval window = RollupCover.windowOf(times);
-    newest =
-        request.want() == ScanRequest.Want.PARTIAL
-            ? newestNear(window.end() - 1, image)
-            : Long.MAX_VALUE;
+    newest = newestNear(window.end() - 1, image);
     rolled = RollupChoice.of(image, request, select, window);
     WindowFiles files =
         new WindowFiles(
