@@ -61,6 +61,7 @@ final class Credit<T extends Credit.Waiter> {
 
   private final Int2IntOpenHashMap legsByKey = new Int2IntOpenHashMap(4);
   private final Int2ObjectLinkedOpenHashMap<Deque<T>> heldByKey = new Int2ObjectLinkedOpenHashMap<>(4);
+  private int busiestKey;
   private int inFlight;
   private int held;
   private double granted;
@@ -88,7 +89,9 @@ final class Credit<T extends Credit.Waiter> {
     }
     synchronized (this) {
       boolean stands = now - standsUntilNanos < 0 || (crowded && legs() > legsBefore + GROWTH);
-      if (!stands || legs() < room() || withinShare(key, room())) {
+      // The others have a room of their own beside a flood on one key.
+      int others = legs() - (key == busiestKey ? 0 : legsByKey.get(busiestKey));
+      if (!stands || others < room() || withinShare(key, room())) {
         return true;
       }
       stand(now);
@@ -99,7 +102,9 @@ final class Credit<T extends Credit.Waiter> {
   /** Tells whether the leg may be sent now. If not, it is held. */
   synchronized boolean offer(T leg, long now) {
     boolean sent = !binds(now) || (held == 0 && inFlight < limit()) || withinShare(leg.key(), limit());
-    legsByKey.addTo(leg.key(), 1);
+    if (legsByKey.addTo(leg.key(), 1) > legsByKey.get(busiestKey)) {
+      busiestKey = leg.key();
+    }
     if (sent) {
       inFlight++;
     } else {

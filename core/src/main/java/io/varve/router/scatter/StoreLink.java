@@ -161,7 +161,7 @@ final class StoreLink {
 
   /** Notes how many stores the router has. */
   void shareWith(int stores) {
-    crowd = (Math.max(LEAST_CROWD, CROWD / stores));
+    crowd = Math.max(LEAST_CROWD, CROWD / stores);
   }
 
   String address() {

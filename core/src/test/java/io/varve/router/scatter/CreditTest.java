@@ -125,6 +125,24 @@ class CreditTest {
   }
 
   @Test
+  void unevenKeysAreNotRefusedBesideAFloodOnOneWhileTheStoreStutters() {
+    eachStep =
+        () -> {
+          if (now % 2_000_000 == 0) {
+            Flow other = new Flow(10, 101 + (int) Math.pow(1_000, random.nextDouble()));
+            assertThat(admits(other)).isTrue();
+            offer(other);
+          }
+        };
+    for (int i = 0; i < 10; i++) {
+      run(0.5, 50_000, 5_000, () -> new Flow(10, 100));
+      run(0.12, 50_000, 0, () -> new Flow(10, 100));
+    }
+
+    assertThat(refused).isGreaterThan(250_000);
+  }
+
+  @Test
   void aHeavyFlowBesideLightOnesHardlyQueuesInTheEnd() {
     expectAHeavyFlowToBeBraked();
   }
