@@ -258,6 +258,7 @@ final class Benchmark {
     switch (schedule.variant()) {
       case OVERLOAD -> surges().overload();
       case NEIGHBOURS -> surges().neighbours();
+      case RESTARTS -> surges().restartNodes(rig.cluster().orElseThrow());
       case COLD -> surges().readOldWeeks();
       case MONTH -> surges().restartStores(rig.cluster().orElseThrow());
       default -> surges().failStorage(rig.s3().orElseThrow());

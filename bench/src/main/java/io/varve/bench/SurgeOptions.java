@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 
 /**
  * The options of the variants whose trouble comes in surges: burst, overload, neighbours, s3,
- * catch-up, cold and month.
+ * catch-up, cold, month and restarts.
  */
 final class SurgeOptions {
   private static final int BURST_EVENT_FACTOR = 3;
@@ -31,7 +31,7 @@ final class SurgeOptions {
   @Option(
       names = "--surge",
       description =
-          "Seconds of each surge. Default: 30; burst and cold 10; s3 and month 60; catch-up 120.")
+          "Seconds of each surge. Default: 30; burst, cold and restarts 10; s3 and month 60; catch-up 120.")
   @Nullable Integer surgeSeconds;
 
   @Option(
@@ -92,6 +92,7 @@ final class SurgeOptions {
           case OVERLOAD -> excesses.size() * times.size();
           case NEIGHBOURS -> neighbours.size();
           case S3, MONTH -> 2;
+          case RESTARTS -> Surges.RESTARTS * 2; // It waits for each node to be ready.
           case COLD -> Surges.COLD_BURSTS;
           default -> 0;
         };

@@ -1,5 +1,6 @@
 package io.varve.bench;
 
+import io.varve.bench.rig.VarveClient;
 import io.varve.bench.SurgeOptions.Excess;
 import io.varve.bench.SurgeOptions.Neighbour;
 import io.varve.bench.load.Crew;
@@ -29,6 +30,9 @@ import java.util.function.Predicate;
 /** Raises the load, or hampers the cluster, for a while, and notes each time for the report. */
 final class Surges {
   static final int COLD_BURSTS = 3;
+  static final int RESTARTS = 3;
+
+  private static final Duration READY_WITHIN = Duration.ofMinutes(2);
 
   /** A burst of reads of old weeks adds this share of the usual queries. */
   private static final double OLD_WEEKS_SHARE = 0.2;
@@ -166,6 +170,38 @@ final class Surges {
     List<LocalCluster.Node> stores = cluster.nodes("store");
     endure(Variant.MONTH, "restart", () -> restart(cluster, stores.getFirst(), false), () -> {});
     endure(Variant.MONTH, "empty disk", () -> restart(cluster, stores.getLast(), true), () -> {});
+  }
+
+  /** Kills and starts a store, another on an empty disk, and a router, one after the other. */
+  void restartNodes(LocalCluster cluster) {
+    List<LocalCluster.Node> stores = cluster.nodes("store");
+    restartUntilReady("store", cluster, stores.getFirst(), false);
+    restartUntilReady("empty disk", cluster, stores.getLast(), true);
+    restartUntilReady("router", cluster, cluster.nodes("router").getFirst(), false);
+  }
+
+  /**
+   * The surge lasts until the node has been ready for its length. As behind a load balancer, a
+   * router gets no queries from its death until its {@code /health} is good again.
+   */
+  private void restartUntilReady(
+      String name, LocalCluster cluster, LocalCluster.Node node, boolean empty) {
+    long start = load.clock().now();
+    cluster.kill(node.name());
+    load.queries().setInService(node.http(), false);
+    if (empty) {
+      Processes.deleteTree(node.dataDir());
+    }
+    cluster.start(node.name());
+    var client = new VarveClient(node.http(), READY_WITHIN);
+    Processes.await(
+        node.name() + " to be ready",
+        READY_WITHIN,
+        () -> client.send("GET", "/health", "").status() == 200);
+    load.queries().setInService(node.http(), true);
+    Span span = new Span(start, load.clock().now() + options.surge(Variant.RESTARTS).toNanos());
+    runUntil(span.end());
+    seen.add(new Surge(name, span, calm(), 0, 0, _ -> true));
   }
 
   private static void restart(LocalCluster cluster, LocalCluster.Node store, boolean empty) {

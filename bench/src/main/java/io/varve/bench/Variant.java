@@ -23,6 +23,7 @@ enum Variant {
   S3,
   PUSH,
   FAULTS,
+  RESTARTS,
   SCATTERED,
   DENSE,
   SOAK,
@@ -42,7 +43,7 @@ enum Variant {
   }
 
   int queriesPerSecond() {
-    return this == WIDE ? 2_000 : 1_500;
+    return this == RESTARTS ? 6_000 : this == WIDE ? 2_000 : 1_500;
   }
 
   int historyHours() {
@@ -83,7 +84,7 @@ enum Variant {
 
   int timedSeconds() {
     return switch (this) {
-      case OVERLOAD, NEIGHBOURS -> 30;
+      case OVERLOAD, NEIGHBOURS, RESTARTS -> 30;
       case BARE -> 60;
       case SOAK -> 4_500;
       default -> 300;
@@ -100,7 +101,7 @@ enum Variant {
 
   int surgeSeconds() {
     return switch (this) {
-      case BURST, COLD -> 10;
+      case BURST, COLD, RESTARTS -> 10;
       case S3, MONTH -> 60;
       case CATCH_UP -> 120;
       default -> 30;
@@ -113,13 +114,13 @@ enum Variant {
       case WIDE -> new Shape(3, 48, 16, 4, 1, Map.of());
       case SHARDED -> new Shape(3, 48, 16, 1, 1, Map.of());
       case MONTH -> new Shape(3, 48, 4, 1, 1, Map.of());
-      case FAULTS -> new Shape(3, 48, 2, 2, 1, Map.of());
+      case FAULTS, RESTARTS -> new Shape(3, 48, 2, 2, 1, Map.of());
       default -> new Shape(3, 48, filledMinutes() > 0 ? 1 : 2, 1, 1, Map.of());
     };
   }
 
   boolean usesS3() {
-    return this == S3 || outgrowsStores();
+    return this == S3 || this == RESTARTS || outgrowsStores();
   }
 
   boolean outgrowsStores() {

@@ -1,5 +1,6 @@
 package io.varve.bench.load;
 
+import java.net.URI;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.varve.base.Mappers;
@@ -32,6 +33,7 @@ public final class QueryDriver implements AutoCloseable {
   private final ExecutorService recorder;
   private final AtomicInteger unrecorded = new AtomicInteger();
   private final List<QueryLoop> loops;
+  private final List<Router> routers;
 
   /** Starts at a rate of 0. */
   public QueryDriver(Ledger ledger, RunClock clock, Target target, SplittableRandom random) {
@@ -41,11 +43,12 @@ public final class QueryDriver implements AutoCloseable {
     group = Http.threads("queries", threads);
 
     recorder = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("answers", true));
+    routers = target.routers().stream().map(Router::new).toList();
     var shared =
         new QueryLoop.Shared(
             ledger,
             clock,
-            target.routers().stream().map(Router::new).toList(),
+            routers,
             Mappers.JSON.writeValueAsString(target.queryContext()),
             recorder,
             unrecorded);
@@ -61,6 +64,13 @@ public final class QueryDriver implements AutoCloseable {
 
   public void setMix(QueryMix mix) {
     loops.forEach(loop -> loop.setMix(mix));
+  }
+
+  /** Takes a router out of the load balancer, or puts it back. Another address changes nothing. */
+  public void setInService(URI address, boolean inService) {
+    routers.stream()
+        .filter(router -> router.address().equals(address))
+        .forEach(router -> router.inService = inService);
   }
 
   /** From now on a query that finds no connection free always opens one. */

@@ -111,13 +111,17 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
   /** Picks the router with the fewest queries out, as a load balancer would. */
   private void dispatch(Call<Query> call) {
     turn = (turn + 1) % pools.size();
-    ConnectionPool<Query> best = pools.get(turn);
+    int best = turn;
     for (int i = 1; i < pools.size(); i++) {
-      ConnectionPool<Query> other = pools.get((turn + i) % pools.size());
-      best = other.load() < best.load() ? other : best;
+      int other = (turn + i) % pools.size();
+      best = loadOf(other) < loadOf(best) ? other : best;
     }
     call.attempts++;
-    best.send(call);
+    pools.get(best).send(call);
+  }
+
+  private long loadOf(int router) {
+    return shared.routers().get(router).inService ? pools.get(router).load() : Long.MAX_VALUE;
   }
 
   private void tend() {

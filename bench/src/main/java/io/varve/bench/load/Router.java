@@ -15,6 +15,9 @@ final class Router {
   private final URI address;
   private final AtomicReference<Seen> seen = new AtomicReference<>(Seen.NOTHING);
 
+  /** Whether a load balancer would send it queries. */
+  volatile boolean inService = true;
+
   Router(URI address) {
     this.address = address;
   }

@@ -80,6 +80,7 @@ public record Report(
    * @param others the queries that were not watched: a neighbour's flood
    * @param events those that were acknowledged, the stream's included
    * @param recoverySeconds until every later second was normal, or -1 if the last was not
+   * @param worstSecondP99 of the watched queries, in the surge and the calm after it
    */
   public record Surge(
       String name,
@@ -91,7 +92,9 @@ public record Report(
       double queryShare,
       double eventShare,
       double visibleMax,
-      int recoverySeconds) {}
+      int recoverySeconds,
+      double seconds,
+      double worstSecondP99) {}
 
   /**
    * Requests in a surge.

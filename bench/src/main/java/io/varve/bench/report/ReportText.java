@@ -223,6 +223,9 @@ public final class ReportText {
   }
 
   private void surgeDetails(Report.Surge surge) {
+    line(
+        "%s lasted %.1f s, and its worst second had a p99 of %.0f ms",
+        surge.name(), surge.seconds(), surge.worstSecondP99());
     traffic(
         format("%s, queries (usual p99 %.1f ms)", surge.name(), surge.usualP99()), surge.queries());
     traffic(surge.name() + ", other queries", surge.others());

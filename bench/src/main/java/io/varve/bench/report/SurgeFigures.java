@@ -1,5 +1,6 @@
 package io.varve.bench.report;
 
+import java.util.stream.Collectors;
 import io.varve.bench.check.Answer;
 import io.varve.bench.check.Filler;
 import io.varve.bench.check.Receipt;
@@ -64,7 +65,19 @@ final class SurgeFigures {
         loads.stream()
             .mapToDouble(load -> load.ledger().filler().oldestMissingMillis(withCalm::contains))
             .reduce(visibleMax, Math::max),
-        recoverySeconds(Math.clamp(3 * usualP99, NORMAL_P99_MILLIS, Verdict.CAPACITY_P99_MILLIS)));
+        recoverySeconds(Math.clamp(3 * usualP99, NORMAL_P99_MILLIS, Verdict.CAPACITY_P99_MILLIS)),
+        span.seconds(),
+        worstSecondP99(withCalm));
+  }
+
+  private double worstSecondP99(Span in) {
+    return due(watched, in)
+        .collect(Collectors.groupingBy(receipt -> (receipt.due() - in.start()) / SECOND))
+        .values()
+        .stream()
+        .mapToDouble(second -> Latency.of(second.stream()).p99())
+        .max()
+        .orElse(0);
   }
 
   private Report.Traffic traffic(List<Receipt> all) {
