@@ -398,7 +398,13 @@ final class BenchCommand implements Callable<Integer> {
             || (variant == Variant.NEIGHBOURS
                 && surges.neighbours.contains(SurgeOptions.Neighbour.TABLE));
     int small = requireNonNullElse(smallTables, variant.smallTables());
-    if (List.of(Variant.FAULTS, Variant.S3, Variant.CATCH_UP, Variant.COLD, Variant.MONTH, Variant.RESTARTS)
+    if (List.of(
+                Variant.FAULTS,
+                Variant.S3,
+                Variant.CATCH_UP,
+                Variant.COLD,
+                Variant.MONTH,
+                Variant.RESTARTS)
             .contains(variant)
         && !startsCluster()) {
       throw new IllegalArgumentException("the " + variant + " variant needs a cluster of its own");

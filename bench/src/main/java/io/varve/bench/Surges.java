@@ -1,6 +1,5 @@
 package io.varve.bench;
 
-import io.varve.bench.rig.VarveClient;
 import io.varve.bench.SurgeOptions.Excess;
 import io.varve.bench.SurgeOptions.Neighbour;
 import io.varve.bench.load.Crew;
@@ -13,6 +12,7 @@ import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.S3Server;
 import io.varve.bench.rig.StorageLatency;
+import io.varve.bench.rig.VarveClient;
 import io.varve.bench.workload.Bursts;
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;

@@ -19,9 +19,11 @@ import java.util.random.RandomGenerator;
 /** A router process. */
 public final class RouterNode implements RoleNode {
   private final ThreadLoop loop = new ThreadLoop("router");
+  private final ThreadLoop warming = new ThreadLoop("warm-up");
   private final ExecutorService mergers = Pools.prompt("merge", Pools.CORES / 2);
   private final MetaClient meta;
   private final Scatter queries;
+  private final CompletableFuture<Void> warm;
 
   private RouterNode(NodeContext node, StoredLog log) {
     meta = MetaClient.connect(node, log);
@@ -43,7 +45,10 @@ public final class RouterNode implements RoleNode {
     var unread = new UnreadRecords(meta, node.rpc());
     ApiRoutes.install(node, meta, queries, unread);
     ConsoleRoutes.install(node.routes(), meta.feed());
-    SqlRoutes.install(node, queries, meta.feed(), meta.metadata(), meta.session(), unread);
+    warm =
+        SqlRoutes.install(
+                node, queries, meta.feed(), meta.metadata(), meta.session(), unread, warming)
+            .thenRun(warming::close);
   }
 
   public static RoleNode start(NodeContext node, StoredLog log) {
@@ -52,7 +57,7 @@ public final class RouterNode implements RoleNode {
 
   @Override
   public boolean ready() {
-    return queries.ready();
+    return warm.isDone() && queries.ready();
   }
 
   /** A router has no work to hand over, but one that says it is leaving is not reported lost. */
@@ -65,6 +70,7 @@ public final class RouterNode implements RoleNode {
   public void close() {
     meta.close();
     loop.close();
+    warming.close();
     mergers.shutdown();
   }
 }

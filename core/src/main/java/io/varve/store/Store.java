@@ -6,9 +6,12 @@ import io.varve.base.Futures;
 import io.varve.base.Loop;
 import io.varve.cluster.api.Braking;
 import io.varve.cluster.api.Probe;
+import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.SlotLoad;
 import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.Traffic;
 import io.varve.cluster.metadata.CommandSink;
+import io.varve.cluster.warm.RecentTraffic;
 import io.varve.rpc.Empty;
 import io.varve.rpc.RpcServer;
 import io.varve.store.cache.BulkLoads;
@@ -20,6 +23,7 @@ import io.varve.store.layout.Layouts;
 import io.varve.store.replica.Publisher;
 import io.varve.store.replica.SlotClaim;
 import io.varve.store.scan.ScanService;
+import io.varve.store.warm.StoreWarmUp;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
@@ -51,6 +55,7 @@ public final class Store {
   private final Publisher publisher;
 
   private final ScanService scans;
+  private final StoreWarmUp warmUp;
   private final ProbeService probes;
   private final Layouts layouts;
   private volatile @Nullable Timeline latest;
@@ -66,9 +71,13 @@ public final class Store {
     images = new Images(loop);
     claim = new SlotClaim(name);
     scans = new ScanService(env, cache, images, layouts);
-    publisher = new Publisher(env, cache, inTurn, claim, images, scans::ingestionMustYield);
+    warmUp = new StoreWarmUp(name, loop, env.rpc(), images, this::timeline);
+    publisher =
+        new Publisher(
+            env, cache, inTurn, claim, images, scans::ingestionMustYield, warmUp::warming);
 
-    server.serve(StoreApi.SCAN, scans::scan);
+    server.serve(StoreApi.SCAN, request -> warmUp.noting(request, scans::scan));
+    server.serve(StoreApi.RECENT, warmUp::tell);
     server.serve(StoreApi.CANCEL, this::cancel);
     probes = new ProbeService(env, cache);
     server.serve(Probe.METHOD, probes::answer);
@@ -105,16 +114,36 @@ public final class Store {
 
   /** From now on, it sends the catalog its {@link RollupRequests}. */
   public void requestRollups(CommandSink catalog) {
-    new RollupRequests(
-            loop, catalog, () -> Objects.requireNonNullElse(latest, Timeline.EMPTY), cache, layouts)
-        .start();
+    new RollupRequests(loop, catalog, this::timeline, cache, layouts).start();
+  }
+
+  /**
+   * Has it claim no shard as warm until it has warmed up, so that routers use it only if they must.
+   * Call it before the first snapshot.
+   *
+   * @param own a loop that nothing else waits for
+   * @param address where this store takes calls
+   */
+  public CompletableFuture<Void> warmUp(
+      Loop own, String address, Traffic<ScanRequest> saved, Duration limit) {
+    return warmUp.run(own, address, saved, limit).thenRunAsync(publisher::upkeep, loop);
+  }
+
+  RecentTraffic<ScanRequest> recentScans() {
+    return warmUp.recent();
+  }
+
+  private Timeline timeline() {
+    return Objects.requireNonNullElse(latest, Timeline.EMPTY);
   }
 
   public StoreApi.Status status() {
     return images.status();
   }
 
-  /** Whether it has loaded some shards, or is one among hundreds that is given none. */
+  /**
+   * Whether it has loaded some shards and warmed up, or is one among hundreds that is given none.
+   */
   boolean ready() {
     return !status().holding().warm().isEmpty() || claim.spare();
   }

@@ -9,7 +9,9 @@ import io.varve.base.ThreadLoop;
 import io.varve.cluster.api.ErasureApi;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.QueryLimits;
+import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.SlotLoad;
+import io.varve.cluster.api.Traffic;
 import io.varve.cluster.link.MetaClient;
 import io.varve.cluster.link.StoredLog;
 import io.varve.cluster.link.SuspectWatch;
@@ -17,6 +19,7 @@ import io.varve.cluster.node.MemoryLedger;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.RoleNode;
+import io.varve.cluster.warm.WarmUp;
 import io.varve.objects.HedgedReads;
 import io.varve.segment.bytes.PagePool;
 import io.varve.store.cache.DiskCopies;
@@ -28,7 +31,9 @@ import io.varve.store.scheduler.CoreShares;
 import io.varve.store.scheduler.CoreShares.Work;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.store.tail.TailBlock;
+import io.varve.store.warm.SavedScans;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -37,6 +42,7 @@ import java.util.function.BiFunction;
 /** A store process. */
 public final class StoreNode implements RoleNode {
   private static final int MAX_DERIVERS = 6;
+  private static final Duration SAVE_EVERY = Duration.ofSeconds(10);
 
   /** A running scan takes its next step before it pays for it, so each needs heap to spare. */
   private static final long HEAP_PER_SCAN_THREAD = 64 << 20;
@@ -47,6 +53,7 @@ public final class StoreNode implements RoleNode {
   private static final long HEAP_PER_DERIVER = 256 << 20;
 
   private final ThreadLoop loop = new ThreadLoop("store");
+  private final ThreadLoop warming = new ThreadLoop("warm-up");
   private final ExecutorService loaders = Pools.fixed("load", SegmentCache.LOADERS);
   private final ExecutorService fetchers = Pools.growing("fetch");
   private final ExecutorService sorters = Pools.fixed("sort", Pools.CORES / 2);
@@ -54,6 +61,7 @@ public final class StoreNode implements RoleNode {
   private final ExecutorService derivers = Pools.fixed("layout", MAX_DERIVERS + 1);
   private final DiskCopies copies;
   private final Store store;
+  private final SavedScans saved;
   private final MetaClient meta;
   private final SuspectWatch watch;
   private final Runnable stopGuest;
@@ -103,6 +111,8 @@ public final class StoreNode implements RoleNode {
     store.export(node.metrics());
     FunctionCounter.builder("varve.store.pages.stalls", copies, DiskCopies::stalls)
         .register(node.metrics());
+    saved = new SavedScans(config.dataDir().resolve("recent-scans"));
+    warmUp(config);
     meta = MetaClient.connect(node, log);
     meta.report(() -> (copies.problem() + " " + store.problem()).strip());
     watch.start(meta);
@@ -119,13 +129,30 @@ public final class StoreNode implements RoleNode {
                 CompletableFuture.supplyAsync(() -> clear(erased), Thread::startVirtualThread));
   }
 
+  private void warmUp(NodeConfig config) {
+    Traffic<ScanRequest> earlier = saved.take();
+    Duration limit = WarmUp.limitOf(config);
+    if (limit.isPositive()) {
+      var _ = store.warmUp(warming, config.rpcAddress(), earlier, limit).thenRun(this::saveLater);
+    }
+  }
+
+  private void saveLater() {
+    warming.schedule(
+        SAVE_EVERY,
+        () -> {
+          saved.save(store.recentScans());
+          saveLater();
+        });
+  }
+
   /** A file leaves the disk with the last image that has it. */
   private boolean clear(ErasureApi.Erased erased) {
     if (!store.ready()) {
       return false;
     }
     copies.removeLeftovers();
-    return store.leaveBehind(erased.table(), erased.commit());
+    return saved.erase(store.recentScans()) && store.leaveBehind(erased.table(), erased.commit());
   }
 
   private CoreShares cores(MemoryLedger memory, int lanes) {
@@ -189,6 +216,7 @@ public final class StoreNode implements RoleNode {
     watch.close();
     meta.close();
     loop.close();
+    warming.close();
 
     List.of(loaders, fetchers, derivers, sorters, scanThreads).forEach(ExecutorService::shutdown);
   }

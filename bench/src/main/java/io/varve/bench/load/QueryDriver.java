@@ -1,6 +1,5 @@
 package io.varve.bench.load;
 
-import java.net.URI;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.varve.base.Mappers;
@@ -8,6 +7,7 @@ import io.varve.bench.check.Ledger;
 import io.varve.bench.check.Receipt;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.workload.QueryMix;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,6 +1,5 @@
 package io.varve.bench.report;
 
-import java.util.stream.Collectors;
 import io.varve.bench.check.Answer;
 import io.varve.bench.check.Filler;
 import io.varve.bench.check.Receipt;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Works out what a surge did. */

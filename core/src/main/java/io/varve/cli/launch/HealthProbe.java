@@ -63,7 +63,7 @@ public final class HealthProbe {
     return stageOf(node) != Stage.SILENT;
   }
 
-  /** Whether it is past its warm-up. It may still be waiting for other nodes. */
+  /** Whether its role runs. It may still be waiting for other nodes. */
   boolean hasStarted(Member node) {
     Stage stage = stageOf(node);
     return stage == Stage.ANSWERING || stage == Stage.READY;

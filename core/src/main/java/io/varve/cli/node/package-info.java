@@ -1,2 +1,2 @@
-/** A node's own process, from its configuration to its warm-up. */
+/** A node's own process, from its configuration to its end. */
 package io.varve.cli.node;

@@ -1,5 +1,5 @@
 /**
- * A small cluster with made-up rows and queries, run inside a node so that its code is compiled.
+ * Work on made-up rows: a writer's first task, and the small cluster that trains the class cache.
  */
 @NullMarked
 package io.varve.cli.rehearsal;

@@ -2,6 +2,7 @@ package io.varve.cluster.api;
 
 import io.netty.buffer.ByteBuf;
 import io.varve.base.Futures;
+import io.varve.base.Since;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
@@ -38,6 +39,11 @@ public final class StoreApi {
               Codec.of(ScanRequest::write, ScanRequest::read),
               Codec.of(ScanReply::write, ScanReply::read))
           .reading();
+
+  /** The scans that it has answered lately, for a store that is warming up. */
+  @Since(6)
+  public static final Method<Traffic.Ask, Traffic<ScanRequest>> RECENT =
+      Method.bulk("store.recent", Codec.of(Traffic.Ask.class), Traffic.codec(SCAN.request()));
 
   /** Stops the scans of the query with this id. */
   public static final Method<Long, Empty> CANCEL = new Method<>("store.cancel", LONG, Empty.CODEC);
@@ -124,7 +130,7 @@ public final class StoreApi {
    *
    * @param current what it follows, and has at commit {@code since} and later
    * @param earlier the same for the commits before, while it has any of them
-   * @param warm those of the current whose segments it has loaded
+   * @param warm those of the current whose segments it has loaded, or none while it warms up
    */
   public record Holding(
       ShardRanges current, long since, @Nullable Holding earlier, ShardRanges warm) {

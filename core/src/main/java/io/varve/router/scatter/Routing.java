@@ -96,8 +96,8 @@ record Routing(
     long slot = range.slots();
     Leg usual = fetching ? best(range, link -> link.rankFor(slot)) : null;
     return usual == null
-        ? best(range, link -> link.load() + link.handicapFor(slot))
-        : best(range, link -> link.load() + (link == usual.store() ? 0 : LEGS_TO_LEAVE));
+        ? best(range, link -> link.outstanding() + link.handicapFor(slot))
+        : best(range, link -> link.outstanding() + (link == usual.store() ? 0 : LEGS_TO_LEAVE));
   }
 
   private @Nullable Leg bestFor(long left) {
@@ -176,21 +176,21 @@ record Routing(
   }
 
   /**
-   * The stores that have far more {@link StoreLink#load} than the others. Passed over for as long
-   * as that lasts, each gets as many wide queries as it can answer, and more as it warms up.
+   * The stores that have far more legs in flight than the others. Passed over for as long as that
+   * lasts, each gets as many wide queries as it can answer.
    */
   private List<StoreLink> stragglers() {
     int all = 0;
     int others = -1;
     for (StoreLink link : links) {
       if (link.health() == Health.ANSWERING) {
-        all += link.load();
+        all += link.outstanding();
         others++;
       }
     }
     List<StoreLink> stragglers = new ArrayList<>(0);
     for (StoreLink link : links) {
-      int waiting = link.load();
+      int waiting = link.outstanding();
       if ((waiting - STRAGGLER_CALLS) * others > 2 * (all - waiting)) {
         stragglers.add(link);
       }

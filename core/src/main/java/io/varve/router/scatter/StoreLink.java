@@ -93,7 +93,6 @@ final class StoreLink {
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   private final FlowWindows windows;
   private final Clog clog;
-  private final SlowStart slowStart = new SlowStart();
   private final Semaphore views = new Semaphore(MAX_VIEWS);
   private final Silences silences = new Silences();
   private volatile Status status = Status.UNKNOWN;
@@ -103,9 +102,6 @@ final class StoreLink {
   private volatile long noticeAtNanos;
   private long advancedAtNanos;
   private int watches;
-
-  /** Whether the store, once it answers, will be newer than others that this router has used. */
-  private boolean newcomer;
 
   /** Whether its last status came on time and had no news, as when it hears none from metadata. */
   private boolean idle;
@@ -117,12 +113,11 @@ final class StoreLink {
     void statusEnded(StoreLink link, Duration atLeast);
   }
 
-  StoreLink(String name, String address, Loop loop, Rpc rpc, boolean newcomer) {
+  StoreLink(String name, String address, Loop loop, Rpc rpc) {
     this.name = name;
     this.address = address;
     this.loop = loop;
     this.rpc = rpc;
-    this.newcomer = newcomer;
     windows = new FlowWindows(CROWD, loop.nanos());
     clog = new Clog(loop.nanos());
     heardAtNanos = loop.nanos() - Timeouts.STORE_GONE.toNanos();
@@ -163,11 +158,6 @@ final class StoreLink {
 
   int outstanding() {
     return windows.inFlight();
-  }
-
-  /** Its legs in flight, of which a newcomer's count for more. */
-  int load() {
-    return slowStart.weigh(outstanding());
   }
 
   /** Sends a slot's queries to one of its stores unless that is busier, which suits its caches. */
@@ -230,10 +220,6 @@ final class StoreLink {
           if (health == Health.UNREACHABLE) {
             windows.beginCold();
           }
-          if (newcomer) {
-            newcomer = false;
-            slowStart.begin(loop.nanos());
-          }
           status = latest;
           statusOverdue = false;
           heard();
@@ -245,7 +231,6 @@ final class StoreLink {
           long quiet = loop.nanos() - heardAtNanos;
           if (failure.code() != ErrorCode.TIMEOUT || quiet > Timeouts.STORE_GONE.toNanos()) {
             health = Health.UNREACHABLE;
-            newcomer = true;
           } else if (health == Health.ANSWERING && quiet >= Timeouts.STATUS_TIMEOUT.toNanos()) {
             health = Health.SILENT;
           }
@@ -319,7 +304,6 @@ final class StoreLink {
       windows.failed(ticket, now);
     } else if (reply instanceof ScanReply.Scanned scan) {
       windows.scanned(ticket, scan.ranNanos(), now);
-      slowStart.noteAnswer(now - sentAt, now);
     } else if (reply instanceof ScanReply.Refused) {
       windows.failed(ticket, now);
       refusedAtNanos = now;

@@ -76,10 +76,9 @@ final class Stores {
   }
 
   void linkTo(List<Node> stores) {
-    boolean joining = !links.isEmpty();
     for (Node store : stores) {
       if (links.stream().noneMatch(link -> link.address().equals(store.rpc()))) {
-        StoreLink link = new StoreLink(store.name(), store.rpc(), loop, rpc, joining);
+        StoreLink link = new StoreLink(store.name(), store.rpc(), loop, rpc);
         links.add(link);
         links.forEach(each -> each.shareWith(links.size()));
         link.askStatus(commitsInUse(), this::statusEnded);

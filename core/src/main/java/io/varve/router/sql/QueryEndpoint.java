@@ -3,6 +3,7 @@ package io.varve.router.sql;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
+import io.varve.cluster.warm.RecentTraffic;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
@@ -30,9 +31,16 @@ final class QueryEndpoint {
   private final QueryMetrics metrics;
   private final TenantCores cores;
   private final HttpRoutes routes;
+  private final RecentTraffic<QueryCopies.Asked> recent;
   private final RunningQueries running = new RunningQueries();
 
-  QueryEndpoint(SqlService service, QueryMetrics metrics, TenantCores cores, HttpRoutes routes) {
+  QueryEndpoint(
+      SqlService service,
+      QueryMetrics metrics,
+      TenantCores cores,
+      HttpRoutes routes,
+      RecentTraffic<QueryCopies.Asked> recent) {
+    this.recent = recent;
     this.service = service;
     this.metrics = metrics;
     this.cores = cores;
@@ -40,6 +48,7 @@ final class QueryEndpoint {
   }
 
   private record Call(
+      QueryCopies.@Nullable Asked repeatable,
       SqlQuery query,
       @Nullable Tenant tenant,
       ResultWriter.Layout layout,
@@ -84,9 +93,10 @@ final class QueryEndpoint {
   private CompletableFuture<HttpResponse> answer(
       HttpRequest http, SqlRequest request, String id, QueryMetrics.Sample sample) {
     QueryContext context = request.queryContext();
-
+    QueryOptions options = context.options(http.abandoned());
     Call call =
         new Call(
+            options.readsThePast() ? null : QueryCopies.Asked.of(http),
             request.toQuery(System.currentTimeMillis()),
             http.tenant(),
             request.layout(),
@@ -94,7 +104,7 @@ final class QueryEndpoint {
             new QueryLog.Caller(id, http.askedBy(), sample::reads),
             sample);
     return context.queryId() == null
-        ? execute(call, context.options(http.abandoned()))
+        ? execute(call, options)
         : executeNamed(call, context, id, http.abandoned());
   }
 
@@ -168,6 +178,9 @@ final class QueryEndpoint {
                 Times.zone(call.query().zone()),
                 memory));
     call.sample().answered(result);
+    if (call.repeatable() != null) {
+      recent.add(call.repeatable(), call.repeatable().bytes(), call.sample().startNanos);
+    }
     return response;
   }
 }

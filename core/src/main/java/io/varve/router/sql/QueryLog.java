@@ -141,6 +141,8 @@ final class QueryLog {
   private final AtomicLong lastLineNanos;
   private List<Job> jobs = List.of();
 
+  private volatile Runnable onErasure = () -> {};
+
   QueryLog(Clock clock, Duration slow, MeterRegistry registry) {
     this.costs = new QueryCosts(clock);
     this.meters = new CostMeters(registry);
@@ -207,11 +209,17 @@ final class QueryLog {
    * it by asking for the value. One thread calls it.
    */
   @SuppressWarnings("ReferenceEquality") // Most timelines share their jobs with the last.
+  /** For whatever else may quote erased rows. */
+  void onErasure(Runnable forget) {
+    onErasure = forget;
+  }
+
   void onTimeline(Timeline timeline) {
     if (timeline.jobs() != jobs) {
       if (!erasuresIn(jobs).containsAll(erasuresIn(timeline.jobs()))) {
         visibleTo("").forEach(Entry::forget);
         costs.forgetShapes();
+        onErasure.run();
       }
       jobs = timeline.jobs();
     }

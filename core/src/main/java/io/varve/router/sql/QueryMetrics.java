@@ -45,7 +45,7 @@ final class QueryMetrics {
 
   /** One request, from its arrival. */
   final class Sample {
-    private final long startNanos = System.nanoTime();
+    final long startNanos = System.nanoTime();
     private volatile OfTable table = ofNoTable;
 
     /** Only for a table that exists, so that clients cannot make up labels. */

@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import io.varve.base.Budget;
 import io.varve.base.Clock;
+import io.varve.base.Loop;
 import io.varve.base.Pools;
 import io.varve.cluster.api.QueryLimits;
 import io.varve.cluster.metadata.Metadata;
@@ -9,6 +10,8 @@ import io.varve.cluster.metadata.Session;
 import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.streams.UnreadRecords;
+import io.varve.cluster.warm.RecentTraffic;
+import io.varve.cluster.warm.WarmUp;
 import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
@@ -34,14 +37,20 @@ public final class SqlRoutes {
 
   private SqlRoutes() {}
 
-  /** There is nothing to close afterwards: the pool's threads end when they are idle. */
-  public static void install(
+  /**
+   * There is nothing to close afterwards: the pool's threads end when they are idle.
+   *
+   * @param warming runs the router's warm-up
+   * @return the end of that
+   */
+  public static CompletableFuture<Void> install(
       NodeContext node,
       QueryRunner runner,
       TimelineFeed feed,
       Metadata metadata,
       Session session,
-      UnreadRecords unread) {
+      UnreadRecords unread,
+      Loop warming) {
     Executor pool = pool();
     TenantCores cores = new TenantCores(pool);
     MemoryPool memory = QueryLimits.pool(node, Budget.ROUTER_QUERIES);
@@ -59,7 +68,11 @@ public final class SqlRoutes {
     SqlService service = new SqlService(runner, cores, memory, log, peers);
     service.warmUp();
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
-    QueryEndpoint queries = new QueryEndpoint(service, metrics, cores, node.routes());
+    RecentTraffic<QueryCopies.Asked> recent = new RecentTraffic<>(Clock.SYSTEM);
+    log.onErasure(recent::forget);
+    node.rpcServer()
+        .serve(QueryCopies.RECENT, ask -> CompletableFuture.completedFuture(recent.get(ask)));
+    QueryEndpoint queries = new QueryEndpoint(service, metrics, cores, node.routes(), recent);
     TaskEndpoint tasks =
         new TaskEndpoint(
             metadata,
@@ -95,6 +108,10 @@ public final class SqlRoutes {
     for (JdbcDialect dialect : JdbcDialect.values()) {
       routes.add("POST", dialect.path, Access.TENANT, http -> jdbc.handle(http, dialect));
     }
+    Duration limit = WarmUp.limitOf(node.config());
+    return limit.isPositive()
+        ? WarmUp.run(warming, QueryCopies.of(node, runner, service, cores), recent::count, limit)
+        : CompletableFuture.completedFuture(null);
   }
 
   private static Supplier<HttpResponse> unread(ErrorStyle style, QueryMetrics metrics) {

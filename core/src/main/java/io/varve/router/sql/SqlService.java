@@ -43,8 +43,8 @@ import org.jspecify.annotations.Nullable;
 final class SqlService {
   private static final long MAX_STAGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  private final SqlPlanner planner = new SqlPlanner();
-  private final LookupCache lookups = new LookupCache();
+  private final SqlPlanner planner;
+  private final LookupCache lookups;
   private final CompoundPermits compounds = new CompoundPermits();
   private final QueryRunner runner;
   private final TenantCores cores;
@@ -57,11 +57,29 @@ final class SqlService {
 
   SqlService(
       QueryRunner runner, TenantCores cores, MemoryPool memory, QueryLog log, PeerCosts peers) {
+    this(runner, cores, memory, log, peers, new SqlPlanner(), new LookupCache());
+  }
+
+  private SqlService(
+      QueryRunner runner,
+      TenantCores cores,
+      MemoryPool memory,
+      QueryLog log,
+      PeerCosts peers,
+      SqlPlanner planner,
+      LookupCache lookups) {
+    this.planner = planner;
+    this.lookups = lookups;
     this.peers = peers;
     this.log = log;
     this.memory = memory;
     this.runner = runner;
     this.cores = cores;
+  }
+
+  /** One that fills the same caches. */
+  SqlService loggingTo(QueryLog other) {
+    return new SqlService(runner, cores, memory, other, peers, planner, lookups);
   }
 
   /** Runs a query and then {@code use}, until the end of which the query is charged for memory. */

@@ -64,6 +64,7 @@ public final class Publisher {
   private final SlotClaim claim;
   private final Images images;
   private final BooleanSupplier ingestionMustYield;
+  private final BooleanSupplier warming;
   private final StagedFiles staged;
   private final Standby standby;
   private final StorageReads storage;
@@ -86,7 +87,9 @@ public final class Publisher {
       BulkLoads inTurn,
       SlotClaim claim,
       Images images,
-      BooleanSupplier ingestionMustYield) {
+      BooleanSupplier ingestionMustYield,
+      BooleanSupplier warming) {
+    this.warming = warming;
     this.loop = env.loop();
     this.cache = cache;
     this.ingestionMustYield = ingestionMustYield;
@@ -333,7 +336,9 @@ public final class Publisher {
 
   private void hold(Epoch epoch) {
     ShardRanges warm =
-        cache.preloading() ? holding.warm().intersect(epoch.shards()) : epoch.shards();
+        cache.preloading() || warming.getAsBoolean()
+            ? holding.warm().intersect(epoch.shards())
+            : epoch.shards();
     long commit = epoch.timeline().commit();
     if (epoch.shards().equals(holding.current()) || commit == holding.since()) {
       holding = new StoreApi.Holding(epoch.shards(), holding.since(), holding.earlier(), warm);

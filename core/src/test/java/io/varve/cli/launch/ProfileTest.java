@@ -55,8 +55,7 @@ final class ProfileTest {
     ClusterFile cluster = cluster(48, 8, 2);
     ClusterFile.Member node = cluster.nodes(role).getFirst();
 
-    assertThat(Profile.STANDARD.configOf(cluster, node, 32, false))
-        .isEqualTo(cluster.configOf(node));
+    assertThat(Profile.STANDARD.configOf(cluster, node, 32)).isEqualTo(cluster.configOf(node));
     assertThat(withoutSizes(options(Profile.STANDARD, role, cluster.nodes(role).size(), BIG)))
         .isEqualTo(withoutSizes(JvmFlags.alone(role, BIG).options("n", Map.of())));
   }
@@ -67,7 +66,7 @@ final class ProfileTest {
     assertThat(options(Profile.PACKED, Role.STORE, 2, BIG))
         .isEqualTo(options(Profile.STANDARD, Role.STORE, 2, BIG));
     assertThat(settings(Profile.PACKED, cluster(48, 2, 1), 32))
-        .containsOnlyKeys("warmUpMillis", "meta.writerLeaseMillis")
+        .containsOnlyKeys("meta.writerLeaseMillis")
         .containsAllEntriesOf(OWN);
   }
 
@@ -83,11 +82,10 @@ final class ProfileTest {
   }
 
   @Test
-  void aCrowdGetsFewerChunksUpToABoundAndTimeToWarmUp() {
+  void aCrowdGetsFewerChunksUpToABound() {
     assertThat(settings(Profile.CROWD, cluster(280, 8, 2), 32))
         .containsEntry("writer.chunkMillis", "583")
         .containsEntry("meta.leaseMillis", "10000")
-        .containsEntry("warmUpMillis", "90000")
         .containsAllEntriesOf(OWN);
     assertThat(settings(Profile.CROWD, cluster(240, 45, 6), 4))
         .containsEntry("writer.chunkMillis", "1500")
@@ -139,7 +137,7 @@ final class ProfileTest {
   }
 
   private static Map<String, String> settings(Profile profile, ClusterFile cluster, int cores) {
-    return profile.configOf(cluster, cluster.node("meta-1"), cores, false).settings();
+    return profile.configOf(cluster, cluster.node("meta-1"), cores).settings();
   }
 
   private static List<String> options(Profile profile, Role role, int count, Machine machine) {
