@@ -124,12 +124,14 @@ public final class Store {
    * @param own a loop that nothing else waits for
    * @param address where this store takes calls
    */
-  public CompletableFuture<Void> warmUp(
+  public CompletableFuture<String> warmUp(
       Loop own, String address, Traffic<ScanRequest> saved, Duration limit) {
-    return warmUp.run(own, address, saved, limit).thenRunAsync(publisher::upkeep, loop);
+    CompletableFuture<String> end = warmUp.run(own, address, saved, limit);
+    loop.await(end, _ -> publisher.republishSoon(), _ -> {});
+    return end;
   }
 
-  RecentTraffic<ScanRequest> recentScans() {
+  public RecentTraffic<ScanRequest> recentScans() {
     return warmUp.recent();
   }
 
@@ -144,7 +146,7 @@ public final class Store {
   /**
    * Whether it has loaded some shards and warmed up, or is one among hundreds that is given none.
    */
-  boolean ready() {
+  public boolean ready() {
     return !status().holding().warm().isEmpty() || claim.spare();
   }
 

@@ -38,9 +38,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A store process. */
 public final class StoreNode implements RoleNode {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreNode.class);
   private static final int MAX_DERIVERS = 6;
   private static final Duration SAVE_EVERY = Duration.ofSeconds(10);
 
@@ -133,7 +136,11 @@ public final class StoreNode implements RoleNode {
     Traffic<ScanRequest> earlier = saved.take();
     Duration limit = WarmUp.limitOf(config);
     if (limit.isPositive()) {
-      var _ = store.warmUp(warming, config.rpcAddress(), earlier, limit).thenRun(this::saveLater);
+      var _ =
+          store
+              .warmUp(warming, config.rpcAddress(), earlier, limit)
+              .thenAccept(LOG::info)
+              .thenRun(this::saveLater);
     }
   }
 

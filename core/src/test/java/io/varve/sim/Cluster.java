@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.api.ScanRequest;
+import io.varve.cluster.api.Traffic;
 import io.varve.objects.MemoryLake;
 import io.varve.objects.MemoryObjectStore;
+import io.varve.store.warm.SavedScans;
 import io.varve.timeline.Node;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
@@ -62,6 +65,9 @@ final class Cluster {
   private final Map<String, Member> members = new TreeMap<>();
 
   /** Returns once every node has its session and the stream is being read. */
+  /** What the next store to start finds on its disk. */
+  Traffic<ScanRequest> savedScans = SavedScans.NONE;
+
   Cluster(World world, Shape shape) {
     this(world, shape, false);
   }

@@ -65,6 +65,17 @@ final class OlderMarksTest {
     assertThat(script.ask(1, Question.EVERYTHING).lagging()).isTrue();
   }
 
+  /** N2440 */
+  @Test
+  void aLateCopyOfAWithdrawnProblemDoesNotStay() {
+    script.commits.open();
+    cluster.apply(new Command.ReportTask(cluster.table().tasks().getFirst().id(), "It has passed"));
+    world.run(1_000);
+
+    assertThat(cluster.table().tasks().getFirst().error()).isNull();
+    assertThat(script.ask(1, Question.EVERYTHING).lagging()).isFalse();
+  }
+
   @Test
   void answersAreMarkedAsQuorumReturnsBeforeATaskCanSaySo() {
     endAnOutageBeforeTasksReport();

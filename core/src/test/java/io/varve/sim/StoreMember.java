@@ -11,7 +11,6 @@ import io.varve.store.env.StoreEnv;
 import io.varve.store.layout.Layouts;
 import io.varve.store.scheduler.CoreShares;
 import io.varve.store.scheduler.RunQueue;
-import io.varve.store.warm.SavedScans;
 import io.varve.timeline.Node;
 import io.varve.worker.FallbackMerger;
 import java.time.Duration;
@@ -70,7 +69,7 @@ final class StoreMember extends Member {
             bounds);
     var room = new Layouts.Bounds(cramped ? 20_000 : ROOMY_BYTES, ROOMY_BYTES, 2);
     store = new Store(name, env, new Layouts(host, host, room), host);
-    var _ = store.warmUp(host, name, SavedScans.NONE, Duration.ofSeconds(30));
+    var _ = store.warmUp(host, name, cluster.savedScans, Duration.ofSeconds(30));
     feed.subscribe(store::accept);
     store.requestRollups(metadata);
     feed.subscribe(

@@ -15,8 +15,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Has a node that has just started answer copies of what its peers are answering, and drops the
@@ -35,7 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp<T> {
   public static final String SETTING = "warmUpMillis";
 
-  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration USUAL_LIMIT = Duration.ofSeconds(30);
   private static final int FIRST_PROTOCOL = 6;
   private static final Duration START_CHECK = Duration.ofMillis(20);
@@ -95,7 +92,7 @@ public final class WarmUp<T> {
   private final Pupil<T> pupil;
   private final LongSupplier realRequests;
   private final Duration limit;
-  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final CompletableFuture<String> ended = new CompletableFuture<>();
   private final Deque<T> waiting = new ArrayDeque<>();
   private long beganAtNanos;
   private Trial trial;
@@ -116,8 +113,11 @@ public final class WarmUp<T> {
     return Duration.ofMillis(config.setting(SETTING, USUAL_LIMIT.toMillis()));
   }
 
-  /** {@code realRequests} counts those that the node has answered for others. */
-  public static <T> CompletableFuture<Void> run(
+  /**
+   * Ends with a line for the log. {@code realRequests} counts those that the node has answered for
+   * others.
+   */
+  public static <T> CompletableFuture<String> run(
       Loop loop, Pupil<T> pupil, LongSupplier realRequests, Duration limit) {
     var warmUp = new WarmUp<>(loop, pupil, realRequests, limit);
     loop.execute(warmUp::begin);
@@ -162,7 +162,7 @@ public final class WarmUp<T> {
             loop.schedule(ROUND, () -> endRound(askedAt));
           }
         },
-        failure -> end(failure.getMessage()));
+        failure -> end("it cannot get copies: " + failure));
   }
 
   /** Takes the peers' requests in turn, so that what is dropped is the oldest of each. */
@@ -222,17 +222,17 @@ public final class WarmUp<T> {
     }
   }
 
-  private void end(@Nullable String why) {
+  private void end(String why) {
     waiting.clear();
-    LOG.info(
-        "Warmed up on {} copies in {} ms, and stopped because {}. Of the last {}, it ran {}, and {} were slow, against {} at its peers.",
-        begun,
-        Duration.ofNanos(loop.nanos() - beganAtNanos).toMillis(),
-        why,
-        trial.offered,
-        trial.ran,
-        trial.slow,
-        trial.slowAtPeers);
-    ended.complete(null);
+    ended.complete(
+        "Warmed up on %d copies in %d ms, and stopped because %s. Of the last %d, it ran %d, and %d were slow, against %d at its peers."
+            .formatted(
+                begun,
+                Duration.ofNanos(loop.nanos() - beganAtNanos).toMillis(),
+                why,
+                trial.offered,
+                trial.ran,
+                trial.slow,
+                trial.slowAtPeers));
   }
 }

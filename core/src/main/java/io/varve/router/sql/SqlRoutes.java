@@ -26,9 +26,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Puts the SQL endpoints on a router. */
 public final class SqlRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(SqlRoutes.class);
+
   /** How much parsing and writing of big results may wait, before more is refused with 429. */
   private static final int MAX_WAITING = 4096;
 
@@ -111,6 +115,7 @@ public final class SqlRoutes {
     Duration limit = WarmUp.limitOf(node.config());
     return limit.isPositive()
         ? WarmUp.run(warming, QueryCopies.of(node, runner, service, cores), recent::count, limit)
+            .thenAccept(LOG::info)
         : CompletableFuture.completedFuture(null);
   }
 

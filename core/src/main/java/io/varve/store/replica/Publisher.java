@@ -309,7 +309,8 @@ public final class Publisher {
             || (loaded > 0 && next.epoch.lateBy(loop)));
   }
 
-  private void republishSoon() {
+  /** Has the status say what has changed. For the loop only. */
+  public void republishSoon() {
     if (!newsDue) {
       newsDue = true;
       loop.schedule(NEWS_DELAY, this::republish);

@@ -72,11 +72,11 @@ public final class StoreWarmUp {
   }
 
   /** Warms up once the store has some shards. {@code address} is its own. */
-  public CompletableFuture<Void> run(
+  public CompletableFuture<String> run(
       Loop loop, String address, Traffic<ScanRequest> saved, Duration limit) {
     warming = true;
     var copies = new ScanCopies(name, address, rpc, images, timeline, recent, saved);
-    return WarmUp.run(loop, copies, recent::count, limit).thenRun(() -> warming = false);
+    return WarmUp.run(loop, copies, recent::count, limit).whenComplete((_, _) -> warming = false);
   }
 
   private static long bytesOf(ScanRequest.Query query) {

@@ -158,8 +158,10 @@ final class TaskChannel {
 
   /** A report that was given up for lost may yet be logged, after a later one. */
   void hearLogged(Task own) {
+    // The catalog shortens a long error, so its text cannot be compared.
+    boolean agrees = (own.error() == null) == (reported.error() == null);
     reported =
-        new Command.ReportTask(task, reported.error(), reported.otherFields(), own.lagging());
+        new Command.ReportTask(task, agrees ? reported.error() : own.error(), reported.otherFields(), own.lagging());
   }
 
   /** As {@link #report}, but it is sent with the next report. */
