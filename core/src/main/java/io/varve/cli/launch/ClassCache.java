@@ -46,7 +46,7 @@ enum ClassCache {
   public static void main(String[] args) {
     var rehearsal = new Rehearsal(Path.of(args[0]), TRAINING);
     boolean whole =
-        rehearsal.ofStream() && rehearsal.ofCluster(TRAINING_QUERIES, NodeMain::startRole);
+        rehearsal.ofStream() && rehearsal.ofCluster(TRAINING_QUERIES, null, NodeMain::startRole);
     System.exit(whole ? 0 : 1);
   }
 

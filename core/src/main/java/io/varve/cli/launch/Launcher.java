@@ -30,7 +30,7 @@ public final class Launcher {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration RESTART_CHECK = Duration.ofSeconds(2);
 
-  /** Each needs those before it to be ready. */
+  /** The longest rehearsals come last, when they can have the cores to themselves. */
   private static final List<Role> START_ORDER =
       List.of(Role.META, Role.WORKER, Role.WRITER, Role.STORE, Role.ROUTER);
 

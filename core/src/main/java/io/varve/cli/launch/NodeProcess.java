@@ -66,7 +66,7 @@ public final class NodeProcess {
     Profile profile = Profile.of(cluster, machine, System.getenv());
     JvmFlags flags = profile.flags(node.role(), cluster.nodes(node.role()).size(), machine);
     List<String> command =
-        command(profile.configOf(cluster, node, machine.cores()), flags, attached);
+        command(profile.configOf(cluster, node, machine.cores(), restart), flags, attached);
     command.add(command.indexOf("-cp"), "-D" + LogRotation.FILE + "=" + log);
     if (restart && profile.restartsGently(node) && Boolean.getBoolean(SessionShare.OWN)) {
       command.add(command.indexOf("-cp"), "-D" + SessionShare.OWN + "=true");

@@ -1,5 +1,6 @@
 package io.varve.cli.launch;
 
+import io.varve.cli.node.Rehearsals;
 import io.varve.base.VarveException;
 import io.varve.cli.node.NodeFile;
 import io.varve.cluster.api.LivePace;
@@ -53,6 +54,9 @@ public enum Profile {
   private static final int CROWD_A_CORE = 3;
   private static final long TEST_HEAP_MEBIBYTES = 2_048;
   private static final int TEST_CORES = 4;
+
+  /** A store or router needs up to 150 CPU seconds, and stops as soon as it is done. */
+  private static final long WHOLE_REHEARSAL_MILLIS = 90_000;
 
   /** Busy cores are shared by thread, and one for each would get a router too little of them. */
   private static final long SMALL_ROUTER_THREADS = 4;
@@ -138,8 +142,12 @@ public enum Profile {
         JvmFlags.Tuning.CROWDED);
   }
 
-  /** A node's configuration, over this profile's settings. */
-  NodeFile configOf(ClusterFile cluster, ClusterFile.Member node, int cores) {
+  /**
+   * A node's configuration, over this profile's settings.
+   *
+   * @param restart whether it returns to a running cluster, on whose traffic it can warm up
+   */
+  NodeFile configOf(ClusterFile cluster, ClusterFile.Member node, int cores, boolean restart) {
     Map<String, Long> settings = new TreeMap<>();
     switch (this) {
       case STANDARD, PACKED -> {}
@@ -160,6 +168,10 @@ public enum Profile {
         }
       }
       case TEST -> settings.put(WarmUp.SETTING, 0L);
+    }
+    if ((this == PACKED || this == CROWD) && !restart) {
+      // It is there to take a fleet's load, under which its compilers would get no cores.
+      settings.put(Rehearsals.SETTING, WHOLE_REHEARSAL_MILLIS);
     }
     Map<String, String> texts = new TreeMap<>();
     settings.forEach((key, value) -> texts.put(key, value.toString()));

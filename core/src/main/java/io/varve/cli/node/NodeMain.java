@@ -4,8 +4,6 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.MemoryLimits;
 import io.varve.base.VarveException;
-import io.varve.cli.rehearsal.Rehearsal;
-import io.varve.cluster.link.DeathNote;
 import io.varve.cluster.link.StoredLog;
 import io.varve.cluster.node.MemoryLedger;
 import io.varve.cluster.node.NodeConfig;
@@ -14,7 +12,6 @@ import io.varve.cluster.node.NodeServer;
 import io.varve.cluster.node.Role;
 import io.varve.cluster.node.RoleNode;
 import io.varve.cluster.node.Secrets;
-import io.varve.cluster.warm.WarmUp;
 import io.varve.meta.MetaNode;
 import io.varve.meta.recovery.WitnessedLog;
 import io.varve.router.RouterNode;
@@ -35,8 +32,6 @@ public final class NodeMain {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
   private static final Duration DRAIN_LIMIT = Duration.ofSeconds(30);
-
-  private static final long HEAP_TO_REHEARSE = 400 << 20;
 
   private NodeMain() {}
 
@@ -65,27 +60,11 @@ public final class NodeMain {
       NativeCodecs.load();
     }
     Secrets secrets = file.loadSecrets();
-    NodeServer node = NodeServer.start(config, secrets, NodeMain::rehearseAndStart);
+    NodeServer node = NodeServer.start(config, secrets, new Rehearsals(secrets)::startRole);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     SessionShare.restore();
     LOG.info("{} is listening on {}", config.name(), config.httpAddress());
     throw new VarveException(ErrorCode.CONFLICT, node.awaitRefusal());
-  }
-
-  /**
-   * A writer is given tasks as soon as it joins, and cannot copy another's. So it first runs one on
-   * made-up rows, unless it has yet to blame the record that it died of.
-   */
-  private static RoleNode rehearseAndStart(NodeContext context) {
-    NodeConfig config = context.config();
-    Duration limit = WarmUp.limitOf(config);
-    if (config.role() == Role.WRITER
-        && limit.isPositive()
-        && Runtime.getRuntime().maxMemory() >= HEAP_TO_REHEARSE
-        && !DeathNote.isMarked(config.dataDir())) {
-      new Rehearsal(config.dataDir().resolve("warm-up"), limit).ofStream();
-    }
-    return startRole(context);
   }
 
   /** Starts the role that the context's configuration names. */

@@ -10,6 +10,7 @@ import io.varve.cluster.node.Secrets;
 import io.varve.http.Access;
 import io.varve.http.Tokens;
 import io.varve.timeline.StreamSpec;
+import io.varve.transport.ClusterKey;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One node of each role in this JVM, on loopback ports that the system chooses. */
 final class Cast implements AutoCloseable {
@@ -55,9 +57,11 @@ final class Cast implements AutoCloseable {
   private final Secrets secrets;
   private final Function<NodeContext, RoleNode> startRole;
 
-  Cast(Path folder, Function<NodeContext, RoleNode> startRole) throws IOException {
+  /** With a cluster key, its ports are closed to whoever the real node's are. */
+  Cast(Path folder, @Nullable ClusterKey key, Function<NodeContext, RoleNode> startRole)
+      throws IOException {
     this.folder = folder;
-    this.secrets = new Secrets(Tokens.of(Map.of(Access.ADMIN, List.of(token))), null, null, null);
+    this.secrets = new Secrets(Tokens.of(Map.of(Access.ADMIN, List.of(token))), key, null, null);
     this.startRole = startRole;
   }
 

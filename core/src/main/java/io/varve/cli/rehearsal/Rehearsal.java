@@ -4,6 +4,7 @@ import io.varve.base.TimeSlices;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.RoleNode;
 import io.varve.objects.ObjectStores;
+import io.varve.transport.ClusterKey;
 import io.varve.writer.stream.DryRun;
 import java.io.Closeable;
 import java.io.FilterOutputStream;
@@ -20,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,13 +55,11 @@ public record Rehearsal(Path folder, Duration limit) {
     void until(BooleanSupplier timeIsUp, Consumer<String> done) throws Exception;
   }
 
-  /**
-   * Runs a node of each role and queries them, for the class cache to record what they load. Tells
-   * whether all went well.
-   */
-  public boolean ofCluster(int queries, Function<NodeContext, RoleNode> startRole) {
+  /** Runs a node of each role and queries them. Tells whether all went well. */
+  public boolean ofCluster(
+      int queries, @Nullable ClusterKey key, Function<NodeContext, RoleNode> startRole) {
     return run((timeIsUp, done) -> {
-      try (Cast cast = new Cast(folder, startRole)) {
+      try (Cast cast = new Cast(folder, key, startRole)) {
         done.accept(new Play(cast, queries, timeIsUp).perform() + " made-up queries");
       }
     });

@@ -33,6 +33,7 @@ public final class Settings {
           "store.pageBytes",
           "store.resultCacheBytes",
           "warmUpMillis",
+          "rehearsalMillis",
           "worker.readerExportSeconds",
           "worker.rollupQuietSeconds",
           "worker.threads",

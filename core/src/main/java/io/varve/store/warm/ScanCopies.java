@@ -112,9 +112,12 @@ public final class ScanCopies implements WarmUp.Pupil<ScanRequest> {
   private @Nullable ScanRequest fitted(ScanRequest scan) {
     ScanRequest.Query query = scan.query();
     StoreApi.Status status = images.status();
-    long commit = status.holds(query.table(), query.commit()) ? query.commit() : status.commit();
-    TableImage image = images.find(commit, new Images.Key(query.table(), scan.range().stripes()));
-    long slots = image == null ? 0 : scan.slots() & image.slots();
+    boolean ahead = query.commit() > status.commit();
+    long held = status.holds(query.table(), query.commit()) ? query.commit() : status.commit();
+    TableImage image = images.find(held, new Images.Key(query.table(), scan.range().stripes()));
+    // A store's first snapshot may be older than the table.
+    long slots = image != null ? scan.slots() & image.slots() : ahead ? scan.slots() : 0;
+    long commit = ahead ? query.commit() : held;
     return slots == 0
         ? null
         : new ScanRequest(

@@ -55,7 +55,8 @@ final class ProfileTest {
     ClusterFile cluster = cluster(48, 8, 2);
     ClusterFile.Member node = cluster.nodes(role).getFirst();
 
-    assertThat(Profile.STANDARD.configOf(cluster, node, 32)).isEqualTo(cluster.configOf(node));
+    assertThat(Profile.STANDARD.configOf(cluster, node, 32, false))
+        .isEqualTo(cluster.configOf(node));
     assertThat(withoutSizes(options(Profile.STANDARD, role, cluster.nodes(role).size(), BIG)))
         .isEqualTo(withoutSizes(JvmFlags.alone(role, BIG).options("n", Map.of())));
   }
@@ -66,7 +67,7 @@ final class ProfileTest {
     assertThat(options(Profile.PACKED, Role.STORE, 2, BIG))
         .isEqualTo(options(Profile.STANDARD, Role.STORE, 2, BIG));
     assertThat(settings(Profile.PACKED, cluster(48, 2, 1), 32))
-        .containsOnlyKeys("meta.writerLeaseMillis")
+        .containsOnlyKeys("rehearsalMillis", "meta.writerLeaseMillis")
         .containsAllEntriesOf(OWN);
   }
 
@@ -82,10 +83,11 @@ final class ProfileTest {
   }
 
   @Test
-  void aCrowdGetsFewerChunksUpToABound() {
+  void aCrowdGetsFewerChunksUpToABoundAndTimeToWarmUp() {
     assertThat(settings(Profile.CROWD, cluster(280, 8, 2), 32))
         .containsEntry("writer.chunkMillis", "583")
         .containsEntry("meta.leaseMillis", "10000")
+        .containsEntry("rehearsalMillis", "90000")
         .containsAllEntriesOf(OWN);
     assertThat(settings(Profile.CROWD, cluster(240, 45, 6), 4))
         .containsEntry("writer.chunkMillis", "1500")
@@ -137,7 +139,7 @@ final class ProfileTest {
   }
 
   private static Map<String, String> settings(Profile profile, ClusterFile cluster, int cores) {
-    return profile.configOf(cluster, cluster.node("meta-1"), cores).settings();
+    return profile.configOf(cluster, cluster.node("meta-1"), cores, false).settings();
   }
 
   private static List<String> options(Profile profile, Role role, int count, Machine machine) {

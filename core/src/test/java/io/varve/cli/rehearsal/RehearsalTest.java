@@ -33,7 +33,7 @@ final class RehearsalTest {
 
   @Test
   void everyMadeUpQueryIsAnsweredAndStreamedRowsArrive(@TempDir Path dir) throws Exception {
-    try (Cast cast = new Cast(dir, NodeMain::startRole)) {
+    try (Cast cast = new Cast(dir, null, NodeMain::startRole)) {
       assertThat(new Play(cast, 2_000, () -> false).perform()).isGreaterThanOrEqualTo(2_000);
 
       try (Caller router = cast.call(Role.ROUTER, () -> false)) {
@@ -60,7 +60,8 @@ final class RehearsalTest {
     Path folder = dir.resolve("warm-up");
     Files.createDirectories(folder.resolve("meta"));
 
-    assertThat(new Rehearsal(folder, Duration.ZERO).ofCluster(1, NodeMain::startRole)).isTrue();
+    assertThat(new Rehearsal(folder, Duration.ZERO).ofCluster(1, null, NodeMain::startRole))
+        .isTrue();
     assertThat(dir).isEmptyDirectory();
   }
 
@@ -74,7 +75,8 @@ final class RehearsalTest {
           return new Idle();
         };
 
-    assertThat(new Rehearsal(dir, Duration.ofSeconds(3)).ofCluster(1, neverAnswering)).isTrue();
+    assertThat(new Rehearsal(dir, Duration.ofSeconds(3)).ofCluster(1, null, neverAnswering))
+        .isTrue();
   }
 
   /** B19 */
@@ -104,7 +106,7 @@ final class RehearsalTest {
   void aFailureIsNotTheNodes(@TempDir Path dir) throws IOException {
     Path underAFile = Files.createFile(dir.resolve("file")).resolve("warm-up");
 
-    assertThat(new Rehearsal(underAFile, AMPLE).ofCluster(1, NodeMain::startRole)).isFalse();
+    assertThat(new Rehearsal(underAFile, AMPLE).ofCluster(1, null, NodeMain::startRole)).isFalse();
   }
 
   private static final class Idle implements RoleNode {

@@ -1,0 +1,1 @@
+# Warming up on real traffic
