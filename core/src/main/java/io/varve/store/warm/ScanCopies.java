@@ -138,6 +138,7 @@ public final class ScanCopies implements WarmUp.Pupil<ScanRequest> {
         query.fastPaths(),
         TIMEOUT.toMillis(),
         query.tenant(),
+        query.shape(),
         query.key(),
         query.lostRollups());
   }
