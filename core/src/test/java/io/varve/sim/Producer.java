@@ -2,12 +2,12 @@ package io.varve.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Objects;
 import io.varve.base.ErrorCode;
 import io.varve.cluster.api.WriterApi;
 import io.varve.input.InputFormat;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
@@ -67,7 +67,8 @@ final class Producer {
         ack -> {
           // A repeat that is read after an erasure counts the erased rows as filtered.
           long erased = ack.duplicate() ? Objects.requireNonNullElse(ack.filtered(), 0L) : 0;
-          if (ack.rows() + erased != rows.size() || !cluster.ledger.confirms(source, append.seq(), ack)) {
+          if (ack.rows() + erased != rows.size()
+              || !cluster.ledger.confirms(source, append.seq(), ack)) {
             world.broken(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, ack + " does not cover " + rows);
           }
           if (ack.duplicate() && append.sending() != 0) {

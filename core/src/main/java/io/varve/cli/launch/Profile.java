@@ -1,8 +1,8 @@
 package io.varve.cli.launch;
 
-import io.varve.cli.node.Rehearsals;
 import io.varve.base.VarveException;
 import io.varve.cli.node.NodeFile;
+import io.varve.cli.node.Rehearsals;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.node.Role;
 import io.varve.cluster.warm.WarmUp;

@@ -14,9 +14,9 @@ import java.time.Duration;
 /** Made-up work before a node joins, for where it has no real traffic to {@link WarmUp} on. */
 public record Rehearsals(Secrets secrets) {
   /**
-   * How long a store or a router may run a made-up cluster first. That spares a new cluster its slow
-   * first seconds, but costs each node 90 CPU seconds, so it is off. Turn it on for a cluster that
-   * gets a heavy load at once, with no peer warm. See journal/warming-on-traffic.md.
+   * How long a store or a router may run a made-up cluster first. That spares a new cluster its
+   * slow first seconds, but costs each node 90 CPU seconds, so it is off. Turn it on for a cluster
+   * that gets a heavy load at once, with no peer warm. See journal/warming-on-traffic.md.
    */
   public static final String SETTING = "rehearsalMillis";
 
@@ -28,7 +28,8 @@ public record Rehearsals(Secrets secrets) {
   RoleNode startRole(NodeContext context) {
     NodeConfig config = context.config();
     Path folder = config.dataDir().resolve("warm-up");
-    boolean off = WarmUp.limitOf(config).isZero() || Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES;
+    boolean off =
+        WarmUp.limitOf(config).isZero() || Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES;
     Duration limit = off ? Duration.ZERO : limitOf(config);
     if (limit.isPositive() && config.role() == Role.WRITER) {
       new Rehearsal(folder, limit).ofStream();

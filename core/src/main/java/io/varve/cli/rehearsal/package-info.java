@@ -1,5 +1,6 @@
 /**
- * Work on made-up rows: a writer's first task, and a small cluster, which also trains the class cache.
+ * Work on made-up rows: a writer's first task, and a small cluster, which also trains the class
+ * cache.
  */
 @NullMarked
 package io.varve.cli.rehearsal;

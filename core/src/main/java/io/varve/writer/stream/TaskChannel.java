@@ -161,7 +161,8 @@ final class TaskChannel {
     // The catalog shortens a long error, so its text cannot be compared.
     boolean agrees = (own.error() == null) == (reported.error() == null);
     reported =
-        new Command.ReportTask(task, agrees ? reported.error() : own.error(), reported.otherFields(), own.lagging());
+        new Command.ReportTask(
+            task, agrees ? reported.error() : own.error(), reported.otherFields(), own.lagging());
   }
 
   /** As {@link #report}, but it is sent with the next report. */
