@@ -71,7 +71,7 @@ public final class Store {
     images = new Images(loop);
     claim = new SlotClaim(name);
     scans = new ScanService(env, cache, images, layouts);
-    warmUp = new StoreWarmUp(name, loop, env.rpc(), images, this::timeline);
+    warmUp = new StoreWarmUp(name, loop, env.rpc(), images, this::timeline, cache::preloading);
     publisher =
         new Publisher(
             env, cache, inTurn, claim, images, scans::ingestionMustYield, warmUp::warming);

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>For one trial it has kept up with the copies, and was hardly more often slow than its
  *       peers.
  *   <li>It has had more real requests than copies, so no other node can do its work.
- *   <li>Its time is up.
+ *   <li>Its time is up, which counts from when its disk is filled.
  * </ul>
  */
 public final class WarmUp<T> {
@@ -62,6 +62,11 @@ public final class WarmUp<T> {
     /** Whether it has loaded what it needs to answer anything. */
     boolean canAnswer();
 
+    /** Whether it is still filling its disk, and so could not take the load anyway. */
+    default boolean filling() {
+      return false;
+    }
+
     /** What its peers have answered lately, ready to be run here. The future must not fail. */
     CompletableFuture<List<Traffic<T>>> copies(long withinNanos);
 
@@ -95,6 +100,11 @@ public final class WarmUp<T> {
   private final CompletableFuture<String> ended = new CompletableFuture<>();
   private final Deque<T> waiting = new ArrayDeque<>();
   private long beganAtNanos;
+  private long deadlineNanos;
+
+  /** Once over, it does not begin again with the files of each commit. */
+  private boolean filling = true;
+
   private Trial trial;
   private int atOnce;
   private int running;
@@ -143,6 +153,7 @@ public final class WarmUp<T> {
   private void begin() {
     if (pupil.canAnswer()) {
       beganAtNanos = loop.nanos();
+      deadlineNanos = beganAtNanos + limit.toNanos();
       trial = new Trial();
       ask(RecentTraffic.ALL.withinNanos());
     } else {
@@ -210,11 +221,13 @@ public final class WarmUp<T> {
   private void endRound(long askedAtNanos) {
     long now = loop.nanos();
     boolean due = now - trial.beganAtNanos >= TRIAL.toNanos();
-    if (due && trial.passed()) {
+    filling &= pupil.filling();
+    deadlineNanos = filling ? now + limit.toNanos() : deadlineNanos;
+    if (due && !filling && trial.passed()) {
       end("it keeps up");
     } else if (due && trial.needed()) {
       end("it is needed");
-    } else if (now - beganAtNanos >= limit.toNanos()) {
+    } else if (now - deadlineNanos >= 0) {
       end("its time is up");
     } else {
       trial = due ? new Trial() : trial;

@@ -1,5 +1,6 @@
 package io.varve.store.warm;
 
+import java.util.function.BooleanSupplier;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.Traffic;
@@ -34,6 +35,7 @@ public final class ScanCopies implements WarmUp.Pupil<ScanRequest> {
   private final Rpc rpc;
   private final Images images;
   private final Supplier<Timeline> timeline;
+  private final BooleanSupplier preloading;
   private final RecentTraffic<ScanRequest> real;
   private Traffic<ScanRequest> saved;
   private long nextSaved;
@@ -44,6 +46,7 @@ public final class ScanCopies implements WarmUp.Pupil<ScanRequest> {
       Rpc rpc,
       Images images,
       Supplier<Timeline> timeline,
+      BooleanSupplier preloading,
       RecentTraffic<ScanRequest> real,
       Traffic<ScanRequest> saved) {
     this.name = name;
@@ -51,6 +54,7 @@ public final class ScanCopies implements WarmUp.Pupil<ScanRequest> {
     this.rpc = rpc;
     this.images = images;
     this.timeline = timeline;
+    this.preloading = preloading;
     this.real = real;
     this.saved = saved;
   }
@@ -62,6 +66,11 @@ public final class ScanCopies implements WarmUp.Pupil<ScanRequest> {
   @Override
   public boolean canAnswer() {
     return !images.status().holding().current().isEmpty();
+  }
+
+  @Override
+  public boolean filling() {
+    return preloading.getAsBoolean();
   }
 
   @Override

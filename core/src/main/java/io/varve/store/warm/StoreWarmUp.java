@@ -1,5 +1,6 @@
 package io.varve.store.warm;
 
+import java.util.function.BooleanSupplier;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
@@ -27,16 +28,18 @@ public final class StoreWarmUp {
   private final Rpc rpc;
   private final Images images;
   private final Supplier<Timeline> timeline;
+  private final BooleanSupplier preloading;
   private final RecentTraffic<ScanRequest> recent;
   private volatile boolean warming;
 
   public StoreWarmUp(
-      String name, Clock clock, Rpc rpc, Images images, Supplier<Timeline> timeline) {
+      String name, Clock clock, Rpc rpc, Images images, Supplier<Timeline> timeline, BooleanSupplier preloading) {
     this.name = name;
     this.clock = clock;
     this.rpc = rpc;
     this.images = images;
     this.timeline = timeline;
+    this.preloading = preloading;
     recent = new RecentTraffic<>(clock);
   }
 
@@ -75,7 +78,7 @@ public final class StoreWarmUp {
   public CompletableFuture<String> run(
       Loop loop, String address, Traffic<ScanRequest> saved, Duration limit) {
     warming = true;
-    var copies = new ScanCopies(name, address, rpc, images, timeline, recent, saved);
+    var copies = new ScanCopies(name, address, rpc, images, timeline, preloading, recent, saved);
     return WarmUp.run(loop, copies, recent::count, limit).whenComplete((_, _) -> warming = false);
   }
 

@@ -19,6 +19,7 @@ final class WarmUpTest {
   private IntUnaryOperator millisAtPeer = _ -> 1;
   private IntUnaryOperator millisHere = _ -> 1;
   private boolean loaded = true;
+  private boolean filling;
   private long real;
   private int running;
   private int mostRunning;
@@ -61,6 +62,24 @@ final class WarmUpTest {
     loop.run(4_500);
 
     assertThat(end.resultNow()).contains("keeps up");
+  }
+
+  @Test
+  void itGoesOnWhileTheDiskFillsAndThenHasAllItsTime() {
+    filling = true;
+    CompletableFuture<String> end = warmUpBesideTraffic();
+    loop.run(60_000);
+    millisHere = _ -> 100;
+    loop.run(2_000);
+    filling = false;
+    loop.run(1_000);
+    filling = true;
+    loop.run(28_000);
+    assertThat(end).isNotDone();
+
+    loop.run(1_500);
+
+    assertThat(end.resultNow()).contains("time is up");
   }
 
   @Test
@@ -130,6 +149,11 @@ final class WarmUpTest {
     @Override
     public boolean canAnswer() {
       return loaded;
+    }
+
+    @Override
+    public boolean filling() {
+      return filling;
     }
 
     @Override
