@@ -204,16 +204,16 @@ final class QueryLog {
         new Outcome(nanosOf(entry), failure.code(), message, 0, 0, 0, false, false, false));
   }
 
-  /**
-   * Forgets all queries' texts when an erasure commits, and again when it ends, since people check
-   * it by asking for the value. One thread calls it.
-   */
-  @SuppressWarnings("ReferenceEquality") // Most timelines share their jobs with the last.
   /** For whatever else may quote erased rows. */
   void onErasure(Runnable forget) {
     onErasure = forget;
   }
 
+  /**
+   * Forgets all queries' texts when an erasure commits, and again when it ends, since people check
+   * it by asking for the value. One thread calls it.
+   */
+  @SuppressWarnings("ReferenceEquality") // Most timelines share their jobs with the last.
   void onTimeline(Timeline timeline) {
     if (timeline.jobs() != jobs) {
       if (!erasuresIn(jobs).containsAll(erasuresIn(timeline.jobs()))) {
