@@ -130,6 +130,7 @@ final class BrakeTest {
   void aRestartedStoreGetsLittleUntilItIsWarm() {
     List<Query> queries = send(1_000, 20_000, this::mixed);
     world.run(2_000);
+    script.cluster.storesWarmUp = true;
     meter(script.cluster.start("store-1").host, coldCost(100));
     world.run(20_000);
 

@@ -65,6 +65,9 @@ final class Cluster {
   private final Map<String, Member> members = new TreeMap<>();
 
   /** Returns once every node has its session and the stream is being read. */
+  /** Whether the next store to start does. */
+  boolean storesWarmUp;
+
   /** What the next store to start finds on its disk. */
   Traffic<ScanRequest> savedScans = SavedScans.NONE;
 
@@ -80,6 +83,7 @@ final class Cluster {
   Cluster(World world, Shape shape, boolean hastyRollups, List<Integer> outputSizes) {
     this.hastyRollups = hastyRollups;
     this.world = world;
+    storesWarmUp = world.seed > 0 && (world.seed & Simulation.WARMING) != 0;
     this.shape = shape;
     network = new Network(world);
     ledger = new Ledger(world);

@@ -56,6 +56,9 @@ final class Simulation {
   /** With this added to a seed that is not negative, the upgrade from 0.5.0 is never finalized. */
   static final long UNFINALIZED = 1L << 32;
 
+  /** With this added, stores warm up as they start. */
+  static final long WARMING = 1L << 44;
+
   /** With this added to any seed, the run is a storm with {@link Backlogs}. */
   static final long BACKLOGGED = 1L << 31;
 

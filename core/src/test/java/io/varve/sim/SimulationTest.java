@@ -239,6 +239,13 @@ final class SimulationTest {
   }
 
   @Test
+  void everyPromiseHoldsWhileStoresWarmUp() {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+
+    assertThat(Seeds.run(Simulation.WARMING, 100).violations().values()).map(Violation::getMessage).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 20; seed++) {
       World first = new World(seed);

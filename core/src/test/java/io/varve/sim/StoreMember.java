@@ -69,7 +69,9 @@ final class StoreMember extends Member {
             bounds);
     var room = new Layouts.Bounds(cramped ? 20_000 : ROOMY_BYTES, ROOMY_BYTES, 2);
     store = new Store(name, env, new Layouts(host, host, room), host);
-    var _ = store.warmUp(host, name, cluster.savedScans, Duration.ofSeconds(30));
+    if (cluster.storesWarmUp) {
+      var _ = store.warmUp(host, name, cluster.savedScans, Duration.ofSeconds(30));
+    }
     feed.subscribe(store::accept);
     store.requestRollups(metadata);
     feed.subscribe(

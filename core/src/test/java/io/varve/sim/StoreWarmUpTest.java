@@ -86,6 +86,7 @@ final class StoreWarmUpTest {
   }
 
   private StoreMember restart(Script script) {
+    script.cluster.storesWarmUp = true;
     var store = (StoreMember) script.cluster.start("store-1");
     store.host.scanCore = new ScanCore(script.world, this::cost, null);
     return store;
