@@ -242,7 +242,9 @@ final class SimulationTest {
   void everyPromiseHoldsWhileStoresWarmUp() {
     assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
 
-    assertThat(Seeds.run(Simulation.WARMING, 100).violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(Seeds.run(Simulation.WARMING, 100).violations().values())
+        .map(Violation::getMessage)
+        .isEmpty();
   }
 
   @Test

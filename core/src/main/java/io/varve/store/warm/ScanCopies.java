@@ -1,6 +1,5 @@
 package io.varve.store.warm;
 
-import java.util.function.BooleanSupplier;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.Traffic;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

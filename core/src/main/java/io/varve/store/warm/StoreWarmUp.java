@@ -1,6 +1,5 @@
 package io.varve.store.warm;
 
-import java.util.function.BooleanSupplier;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
@@ -16,6 +15,7 @@ import io.varve.store.image.Images;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -33,7 +33,12 @@ public final class StoreWarmUp {
   private volatile boolean warming;
 
   public StoreWarmUp(
-      String name, Clock clock, Rpc rpc, Images images, Supplier<Timeline> timeline, BooleanSupplier preloading) {
+      String name,
+      Clock clock,
+      Rpc rpc,
+      Images images,
+      Supplier<Timeline> timeline,
+      BooleanSupplier preloading) {
     this.name = name;
     this.clock = clock;
     this.rpc = rpc;
