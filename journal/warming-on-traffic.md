@@ -66,8 +66,30 @@ It is off unless `rehearsalMillis` is set, which `up` does under `packed` and `c
 
 **Not built:** made-up queries on the real tables, while a cluster is idle. They would choose layouts and fetch files that nobody wants.
 
+## Why the wide audit breaks `KEEPS_UP`
+
+`audit/run --seed 1 --wide --scale 0.05` has only 100 queries and 15,000 events a second, but 17 JVMs. We sampled each thread's time on a core and waiting for one, on 8 cores of a machine with a load of 15 to 250.
+
+- **The cores are full for over 15 s, and about 40% of that goes to compilers,** which all compile the same code. A cold query costs the routers about 13 ms and the stores 25.
+- So each thread waits 8 to 15 times as long as it runs. That includes the replicas' and the stores' loops, through which every row must pass in turn. The first rows took 5 to 9 s.
+- In one run the followers missed the leader's heartbeats 2 s into the load, and two elections took 9 s.
+
+No row was lost, and each such answer gave its true age. Each row is one run, so only large differences count.
+
+| Build | Answers that broke `KEEPS_UP` | Stale in the first 20 s |
+| --- | --- | --- |
+| 3487abb5, with the made-up cluster | 22 | 11 |
+| 53e061d5, without it; this had the elections | 435 | 704 |
+| That, with the optimizing compilers at `nice 15` | 3 | 18 |
+
+We also gave replicas and writers sessions of their own, and so a share of the cores each. Their waits fell to 2 to 5 times their runs, but those of the stores' loops rose to 25.
+
+**It is not fixed.** Demoting the optimizing compilers is the best lead. It was not kept, since it has one run, and starved compilers are what kept clusters cold under a heavy load in [K16](bugs/K16-ready-before-warm.md).
+A full-size first start on 22 machines had another cause besides: scans took 7.7 cores and layouts 5.1, and the compilers only 2.
+
 ## Left open
 
+- We did not find the cause of the second with 982 ms. Our guess is the kill itself, whose survivor had so far served only half of the keys.
 - Peers that run 0.5.0 keep no requests, so the first nodes of that one upgrade start cold.
 - A store that is warm and is given new shards loads their files, but copies no scans.
 - JDBC's queries are not copied.

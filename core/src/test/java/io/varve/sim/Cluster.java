@@ -64,13 +64,13 @@ final class Cluster {
 
   private final Map<String, Member> members = new TreeMap<>();
 
-  /** Returns once every node has its session and the stream is being read. */
   /** Whether the next store to start does. */
   boolean storesWarmUp;
 
   /** What the next store to start finds on its disk. */
   Traffic<ScanRequest> savedScans = SavedScans.NONE;
 
+  /** Returns once every node has its session and the stream is being read. */
   Cluster(World world, Shape shape) {
     this(world, shape, false);
   }
