@@ -25,36 +25,29 @@ public final class HedgedReads implements RangeReader {
   private static final Duration SHORTEST_DELAY = Duration.ofMillis(20);
 
   private final RangeReader reader;
-  private final Executor threads;
 
   /** Threads race for it, and a lost step does no harm. */
   private volatile double delayNanos = (double) SHORTEST_DELAY.toNanos();
 
-  /** {@code threads} starts each task at once. */
-  public HedgedReads(RangeReader reader, Executor threads) {
+  public HedgedReads(RangeReader reader) {
     this.reader = reader;
-    this.threads = threads;
   }
 
   @Override
-  public byte[] get(String key, long offset, int length) {
-    Supplier<byte[]> read = () -> reader.get(key, offset, length);
-    CompletableFuture<byte[]> first = CompletableFuture.supplyAsync(read, threads);
-    boolean slow =
+  public CompletableFuture<byte[]> fetch(String key, long offset, int length) {
+    CompletableFuture<byte[]> first = reader.fetch(key, offset, length).copy();
+    var _ =
         first
             .handle((_, _) -> false)
             .completeOnTimeout(true, (long) delayNanos, TimeUnit.NANOSECONDS)
-            .join();
-    double next = delayNanos * Math.exp(STEP * ((slow ? 1 : 0) - HEDGED_PART));
-    delayNanos = Math.max(next, (double) SHORTEST_DELAY.toNanos());
-    if (slow) {
-      // Only the first request's failure counts.
-      var _ = CompletableFuture.supplyAsync(read, threads).thenAccept(first::complete);
-    }
-    try {
-      return first.join();
-    } catch (CompletionException e) {
-      throw VarveException.of(e);
-    }
+            .thenAccept(slow -> {
+              double next = delayNanos * Math.exp(STEP * ((slow ? 1 : 0) - HEDGED_PART));
+              delayNanos = Math.max(next, (double) SHORTEST_DELAY.toNanos());
+              if (slow) {
+                // Only the first request's failure counts.
+                var _ = reader.fetch(key, offset, length).thenAccept(first::complete);
+              }
+            });
+    return first;
   }
 }

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,16 @@ public interface ObjectStore {
   byte[] get(String key);
 
   byte[] get(String key, long offset, int length);
+
+  /**
+   * The same without waiting. What follows the result must not block, since it may run on a thread
+   * that serves many requests.
+   *
+   * @param blocking starts each task at once, for a request that needs a thread to wait on
+   */
+  default CompletableFuture<byte[]> fetch(String key, long offset, int length, Executor blocking) {
+    return CompletableFuture.supplyAsync(() -> get(key, offset, length), blocking);
+  }
 
   /** Whether a small object exists. */
   default boolean has(String key) {

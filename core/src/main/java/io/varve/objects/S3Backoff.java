@@ -88,7 +88,7 @@ final class S3Backoff {
         pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
       try {
         T reply = request.get();
-        servedNanos = Clock.SYSTEM.nanos();
+        noteServed();
         return reply;
       } catch (Shed shed) {
         throttled |= shed.throttled;
@@ -104,6 +104,11 @@ final class S3Backoff {
         sleep(ThreadLocalRandom.current().nextLong(pause));
       }
     }
+  }
+
+  /** Notes that the server has taken a request. */
+  void noteServed() {
+    servedNanos = Clock.SYSTEM.nanos();
   }
 
   private void warn(Shed shed, long now) {

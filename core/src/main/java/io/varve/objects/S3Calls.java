@@ -1,5 +1,6 @@
 package io.varve.objects;
 
+import io.varve.base.Clock;
 import io.varve.objects.S3Deadlines.Unproven;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,6 +23,7 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.retry.RetryMode;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -96,6 +99,7 @@ final class S3Calls {
   private record Range<T>(GetObjectResponse reply, Optional<T> taken) {}
 
   private final S3Client s3;
+  private final S3Ranges ranges;
   private final String bucket;
   private final S3Deadlines deadlines;
   private final S3Backoff backoff;
@@ -110,14 +114,16 @@ final class S3Calls {
       AwsCredentialsProvider credentials,
       S3Deadlines deadlines,
       S3Backoff.Patience patience) {
-    s3 = client(location, credentials);
+    ranges = new S3Ranges(credentials, Clock.SYSTEM);
+    s3 = client(location, credentials, ranges);
     bucket = location.bucket();
     this.deadlines = deadlines;
     backoff = new S3Backoff(bucket, patience);
   }
 
   /** It retries server errors and broken connections. */
-  static S3Client client(S3Location location, AwsCredentialsProvider credentials) {
+  static S3Client client(
+      S3Location location, AwsCredentialsProvider credentials, ExecutionInterceptor... watchers) {
     S3ClientBuilder builder =
         S3Client.builder()
             .credentialsProvider(credentials)
@@ -128,6 +134,7 @@ final class S3Calls {
             .overrideConfiguration(settings ->
                 settings
                     .retryStrategy(RetryMode.STANDARD)
+                    .executionInterceptors(List.of(watchers))
                     .addExecutionInterceptor(new S3WholeReplies()))
             // Asking leave to send a body takes a round trip of its own.
             .serviceConfiguration(settings -> settings.expectContinueEnabled(false))
@@ -193,6 +200,16 @@ final class S3Calls {
   <T> Optional<T> read(String key, @Nullable String tag, long offset, long length, Sink<T> sink)
       throws Failure {
     return range(key, tag, offset, length, sink).flatMap(Range::taken);
+  }
+
+  /** One try at a range, on no thread of its own. If it fails, {@link #read} will tell why. */
+  CompletableFuture<byte[]> tryRead(String key, long offset, int length) {
+    return ranges
+        .tryRead(key, offset, length, deadlines.limitOf(1, length))
+        .thenApply(bytes -> {
+          backoff.noteServed();
+          return bytes;
+        });
   }
 
   static Sink<byte[]> toArray(int length) {

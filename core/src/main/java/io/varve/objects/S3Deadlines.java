@@ -31,11 +31,15 @@ record S3Deadlines(Duration slack, long slowestBytesASecond) {
     }
   }
 
+  /** How long a try may take. The first is 1. */
+  Duration limitOf(int nthTry, long bytes) {
+    return slack.multipliedBy(1L << (nthTry - 1)).plusSeconds(bytes / slowestBytesASecond);
+  }
+
   /** Makes a request, which must pass on the configuration that it is given. */
   <T> T send(long bytes, Function<AwsRequestOverrideConfiguration, T> request) {
     for (int tries = 1; ; tries++) {
-      Duration limit =
-          slack.multipliedBy(1L << (tries - 1)).plusSeconds(bytes / slowestBytesASecond);
+      Duration limit = limitOf(tries, bytes);
       long start = Clock.SYSTEM.nanos();
       try {
         return request.apply(

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
@@ -81,6 +83,13 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public byte[] get(String key, long offset, int length) {
     return range(key, offset, length, S3Calls.toArray(length));
+  }
+
+  /** The SDK gets whatever is not a plain success, so it alone repeats and judges failures. */
+  @Override
+  public CompletableFuture<byte[]> fetch(String key, long offset, int length, Executor blocking) {
+    return s3.tryRead(prefix + Keys.checked(key), offset, length)
+        .exceptionallyCompose(_ -> ObjectStore.super.fetch(key, offset, length, blocking));
   }
 
   @Override

@@ -66,7 +66,7 @@ public final class StoreNode implements RoleNode {
     copies =
         new DiskCopies(
             node.objects(),
-            new HedgedReads(node.objects()::get, fetchers),
+            new HedgedReads((key, at, length) -> node.objects().fetch(key, at, length, fetchers)),
             config.dataDir().resolve("segments"),
             pages(node),
             memory.bytes(Budget.SMALL_SEGMENTS));

@@ -5,52 +5,47 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 
 final class HedgedReadsTest {
-  private static final Executor THREADS = Thread.ofPlatform().daemon()::start;
-
-  private final AtomicInteger requests = new AtomicInteger();
-  private final CompletableFuture<byte[]> firstReply = new CompletableFuture<>();
+  private final BlockingQueue<CompletableFuture<byte[]>> requests = new LinkedBlockingQueue<>();
+  private final RangeReader hedged =
+      new HedgedReads((_, _, _) -> {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        requests.add(reply);
+        return reply;
+      });
 
   @Test
-  void aSecondRequestOvertakesOneThatHangs() {
-    RangeReader storage =
-        (_, _, length) -> requests.incrementAndGet() == 1 ? firstReply.join() : new byte[length];
+  void aSecondRequestOvertakesOneThatHangs() throws InterruptedException {
+    CompletableFuture<byte[]> read = hedged.fetch("a", 0, 3);
 
-    assertThat(new HedgedReads(storage, THREADS).get("a", 0, 3)).hasSize(3);
-    firstReply.complete(new byte[0]);
+    var _ = requests.take();
+    requests.take().complete(new byte[3]);
+
+    assertThat(read.join()).hasSize(3);
   }
 
   @Test
-  void theSecondsFailureDoesNotCount() {
-    List<Runnable> tasks = new ArrayList<>();
-    Executor secondFirst =
-        task -> {
-          tasks.addFirst(task);
-          if (tasks.size() == 2) {
-            tasks.forEach(Runnable::run);
-          }
-        };
-    RangeReader storage =
-        (key, _, length) -> {
-          if (requests.incrementAndGet() == 1) {
-            throw Keys.missing(key);
-          }
-          return new byte[length];
-        };
+  void theSecondsFailureDoesNotCount() throws InterruptedException {
+    CompletableFuture<byte[]> read = hedged.fetch("a", 0, 3);
 
-    assertThat(new HedgedReads(storage, secondFirst).get("a", 0, 3)).hasSize(3);
+    CompletableFuture<byte[]> first = requests.take();
+    requests.take().completeExceptionally(Keys.missing("a"));
+    first.complete(new byte[3]);
+
+    assertThat(read.join()).hasSize(3);
   }
 
   @Test
   void aFailureKeepsItsCode() {
-    assertThatThrownBy(() -> new HedgedReads(new MemoryObjectStore()::get, THREADS).get("a", 0, 3))
+    RangeReader empty =
+        (key, at, length) -> new MemoryObjectStore().fetch(key, at, length, Runnable::run);
+
+    assertThatThrownBy(() -> new HedgedReads(empty).get("a", 0, 3))
         .isInstanceOfSatisfying(
             VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NOT_FOUND));
   }

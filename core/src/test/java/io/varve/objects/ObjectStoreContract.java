@@ -59,6 +59,19 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void fetchesRangesAsItReadsThem() {
+    RangeReader reader = (key, at, length) -> store.fetch(key, at, length, Thread::startVirtualThread);
+    store.put("a b/e+%", bytes("0123456789"));
+
+    for (int at = 0; at < 8; at++) {
+      assertThat(reader.get("a b/e+%", at, 3)).isEqualTo(bytes("0123456789".substring(at, at + 3)));
+    }
+    assertThat(reader.get("a b/e+%", 10, 0)).isEmpty();
+    assertFails(ErrorCode.DAMAGED, "a b", () -> reader.get("a b/e+%", 8, 3));
+    assertFails(ErrorCode.NOT_FOUND, "none", () -> reader.get("none", 0, 3));
+  }
+
+  @Test
   void aRangePastTheEndIsNeverCutShort() {
     store.put("digits", bytes("0123456789"));
 

@@ -1,6 +1,7 @@
 package io.varve.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.varve.base.ErrorCode;
@@ -40,6 +41,17 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
 
     assertFails(ErrorCode.UNAVAILABLE, "403", () -> refused.get("a"));
     assertFails(ErrorCode.UNAVAILABLE, "403", () -> refused.list(""));
+  }
+
+  @Test
+  void theServerAcceptsRangesThatAreSignedWithoutTheSdk() {
+    ObjectStore own = emptyStore();
+    own.put("a b/c+%=é", bytes("0123456789"));
+    own.get("a b/c+%=é");
+
+    var range = own.fetch("a b/c+%=é", 2, 3, _ -> fail("The read was left to the SDK"));
+
+    assertThat(range.join()).isEqualTo(bytes("234"));
   }
 
   @Test

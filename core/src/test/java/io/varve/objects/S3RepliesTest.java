@@ -77,6 +77,9 @@ final class S3RepliesTest {
     Map<String, Case> cases = new TreeMap<>();
     cases.put("get", at -> assertThat(store.get(at + "a")).isEqualTo(CONTENTS));
     cases.put("get what is missing", at -> assertThat(store.has(at + "b")).isFalse());
+    RangeReader fetcher = (key, at, size) -> store.fetch(key, at, size, Thread::startVirtualThread);
+    cases.put(
+        "fetch", at -> assertThat(fetcher.get(at + "a", 5, 12)).isEqualTo(bytes("567890123456")));
     cases.put("get no bytes", at -> assertThat(store.get(at + "a", 120, 0)).isEmpty());
     cases.put(
         "get a range",

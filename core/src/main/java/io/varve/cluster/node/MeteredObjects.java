@@ -13,9 +13,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Counts and times a node's requests to object storage, and notices when they struggle. */
 public final class MeteredObjects implements ObjectStore {
@@ -90,6 +93,14 @@ public final class MeteredObjects implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<byte[]> fetch(String key, long offset, int length, Executor blocking) {
+    Call call = new Call();
+    CompletableFuture<byte[]> reply = objects.fetch(key, offset, length, blocking);
+    running.add(call);
+    return reply.whenComplete((_, failure) -> end(call, gets, failure));
+  }
+
+  @Override
   public void download(String key, long offset, long length, Path target) {
     run(gets, () -> objects.download(key, offset, length, target));
   }
@@ -151,19 +162,25 @@ public final class MeteredObjects implements ObjectStore {
   private <T> T call(Timer timer, Supplier<T> request) {
     Call call = new Call();
     running.add(call);
+    T result;
     try {
-      T result = request.get();
-      lastFailed = false;
-      return result;
-    } catch (VarveException e) {
-      if (e.code() == ErrorCode.UNAVAILABLE) {
-        lastFailed = true;
-        failures.increment();
-      }
-      throw e;
-    } finally {
-      running.remove(call);
-      timer.record(Clock.SYSTEM.nanos() - call.startNanos, TimeUnit.NANOSECONDS);
+      result = request.get();
+    } catch (RuntimeException | Error failure) {
+      end(call, timer, failure);
+      throw failure;
     }
+    end(call, timer, null);
+    return result;
+  }
+
+  private void end(Call call, Timer timer, @Nullable Throwable failure) {
+    if (failure == null) {
+      lastFailed = false;
+    } else if (VarveException.of(failure).code() == ErrorCode.UNAVAILABLE) {
+      lastFailed = true;
+      failures.increment();
+    }
+    running.remove(call);
+    timer.record(Clock.SYSTEM.nanos() - call.startNanos, TimeUnit.NANOSECONDS);
   }
 }

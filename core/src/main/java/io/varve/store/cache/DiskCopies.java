@@ -26,8 +26,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +82,7 @@ public final class DiskCopies implements LocalCopies {
 
   /** Small segments stay in memory up to {@code smallBytes} in all, and the rest go to the disk. */
   public DiskCopies(ObjectStore objects, Path folder, PagePool pages, long smallBytes) {
-    this(objects, objects::get, folder, pages, smallBytes);
+    this(objects, (key, at, length) -> objects.fetch(key, at, length, Runnable::run), folder, pages, smallBytes);
   }
 
   /** The same, but pages are fetched through {@code ranges}. */
@@ -121,10 +124,38 @@ public final class DiskCopies implements LocalCopies {
   }
 
   @Override
-  public Segment openPart(StoredSegment stored) {
-    return comesInParts(stored)
-        ? onDisk(stored, copy -> copy.downloadTail(CachedPages.tailOf(stored)))
-        : open(stored);
+  public CompletableFuture<Supplier<Segment>> openPart(StoredSegment stored) {
+    FileRef file = stored.file();
+    boolean left = claimLeftover(file) > 0;
+    if (comesInParts(stored)) {
+      PageSets.Run tail = CachedPages.tailOf(stored);
+      long at = file.offset() + tail.position();
+      int length = tail.bytes(file.length());
+      Function<Supplier<byte[]>, Supplier<Segment>> rest =
+          bytes -> () -> onDisk(stored, copy -> copy.writeTail(tail, bytes.get()));
+      // What an earlier run left needs no request, unless it is damaged.
+      return left
+          ? CompletableFuture.completedFuture(rest.apply(() -> ranges.get(file.key(), at, length)))
+          : ranges.fetch(file.key(), at, length).thenApply(bytes -> rest.apply(() -> bytes));
+    }
+    if (left || file.length() > FETCHED_WHOLE_BYTES) {
+      return LocalCopies.super.openPart(stored);
+    }
+    return ranges
+        .fetch(file.key(), file.offset(), (int) file.length())
+        .thenApply(bytes -> () -> openFetched(stored, bytes));
+  }
+
+  private Segment openFetched(StoredSegment stored, byte[] bytes) {
+    if (bytes.length >= SMALL_BYTES) {
+      return onDisk(stored, copy -> copy.write(bytes));
+    }
+    try {
+      return keep(stored, MemorySegment.ofArray(bytes));
+    } catch (RuntimeException failed) {
+      remove(stored.file());
+      throw failed;
+    }
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -112,8 +113,8 @@ final class DiskCopy implements PageSource, PagedCopy {
   }
 
   /** Makes a copy that has only a segment's last pages. Throws {@code DAMAGED} if they are. */
-  void downloadTail(PageSets.Run tail) throws IOException {
-    Range range = get(tail);
+  void writeTail(PageSets.Run tail, byte[] bytes) throws IOException {
+    Range range = new Range(tail.position(), bytes);
     PageChecksums found = FileCheck.checksumsIn(file, range);
     checksums = found;
     pages = tail.pages();
@@ -140,11 +141,16 @@ final class DiskCopy implements PageSource, PagedCopy {
   }
 
   @Override
-  public void fetch(PageSets.Run run) {
-    Range range = get(run);
-    FileCheck.requireMatch(file, Objects.requireNonNull(checksums), range);
+  public CompletableFuture<byte[]> request(PageSets.Run run) {
+    return ranges.fetch(file.key(), file.offset() + run.position(), run.bytes(file.length()));
+  }
+
+  @Override
+  public void add(PageSets.Run run, byte[] bytes) {
+    FileCheck.requireMatch(
+        file, Objects.requireNonNull(checksums), new Range(run.position(), bytes));
     try {
-      add(run, range.bytes());
+      write(run, bytes);
       monitor.wrote(null);
     } catch (IOException e) {
       monitor.wrote(e);
@@ -152,13 +158,7 @@ final class DiskCopy implements PageSource, PagedCopy {
     }
   }
 
-  private Range get(PageSets.Run run) {
-    return new Range(
-        run.position(),
-        ranges.get(file.key(), file.offset() + run.position(), run.bytes(file.length())));
-  }
-
-  private synchronized void add(PageSets.Run run, byte[] bytes) throws IOException {
+  private synchronized void write(PageSets.Run run, byte[] bytes) throws IOException {
     if (!retired) {
       try (RandomAccessFile out = openToWrite()) {
         out.seek(run.position());
@@ -311,7 +311,10 @@ final class DiskCopy implements PageSource, PagedCopy {
 
   private void replaceDamagedPages() throws IOException {
     PageChecksums known = Objects.requireNonNull(checksums);
-    PageSets.runs(known.damagedIn(this, file.length()), 0, Loads.LONGEST_RUN).forEach(this::fetch);
+    for (PageSets.Run run :
+        PageSets.runs(known.damagedIn(this, file.length()), 0, Loads.LONGEST_RUN)) {
+      add(run, ranges.get(file.key(), file.offset() + run.position(), run.bytes(file.length())));
+    }
     synchronized (this) {
       if (!retired) {
         writeAt(file.length(), label, known.store(name()));

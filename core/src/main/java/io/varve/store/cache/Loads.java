@@ -5,6 +5,7 @@ import io.varve.base.VarveException;
 import io.varve.segment.Segment;
 import io.varve.segment.bytes.PageSets;
 import io.varve.store.cache.CacheSpace.Reason;
+import io.varve.timeline.StoredSegment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -53,7 +54,7 @@ final class Loads {
   /** Of all loads of whole segments that have begun, whether they run or wait. */
   private final AtomicLong comingBytes = new AtomicLong();
 
-  /** {@code fetchers} run the requests that queries wait for. */
+  /** {@code fetchers} keep the replies that queries wait for. */
   Loads(
       LocalCopies copies,
       CacheSpace space,
@@ -133,21 +134,20 @@ final class Loads {
         inRoom(
                 bytes,
                 reason,
-                () -> {
-                  noting(
-                      entry,
-                      () -> {
-                        copy.fetch(run);
-                        return true;
-                      });
-                  space.admitPages(entry, bytes, reason);
-                  return true;
-                })
+                () ->
+                    copy.request(run)
+                        .thenAcceptAsync(
+                            pages -> {
+                              copy.add(run, pages);
+                              space.admitPages(entry, bytes, reason);
+                            },
+                            threadsFor(reason)))
             .whenComplete((_, failure) -> {
               entry.pages().ended(request);
               if (failure == null) {
                 request.complete(true);
               } else {
+                unreadable.note(entry, VarveException.of(failure));
                 request.completeExceptionally(failure);
               }
             });
@@ -217,6 +217,9 @@ final class Loads {
     var _ =
         inRoom(bytes, reason, () -> bring(loads, reason, whole))
             .whenComplete((segments, failure) -> {
+              if (failure != null && loads.size() == 1) {
+                unreadable.note(loads.getFirst().entry, VarveException.of(failure));
+              }
               for (int i = 0; i < loads.size(); i++) {
                 Load load = loads.get(i);
                 load.entry.owedWhole = whole && failure != null;
@@ -231,33 +234,39 @@ final class Loads {
   }
 
   /** Makes room for a request, which must end by admitting what it brought. */
-  private <T> CompletableFuture<T> inRoom(long bytes, Reason reason, Supplier<T> request) {
-    Supplier<T> reserving =
-        () -> {
-          T brought = null;
-          try {
-            space.reserve(bytes);
-            brought = request.get();
-            return brought;
-          } finally {
-            if (brought == null) {
-              space.giveUp(bytes);
-            }
-          }
-        };
-    Executor threads = reason == Reason.QUERY ? fetchers : loaders;
-    return fetching.pass(bytes, () -> CompletableFuture.supplyAsync(reserving, threads));
+  private <T> CompletableFuture<T> inRoom(
+      long bytes, Reason reason, Supplier<CompletableFuture<T>> request) {
+    return fetching.pass(
+        bytes,
+        () ->
+            CompletableFuture.runAsync(() -> space.reserve(bytes), threadsFor(reason))
+                .thenCompose(_ -> request.get())
+                .whenComplete((_, failure) -> {
+                  if (failure != null) {
+                    space.giveUp(bytes);
+                  }
+                }));
   }
 
-  /** It blocks. */
-  private List<Segment> bring(List<Load> loads, Reason reason, boolean whole) {
+  private Executor threadsFor(Reason reason) {
+    return reason == Reason.QUERY ? fetchers : loaders;
+  }
+
+  private CompletableFuture<List<Segment>> bring(List<Load> loads, Reason reason, boolean whole) {
+    StoredSegment first = loads.getFirst().entry.stored;
+    CompletableFuture<Supplier<Segment>> fetched =
+        whole
+            ? CompletableFuture.completedFuture(() -> copies.open(first))
+            : copies.openPart(first);
+    return fetched.thenApplyAsync(opener -> admit(loads, opener, reason), threadsFor(reason));
+  }
+
+  /** It blocks. {@code opener} is for a load that is alone. */
+  private List<Segment> admit(List<Load> loads, Supplier<Segment> opener, Reason reason) {
     loads.forEach(load -> load.entry.awaitShrinking());
-    CachedSegment first = loads.getFirst().entry;
     List<Segment> segments =
         loads.size() == 1
-            ? List.of(
-                noting(
-                    first, () -> whole ? copies.open(first.stored) : copies.openPart(first.stored)))
+            ? List.of(opener.get())
             : copies.openSmall(loads.stream().map(load -> load.entry.stored).toList());
     for (int i = 0; i < loads.size(); i++) {
       Load load = loads.get(i);
@@ -269,12 +278,4 @@ final class Loads {
     return segments;
   }
 
-  private <T> T noting(CachedSegment entry, Supplier<T> request) {
-    try {
-      return request.get();
-    } catch (VarveException failure) {
-      unreadable.note(entry, failure);
-      throw failure;
-    }
-  }
 }

@@ -4,6 +4,8 @@ import io.varve.segment.Segment;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where a store keeps its copies of segments. Calls block. */
@@ -17,9 +19,12 @@ public interface LocalCopies {
   /** Likewise for {@link #SMALL_BYTES small} segments of one object, with few requests. */
   List<Segment> openSmall(List<StoredSegment> segments);
 
-  /** The same as {@link #open}, but it fetches as little as it can. */
-  default Segment openPart(StoredSegment segment) {
-    return open(segment);
+  /**
+   * The same as {@link #open}, but it fetches as little as it can, and does not block. It gives the
+   * rest of the work, which does.
+   */
+  default CompletableFuture<Supplier<Segment>> openPart(StoredSegment segment) {
+    return CompletableFuture.completedFuture(() -> open(segment));
   }
 
   /** The room that {@link #openPart} takes. */
