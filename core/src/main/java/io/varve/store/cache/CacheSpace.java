@@ -1,36 +1,26 @@
 package io.varve.store.cache;
 
-import io.varve.base.ErrorCode;
-import io.varve.base.EvictionOrder;
-import io.varve.base.VarveException;
 import io.varve.segment.Segment;
-import io.varve.segment.bytes.PageSets;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import io.varve.segment.bytes.PageSets;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the copies within the cache's capacity. Room is made before pages are fetched, and those
- * that make way leave the disk at once. Calls may wait for the disk, apart from those for figures.
- *
- * <p>A store may have a hundred million pages, so it is segments that take turns, and a turn judges
- * each page by its {@link CachedPages credit}. Pages that are past their probation pay for a turn
- * only after a lap that freed little, so a long scan cannot flush the cache.
+ * Keeps the copies within the cache's capacity. Room is reserved before pages are fetched, and one
+ * background task makes it while they are on their way. Only that task and {@link #unload} wait for
+ * the disk, and neither holds the lock meanwhile.
  */
 final class CacheSpace {
-  /** Probation lasts about two laps. */
-  static final int LAP_PART = 2 * EvictionOrder.PROBATION_PART;
-
-  /** The toll rises with each lap that frees nothing. After so many, no credit is left. */
-  private static final int MAX_FRUITLESS_LAPS = 13;
-
   private static final int LIKELY_TURNS = 3;
 
-  /** Pages leave outside the lock. Up to this part of the cache is reused before they have gone. */
-  private static final int LEAVING_PART = 32;
+  /** Up to this part of the cache is promised before it is free. Beyond that, requests wait. */
+  private static final int OWED_PART = 32;
 
   /** Why pages came. */
   enum Reason {
@@ -42,31 +32,26 @@ final class CacheSpace {
     LIKELY_USE
   }
 
-  /** Pages that make way, and the disk that this frees. */
-  private record Eviction(CachedSegment entry, BitSet pages, long bytes) {}
-
   private final LocalCopies copies;
   private final long capacityBytes;
+  private final Executor threads;
+  private final Evictor evictor;
 
   /** In the order of their turns. */
   private final SequencedSet<CachedSegment> open = new LinkedHashSet<>();
 
+  private final List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
   private long reservedBytes;
-  private long leavingBytes;
-  private int turnsLeftInLap;
-  private long freedBytes;
-  private long freedInLap;
-  private long freedInLapBefore;
-  private int fruitlessLaps;
-  private int toll;
+  private boolean evicting;
   private volatile long loadedBytes;
-
   private volatile int loadedSegments;
 
-  CacheSpace(LocalCopies copies, long capacityBytes) {
+  /** {@code threads} starts each task at once. */
+  CacheSpace(LocalCopies copies, long capacityBytes, Executor threads) {
     this.copies = copies;
     this.capacityBytes = capacityBytes;
-    freedInLapBefore = capacityBytes;
+    this.threads = threads;
+    evictor = new Evictor(copies, capacityBytes);
   }
 
   long capacityBytes() {
@@ -90,44 +75,80 @@ final class CacheSpace {
     return List.copyOf(open);
   }
 
-  /** Makes room, which must then be given up. */
-  void reserve(long bytes) {
-    giveUp(-bytes);
-    for (Eviction next; (next = nextEviction()) != null; ) {
-      try {
-        evict(next);
-      } finally {
-        ended(next);
+  /** Ends when the room may be used. It must then be given up. */
+  CompletableFuture<?> reserve(long bytes) {
+    CompletableFuture<Boolean> room = new CompletableFuture<>();
+    boolean begins;
+    synchronized (this) {
+      reservedBytes += bytes;
+      if (owesLittle()) {
+        room.complete(true);
+      } else {
+        waiting.add(room);
       }
+      begins = !evicting && owedBytes() > 0;
+      evicting |= begins;
     }
+    if (begins) {
+      threads.execute(this::makeRoom);
+    }
+    return room;
+  }
+
+  /** If nothing more can leave, or that fails, those that wait go past the capacity. */
+  private void makeRoom() {
+    boolean stuck = true;
+    try {
+      stuck = !evictWhatIsOwed();
+    } finally {
+      endEvicting(stuck);
+    }
+  }
+
+  private boolean evictWhatIsOwed() {
     copies.trimLeftovers(spareBytes());
-  }
-
-  private synchronized @Nullable Eviction nextEviction() {
-    while (leavingBytes > capacityBytes / LEAVING_PART) {
-      try {
-        wait();
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new VarveException(ErrorCode.UNAVAILABLE, "The store is stopping", e);
+    while (spareBytes() < 0) {
+      CachedSegment next = evictor.hasTurn(loadedSegments) ? nextInTurn() : null;
+      if (next == null) {
+        return false;
+      }
+      if (evictor.takeTurn(next)) {
+        count(next);
+        release(false);
       }
     }
-    while (spareBytes() < -leavingBytes && !open.isEmpty() && (turnsLeftInLap > 0 || beginLap())) {
-      turnsLeftInLap--;
-      Eviction next = takeTurn(open.getFirst());
-      if (next.bytes > 0) {
-        leavingBytes += next.bytes;
-        freedInLap += next.bytes;
-        return next;
-      }
-    }
-    return null;
+    return true;
   }
 
-  private synchronized void ended(Eviction eviction) {
-    leavingBytes -= eviction.bytes;
-    count(eviction.entry);
-    notifyAll();
+  private void endEvicting(boolean stuck) {
+    boolean again;
+    synchronized (this) {
+      again = !stuck && owedBytes() > 0;
+      evicting = again;
+    }
+    release(stuck);
+    if (again) {
+      threads.execute(this::makeRoom);
+    }
+  }
+
+  private void release(boolean regardless) {
+    List<CompletableFuture<Boolean>> released = List.of();
+    synchronized (this) {
+      if (regardless || owesLittle()) {
+        released = List.copyOf(waiting);
+        waiting.clear();
+      }
+    }
+    released.forEach(room -> threads.execute(() -> room.complete(true)));
+  }
+
+  private synchronized @Nullable CachedSegment nextInTurn() {
+    if (open.isEmpty()) {
+      return null;
+    }
+    open.addLast(open.getFirst());
+    return open.getLast();
   }
 
   synchronized void giveUp(long bytes) {
@@ -137,7 +158,7 @@ final class CacheSpace {
   /** Counts a segment that has been opened, in place of some reserved bytes. */
   synchronized void admit(CachedSegment entry, Segment segment, long reserved, Reason reason) {
     entry.setOpen(segment, copies.pagesOf(entry.file));
-    entry.pages().ageTo(age());
+    entry.pages().ageTo(evictor.age());
     if (reason == Reason.SPARE_ROOM) {
       open.addFirst(entry);
     } else {
@@ -160,7 +181,7 @@ final class CacheSpace {
   void unload(CachedSegment entry) {
     synchronized (entry.shrinking) {
       if (entry.open != null) {
-        close(entry);
+        evictor.close(entry);
       } else if (entry.opening() == null) {
         copies.remove(entry.file); // An earlier run may have left one.
         return;
@@ -173,78 +194,12 @@ final class CacheSpace {
     return capacityBytes - loadedBytes - reservedBytes - copies.claimedBytes();
   }
 
-  /** In laps of the least length. */
-  private long age() {
-    return freedBytes / Math.max(1, capacityBytes / LAP_PART);
+  private long owedBytes() {
+    return copies.unclaimedBytes() - spareBytes();
   }
 
-  /** Tells whether that is of any use. */
-  private boolean beginLap() {
-    fruitlessLaps = freedInLap == 0 ? fruitlessLaps + 1 : 0;
-    if (fruitlessLaps > MAX_FRUITLESS_LAPS) {
-      fruitlessLaps = 0;
-      return false;
-    }
-    boolean scant = freedInLap / 2 + freedInLapBefore / 2 < capacityBytes / LAP_PART;
-    toll = scant ? Math.max(1, fruitlessLaps - 1) : 0;
-    freedBytes += freedInLap;
-    freedInLapBefore = freedInLap;
-    turnsLeftInLap = open.size();
-    freedInLap = 0;
-    return true;
-  }
-
-  /** As a last resort it spares no page that is used or pinned. Readers then fetch their own. */
-  private Eviction takeTurn(CachedSegment entry) {
-    open.addLast(entry);
-    CachedPages pages = entry.pages();
-    pages.ageTo(age());
-    Segment whole = entry.segment;
-    if (whole != null) {
-      BitSet read = whole.takePagesRead();
-      IntStream.range(0, entry.takeUses()).forEach(_ -> pages.noteUse(read));
-    }
-    BitSet held = entry.heldPages();
-    BitSet leaving = PageSets.minus(pages.takeTurn(toll), entry.pinnedPages());
-    leaving.and(held);
-    if (fruitlessLaps == MAX_FRUITLESS_LAPS && freedInLap == 0) {
-      leaving = held;
-    }
-    if (!leaving.equals(held) || entry.isPinned()) {
-      boolean paged = copies.pagesOf(entry.file) != null;
-      leaving = paged ? withoutTail(entry, leaving) : new BitSet();
-    }
-    // A nearly whole copy counts as a whole one, so the count alone might show no gain.
-    return new Eviction(entry, leaving, PageSets.bytes(leaving, entry.file.length()));
-  }
-
-  private static BitSet withoutTail(CachedSegment entry, BitSet pages) {
-    return PageSets.minus(pages, CachedPages.tailOf(entry.stored).pages());
-  }
-
-  private void evict(Eviction eviction) {
-    CachedSegment entry = eviction.entry;
-    synchronized (entry.shrinking) {
-      CachedSegment.Open opened = entry.open;
-      if (opened == null || (eviction.pages.equals(entry.heldPages()) && close(entry))) {
-        return;
-      }
-      PagedCopy copy = opened.copy();
-      if (copy != null) {
-        entry.segment = null;
-        if (!copy.drop(withoutTail(entry, eviction.pages))) {
-          close(entry);
-        }
-      }
-    }
-  }
-
-  private boolean close(CachedSegment entry) {
-    boolean closed = entry.closeUnlessPinned();
-    if (closed) {
-      copies.remove(entry.file);
-    }
-    return closed;
+  private boolean owesLittle() {
+    return owedBytes() <= capacityBytes / OWED_PART;
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // They are written only under the lock.

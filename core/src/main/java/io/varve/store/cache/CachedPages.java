@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class CachedPages {
   /** A page leaves with this credit, and is remembered until that has run out too. */
-  private static final int LEAVING = CacheSpace.LAP_PART;
+  private static final int LEAVING = Evictor.LAP_PART;
 
   private static final int ON_PROBATION = LEAVING + 1;
 

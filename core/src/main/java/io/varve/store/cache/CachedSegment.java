@@ -137,6 +137,17 @@ public final class CachedSegment {
     }
   }
 
+  /** Gives the uses of a whole segment to the pages that they may have read. */
+  void creditUses() {
+    Segment whole = segment;
+    if (whole != null) {
+      BitSet read = whole.takePagesRead();
+      for (int uses = takeUses(); uses > 0; uses--) {
+        pages().noteUse(read);
+      }
+    }
+  }
+
   int takeUses() {
     int uses = fileUses;
     fileUses = 0;

@@ -111,6 +111,11 @@ public final class DiskCopies implements LocalCopies {
   }
 
   @Override
+  public long unclaimedBytes() {
+    return leftovers.unclaimedBytes();
+  }
+
+  @Override
   public void trimLeftovers(long spareBytes) {
     leftovers.trimTo(spareBytes);
   }

@@ -13,6 +13,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** The files of an earlier run that this one has not opened yet. Safe for many threads. */
+@SuppressWarnings("NonAtomicVolatileUpdate") // They are written only under the lock.
 final class Leftovers {
   private record Found(Path path, long bytes, long writtenAtMillis) {}
 
@@ -20,8 +21,10 @@ final class Leftovers {
   private final SequencedMap<Path, Long> unclaimed = new LinkedHashMap<>();
 
   private final Map<Path, Long> claimed = new HashMap<>();
-  private long unclaimedBytes;
-  private long claimedBytes;
+
+  // Read without the lock, which is held while a file is deleted.
+  private volatile long unclaimedBytes;
+  private volatile long claimedBytes;
 
   Leftovers(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
@@ -59,8 +62,12 @@ final class Leftovers {
     return claimed.getOrDefault(path, 0L);
   }
 
-  synchronized long claimedBytes() {
+  long claimedBytes() {
     return claimedBytes;
+  }
+
+  long unclaimedBytes() {
+    return unclaimedBytes;
   }
 
   /** Tells whether a file is one of these, which it then no longer is. */

@@ -239,7 +239,7 @@ final class Loads {
     return fetching.pass(
         bytes,
         () ->
-            CompletableFuture.runAsync(() -> space.reserve(bytes), threadsFor(reason))
+            space.reserve(bytes)
                 .thenCompose(_ -> request.get())
                 .whenComplete((_, failure) -> {
                   if (failure != null) {

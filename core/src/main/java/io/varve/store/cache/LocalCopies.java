@@ -50,6 +50,11 @@ public interface LocalCopies {
     return 0;
   }
 
+  /** The size of those that nobody has claimed. */
+  default long unclaimedBytes() {
+    return 0;
+  }
+
   /** Deletes those that nobody has claimed, until the rest fit. */
   default void trimLeftovers(long spareBytes) {}
 

@@ -56,7 +56,7 @@ public final class SegmentCache {
     this.copies = copies;
     this.clock = clock;
     holds = new Holds(clock);
-    space = new CacheSpace(copies, capacityBytes);
+    space = new CacheSpace(copies, capacityBytes, fetchers.threads);
     unreadable = new UnreadableFiles(clock);
     loads = new Loads(copies, space, unreadable, loaders, fetchers.threads);
     preloads =

@@ -1,0 +1,121 @@
+package io.varve.store.cache;
+
+import io.varve.base.EvictionOrder;
+import io.varve.segment.bytes.PageSets;
+import java.util.BitSet;
+
+/**
+ * Takes pages off the disk. One thread at a time gives it turns.
+ *
+ * <p>A store may have a hundred million pages, so it is segments that take turns, and a turn judges
+ * each page by its {@link CachedPages credit}. Pages that are past their probation pay for a turn
+ * only after a lap that freed little, so a long scan cannot flush the cache.
+ */
+final class Evictor {
+  /** Probation lasts about two laps. */
+  static final int LAP_PART = 2 * EvictionOrder.PROBATION_PART;
+
+  /** The toll rises with each lap that frees nothing. After so many, no credit is left. */
+  private static final int MAX_FRUITLESS_LAPS = 13;
+
+  private final LocalCopies copies;
+  private final long leastLapBytes;
+  private int turnsLeftInLap;
+  private long freedBytes;
+  private long freedInLap;
+  private long freedInLapBefore;
+  private int fruitlessLaps;
+  private int toll;
+  private volatile long age;
+
+  Evictor(LocalCopies copies, long capacityBytes) {
+    this.copies = copies;
+    leastLapBytes = capacityBytes / LAP_PART;
+    freedInLapBefore = capacityBytes;
+  }
+
+  /** In laps of the least length. For any thread. */
+  long age() {
+    return age;
+  }
+
+  /** Tells whether another turn among so many segments is of any use. */
+  boolean hasTurn(int segments) {
+    return turnsLeftInLap > 0 || (segments > 0 && beginLap(segments));
+  }
+
+  private boolean beginLap(int segments) {
+    fruitlessLaps = freedInLap == 0 ? fruitlessLaps + 1 : 0;
+    if (fruitlessLaps > MAX_FRUITLESS_LAPS) {
+      fruitlessLaps = 0;
+      return false;
+    }
+    boolean scant = freedInLap / 2 + freedInLapBefore / 2 < leastLapBytes;
+    toll = scant ? Math.max(1, fruitlessLaps - 1) : 0;
+    freedBytes += freedInLap;
+    age = freedBytes / Math.max(1, leastLapBytes);
+    freedInLapBefore = freedInLap;
+    turnsLeftInLap = segments;
+    freedInLap = 0;
+    return true;
+  }
+
+  /** Tells whether the segment may have lost pages. It blocks. */
+  boolean takeTurn(CachedSegment entry) {
+    turnsLeftInLap--;
+    BitSet leaving = leavingOf(entry);
+    if (leaving.isEmpty()) {
+      return false;
+    }
+    // A nearly whole copy counts as a whole one, so the cache's count alone might show no gain.
+    freedInLap += PageSets.bytes(leaving, entry.file.length());
+    evict(entry, leaving);
+    return true;
+  }
+
+  /** As a last resort it spares no page that is used or pinned. Readers then fetch their own. */
+  private BitSet leavingOf(CachedSegment entry) {
+    CachedPages pages = entry.pages();
+    pages.ageTo(age);
+    entry.creditUses();
+    BitSet held = entry.heldPages();
+    BitSet leaving = PageSets.minus(pages.takeTurn(toll), entry.pinnedPages());
+    leaving.and(held);
+    if (fruitlessLaps == MAX_FRUITLESS_LAPS && freedInLap == 0) {
+      leaving = held;
+    }
+    if (leaving.equals(held) && !entry.isPinned()) {
+      return leaving;
+    }
+    return copies.pagesOf(entry.file) != null ? withoutTail(entry, leaving) : new BitSet();
+  }
+
+  private static BitSet withoutTail(CachedSegment entry, BitSet pages) {
+    return PageSets.minus(pages, CachedPages.tailOf(entry.stored).pages());
+  }
+
+  private void evict(CachedSegment entry, BitSet pages) {
+    synchronized (entry.shrinking) {
+      CachedSegment.Open opened = entry.open;
+      if (opened == null || (pages.equals(entry.heldPages()) && close(entry))) {
+        return;
+      }
+      PagedCopy copy = opened.copy();
+      if (copy != null) {
+        entry.segment = null;
+        if (!copy.drop(withoutTail(entry, pages))) {
+          close(entry);
+        }
+      }
+    }
+  }
+
+  /** Deletes a copy unless it is pinned. For any thread that holds its {@code shrinking}. */
+  boolean close(CachedSegment entry) {
+    boolean closed = entry.closeUnlessPinned();
+    if (closed) {
+      copies.remove(entry.file);
+    }
+    return closed;
+  }
+}
