@@ -128,6 +128,7 @@ public final class Store {
     publisher.export(metrics);
     gauge(metrics, "varve.store.cached.bytes", cache::loadedBytes);
     gauge(metrics, "varve.store.cached.segments", cache::loadedSegments);
+    gauge(metrics, "varve.store.working.set.bytes", cache::workingSetBytes);
     cache.export(metrics);
     scans.export(metrics);
     probes.export(metrics);
@@ -201,6 +202,7 @@ public final class Store {
           cache.evictReleased(images.oldestPublishedAtNanos(), scans.filesInUse());
           cache.scrub(SCRUBBED_BYTES_EACH_UPKEEP);
           cache.retryUnreadable();
+          cache.measureWorkingSet();
         };
     loop.await(CompletableFuture.runAsync(tidy, env.loaders()), _ -> again.run(), _ -> again.run());
   }

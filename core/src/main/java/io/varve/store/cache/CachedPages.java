@@ -3,6 +3,7 @@ package io.varve.store.cache;
 import io.varve.segment.bytes.PageSets;
 import io.varve.timeline.StoredSegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,12 @@ final class CachedPages {
   /** Threads race for these, and a lost count does no harm. */
   private final byte[] credits;
 
+  /** A bit for each page that was used in this period of the {@link WorkingSet}. */
+  private final long[] read;
+
+  /** The same for those that were used again. */
+  private final long[] reread;
+
   /** For each region, its recent misses, and the first page of the latest. */
   private final byte[] misses;
 
@@ -51,6 +58,8 @@ final class CachedPages {
 
   CachedPages(StoredSegment stored) {
     credits = new byte[PageSets.count(stored.file().length())];
+    read = new long[Math.ceilDiv(credits.length, Long.SIZE)];
+    reread = new long[read.length];
     misses = new byte[Math.ceilDiv(credits.length, Loads.LONGEST_RUN)];
     lastMissed = new byte[misses.length];
   }
@@ -71,6 +80,7 @@ final class CachedPages {
       int turns = turnsOf(end - first);
       int firstTurns = brief && end - first <= Waves.BRIDGED_GAP ? turns / 2 : 0;
       for (int page = first; page < end; page++) {
+        noteRead(page / Long.SIZE, 1L << page);
         int before = credits[page];
         int after =
             before == 0 ? ON_PROBATION + firstTurns : Math.max(before, ON_PROBATION) + turns;
@@ -79,6 +89,27 @@ final class CachedPages {
         }
       }
     }
+  }
+
+  /** It writes nothing once a page is known to be busy. */
+  private void noteRead(int word, long bit) {
+    if ((reread[word] & bit) == 0) {
+      reread[word] |= read[word] & bit;
+      read[word] |= bit;
+    }
+  }
+
+  /** How many pages were used more than once since it was last told to forget. */
+  int rereadPages(boolean forget) {
+    int count = 0;
+    for (long word : reread) {
+      count += Long.bitCount(word);
+    }
+    if (forget) {
+      Arrays.fill(read, 0);
+      Arrays.fill(reread, 0);
+    }
+    return count;
   }
 
   private static int turnsOf(int runPages) {

@@ -148,6 +148,18 @@ public final class CachedSegment {
     }
   }
 
+  /** See {@link CachedPages#rereadPages}. */
+  int rereadPages(boolean forget) {
+    if (fileUses > 0) {
+      creditUses();
+    }
+    CachedPages known;
+    synchronized (this) {
+      known = pages;
+    }
+    return known == null ? 0 : known.rereadPages(forget);
+  }
+
   int takeUses() {
     int uses = fileUses;
     fileUses = 0;

@@ -5,6 +5,7 @@ import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,6 +45,10 @@ final class Holds {
     if (entry.holders == 0) {
       markReleased(entry);
     }
+  }
+
+  synchronized List<CachedSegment> all() {
+    return List.copyOf(entries.values());
   }
 
   synchronized boolean wasReleasedBy(long nanos, CachedSegment entry) {

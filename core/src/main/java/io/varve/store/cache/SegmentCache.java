@@ -45,6 +45,7 @@ public final class SegmentCache {
   private final Preloads reopenings;
   private final Waves waves;
   private final Scrubber scrubber;
+  private final WorkingSet workingSet;
   private final Object evicting = new Object();
 
   public SegmentCache(LocalCopies copies, Executor loaders, Clock clock, long capacityBytes) {
@@ -69,6 +70,7 @@ public final class SegmentCache {
             loaders);
     waves = new Waves(holds, loads, new FetchQueue(fetchers.heapBytes), capacityBytes);
     scrubber = new Scrubber(space, preloads);
+    workingSet = new WorkingSet(holds, clock);
   }
 
   /** If an earlier run left some of the segment, that is opened in the background. */
@@ -177,6 +179,16 @@ public final class SegmentCache {
 
   public long loadedBytes() {
     return space.loadedBytes();
+  }
+
+  /** The size of the pages that queries keep reading, whether they are cached or not. */
+  public long workingSetBytes() {
+    return workingSet.bytes();
+  }
+
+  /** Brings {@link #workingSetBytes} up to date. Call it every second or so, on one thread. */
+  public void measureWorkingSet() {
+    workingSet.tend();
   }
 
   public int loadedSegments() {

@@ -18,6 +18,7 @@ import io.varve.segment.bytes.WantedPages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -105,6 +106,26 @@ final class PartialCopiesTest {
 
     assertThat(single.heldPages().get(3)).isTrue();
     assertThat(run.opened()).isNull();
+  }
+
+  @Test
+  void theWorkingSetIsWhatWasReadAgainEvenIfItDoesNotFit() {
+    List<CachedSegment> busy = holdMany(24);
+    for (int use = 0; use < 2; use++) {
+      busy.forEach(entry -> read(entry, 0, PageSets.count(LENGTH)));
+    }
+    holdMany(10).forEach(once -> read(once, 0, PageSets.count(LENGTH)));
+
+    assertThat(workingSetAfter(Duration.ofMinutes(1))).isEqualTo(24L * LENGTH);
+    assertThat(workingSetAfter(WorkingSet.PERIOD)).isEqualTo(24L * LENGTH);
+    assertThat(workingSetAfter(Duration.ofMinutes(1))).isEqualTo(24L * LENGTH);
+    assertThat(workingSetAfter(WorkingSet.PERIOD)).isZero();
+  }
+
+  private long workingSetAfter(Duration time) {
+    loop.run(time.toMillis());
+    cache.measureWorkingSet();
+    return cache.workingSetBytes();
   }
 
   @Test
