@@ -32,7 +32,6 @@ import io.varve.base.Pools;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,11 +62,12 @@ final class RangeConnections {
 
   private final String host;
   private final int port;
-  private final boolean tls;
+  private final @Nullable SSLContext tls;
   private final ChannelPool pool;
   private volatile List<InetAddress> addresses = List.of();
 
-  RangeConnections(String host, int port, boolean tls) {
+  /** {@code tls} is null for plain HTTP. */
+  RangeConnections(String host, int port, @Nullable SSLContext tls) {
     this.host = host;
     this.port = port;
     this.tls = tls;
@@ -82,7 +82,7 @@ final class RangeConnections {
     var setUp =
         new AbstractChannelPoolHandler() {
           @Override
-          public void channelCreated(Channel channel) throws NoSuchAlgorithmException {
+          public void channelCreated(Channel channel) {
             setUp(channel);
           }
         };
@@ -130,13 +130,12 @@ final class RangeConnections {
         channel.close();
       }
     });
-    channel.writeAndFlush(request).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
   }
 
-  /** It trusts what the SDK trusts: the JVM's default store of certificates. */
-  private void setUp(Channel channel) throws NoSuchAlgorithmException {
-    if (tls) {
-      SSLEngine engine = SSLContext.getDefault().createSSLEngine(host, port);
+  private void setUp(Channel channel) {
+    if (tls != null) {
+      SSLEngine engine = tls.createSSLEngine(host, port);
       engine.setUseClientMode(true);
       SSLParameters parameters = engine.getSSLParameters();
       parameters.setEndpointIdentificationAlgorithm("HTTPS");

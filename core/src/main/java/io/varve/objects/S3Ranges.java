@@ -9,6 +9,8 @@ import io.varve.base.Clock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.security.NoSuchAlgorithmException;
+import javax.net.ssl.SSLContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,13 +77,13 @@ final class S3Ranges implements ExecutionInterceptor {
     if (context.request() instanceof GetObjectRequest get && !proxied) {
       try {
         learn(context.httpRequest(), SdkHttpUtils.urlEncodeIgnoreSlashes(get.key()));
-      } catch (UnknownHostException | SdkException _) {
+      } catch (UnknownHostException | NoSuchAlgorithmException | SdkException _) {
         // The SDK's next read meets the same failure, and reports it.
       }
     }
   }
 
-  private void learn(SdkHttpRequest sent, String key) throws UnknownHostException {
+  private void learn(SdkHttpRequest sent, String key) throws UnknownHostException, NoSuchAlgorithmException {
     Matcher region = REGION.matcher(sent.firstMatchingHeader("Authorization").orElse(""));
     String path = sent.encodedPath();
     if (!region.find() || !path.endsWith(key)) {
@@ -104,15 +106,20 @@ final class S3Ranges implements ExecutionInterceptor {
   }
 
   private synchronized void follow(
-      SdkHttpRequest bucket, String region, AwsCredentials keys, List<InetAddress> addresses) {
+      SdkHttpRequest bucket, String region, AwsCredentials keys, List<InetAddress> addresses) throws NoSuchAlgorithmException {
     Route last = route;
     RangeConnections connections =
         last != null && last.bucket.getUri().equals(bucket.getUri())
             ? last.connections
-            : new RangeConnections(bucket.host(), bucket.port(), bucket.protocol().equals("https"));
+            : new RangeConnections(bucket.host(), bucket.port(), tlsOf(bucket));
     connections.connectTo(addresses);
     renewAtNanos.set(clock.nanos() + RENEW_EVERY.toNanos());
     route = new Route(bucket, region, keys, connections);
+  }
+
+  /** It trusts what the SDK trusts: the JVM's default store of certificates. */
+  private static @Nullable SSLContext tlsOf(SdkHttpRequest bucket) throws NoSuchAlgorithmException {
+    return bucket.protocol().equals("https") ? SSLContext.getDefault() : null;
   }
 
   /** Fails unless the server sends just that range within the limit. */

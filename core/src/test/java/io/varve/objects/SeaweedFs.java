@@ -14,6 +14,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** A real S3 server on loopback, with one bucket. */
@@ -90,7 +91,7 @@ final class SeaweedFs implements AutoCloseable {
       while (true) {
         try {
           s3.createBucket(request -> request.bucket(BUCKET));
-          return;
+          break;
         } catch (SdkException starting) {
           if (!process.isAlive() || Instant.now().isAfter(deadline)) {
             close();
@@ -99,6 +100,8 @@ final class SeaweedFs implements AutoCloseable {
           Thread.sleep(200);
         }
       }
+      // It holds its first writes. A test's would be sent again, and could land after a delete.
+      s3.putObject(request -> request.bucket(BUCKET).key("first"), RequestBody.fromString("x"));
     }
   }
 }

@@ -7,6 +7,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.objects.MemoryObjectStore;
+import io.varve.objects.RangeReader;
 import io.varve.segment.EncodedSegment;
 import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;
@@ -362,8 +363,9 @@ final class SegmentCacheTest {
   }
 
   private SegmentCache start(long capacity) {
+    RangeReader ranges = (key, at, length) -> objects.fetch(key, at, length, loop);
     return new SegmentCache(
-        new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE), SMALL_ROOM),
+        new DiskCopies(objects, ranges, folder, new PagePool(Long.MAX_VALUE), SMALL_ROOM),
         loop,
         loop,
         capacity);
