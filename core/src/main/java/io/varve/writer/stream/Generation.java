@@ -32,6 +32,7 @@ final class Generation {
   private final List<BucketedRows> batches = new ArrayList<>();
   private final List<RejectedRecord> rejects = new ArrayList<>();
   private final SortedSet<Long> lateFor = new TreeSet<>();
+  private final LatestEvents latest = new LatestEvents();
   private long heapBytes;
   private long rows;
   private long filtered;
@@ -44,6 +45,7 @@ final class Generation {
     }
     rejects.addAll(chunk.rejects());
     filtered += chunk.filtered();
+    latest.addAll(chunk.latest());
     heapBytes += chunkBytes;
     rows += chunk.rows().rows().rows();
   }
@@ -82,6 +84,10 @@ final class Generation {
 
   long filtered() {
     return filtered;
+  }
+
+  LatestEvents latest() {
+    return latest;
   }
 
   int rejected() {
