@@ -123,6 +123,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [A store's cache, when the data does not fit](store-cache.md)
 - [Reading segments by the page](range-reads.md)
 - [Why a month did not fit, and what its cache keeps now](month-cache.md)
+- [Fetching without threads](fetching-without-threads.md)
 - [Which store holds which rows](placement.md)
 - [A table on only the stores that it needs](table-widths.md)
 - [Widths that stay put](steady-widths.md)

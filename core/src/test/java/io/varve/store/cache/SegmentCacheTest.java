@@ -363,7 +363,18 @@ final class SegmentCacheTest {
   }
 
   private SegmentCache start(long capacity) {
-    RangeReader ranges = (key, at, length) -> objects.fetch(key, at, length, loop);
+    RangeReader ranges =
+        new RangeReader() {
+          @Override
+          public CompletableFuture<byte[]> fetch(String key, long offset, int length) {
+            return objects.fetch(key, offset, length, loop);
+          }
+
+          @Override
+          public byte[] get(String key, long offset, int length) {
+            return objects.get(key, offset, length);
+          }
+        };
     return new SegmentCache(
         new DiskCopies(objects, ranges, folder, new PagePool(Long.MAX_VALUE), SMALL_ROOM),
         loop,
