@@ -1,12 +1,8 @@
 package io.varve.objects;
 
-import io.varve.base.VarveException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * Asks again for a range that takes longer than most, and uses the first reply. A query waits for

@@ -10,13 +10,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.NoSuchAlgorithmException;
-import javax.net.ssl.SSLContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -83,7 +83,8 @@ final class S3Ranges implements ExecutionInterceptor {
     }
   }
 
-  private void learn(SdkHttpRequest sent, String key) throws UnknownHostException, NoSuchAlgorithmException {
+  private void learn(SdkHttpRequest sent, String key)
+      throws UnknownHostException, NoSuchAlgorithmException {
     Matcher region = REGION.matcher(sent.firstMatchingHeader("Authorization").orElse(""));
     String path = sent.encodedPath();
     if (!region.find() || !path.endsWith(key)) {
@@ -106,7 +107,8 @@ final class S3Ranges implements ExecutionInterceptor {
   }
 
   private synchronized void follow(
-      SdkHttpRequest bucket, String region, AwsCredentials keys, List<InetAddress> addresses) throws NoSuchAlgorithmException {
+      SdkHttpRequest bucket, String region, AwsCredentials keys, List<InetAddress> addresses)
+      throws NoSuchAlgorithmException {
     Route last = route;
     RangeConnections connections =
         last != null && last.bucket.getUri().equals(bucket.getUri())

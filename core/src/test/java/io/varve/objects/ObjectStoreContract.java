@@ -60,7 +60,8 @@ abstract class ObjectStoreContract {
 
   @Test
   void fetchesRangesAsItReadsThem() {
-    RangeReader reader = (key, at, length) -> store.fetch(key, at, length, Thread::startVirtualThread);
+    RangeReader reader =
+        (key, at, length) -> store.fetch(key, at, length, Thread::startVirtualThread);
     store.put("a b/e+%", bytes("0123456789"));
 
     for (int at = 0; at < 8; at++) {

@@ -8,6 +8,9 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.varve.base.VirtualLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,9 +28,6 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManagerFactory;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +52,8 @@ final class S3RangesTest {
   private final HttpServer server = serve(HttpServer.create());
   private final S3Client sdk =
       S3Calls.client(
-          S3Location.parse("s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort()),
+          S3Location.parse(
+              "s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort()),
           credentials,
           ranges);
 
@@ -150,8 +151,18 @@ final class S3RangesTest {
   private static SSLContext selfSigned(Path file) throws Exception {
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     new ProcessBuilder(
-            keytool, "-genkeypair", "-keyalg", "EC", "-dname", "CN=s3.test", "-ext",
-            "san=dns:s3.test", "-storepass", "secret", "-keystore", file.toString())
+            keytool,
+            "-genkeypair",
+            "-keyalg",
+            "EC",
+            "-dname",
+            "CN=s3.test",
+            "-ext",
+            "san=dns:s3.test",
+            "-storepass",
+            "secret",
+            "-keystore",
+            file.toString())
         .start()
         .waitFor();
     KeyStore store = KeyStore.getInstance(file.toFile(), "secret".toCharArray());

@@ -1,6 +1,7 @@
 package io.varve.store.cache;
 
 import io.varve.segment.Segment;
+import io.varve.segment.bytes.PageSets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import io.varve.segment.bytes.PageSets;
 import org.jspecify.annotations.Nullable;
 
 /**

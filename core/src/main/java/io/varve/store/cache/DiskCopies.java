@@ -82,7 +82,12 @@ public final class DiskCopies implements LocalCopies {
 
   /** Small segments stay in memory up to {@code smallBytes} in all, and the rest go to the disk. */
   public DiskCopies(ObjectStore objects, Path folder, PagePool pages, long smallBytes) {
-    this(objects, (key, at, length) -> objects.fetch(key, at, length, Runnable::run), folder, pages, smallBytes);
+    this(
+        objects,
+        (key, at, length) -> objects.fetch(key, at, length, Runnable::run),
+        folder,
+        pages,
+        smallBytes);
   }
 
   /** The same, but pages are fetched through {@code ranges}. */

@@ -239,7 +239,8 @@ final class Loads {
     return fetching.pass(
         bytes,
         () ->
-            space.reserve(bytes)
+            space
+                .reserve(bytes)
                 .thenCompose(_ -> request.get())
                 .whenComplete((_, failure) -> {
                   if (failure != null) {
@@ -277,5 +278,4 @@ final class Loads {
     }
     return segments;
   }
-
 }

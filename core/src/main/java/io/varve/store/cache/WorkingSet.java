@@ -41,7 +41,8 @@ final class WorkingSet {
     boolean ends = now - periodFromNanos >= PERIOD.toNanos();
     long counted = 0;
     for (CachedSegment entry : holds.all()) {
-      counted += Math.min(entry.file.length(), (long) entry.rereadPages(ends) * Presence.PAGE_BYTES);
+      counted +=
+          Math.min(entry.file.length(), (long) entry.rereadPages(ends) * Presence.PAGE_BYTES);
     }
     if (ends) {
       periodFromNanos = now;
