@@ -7,6 +7,7 @@ import io.varve.timeline.Change;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.LockBook.Count;
@@ -92,6 +93,7 @@ final class SwitchRules {
       jobs.put(job.succeeded(state.commit, 0, 0, 0, figures));
       return;
     }
+    SnapshotRules.requireReadable(state, job.spec());
     ReplaceLock lock = lake.target(attempt);
     List<Long> starts = switchBuckets(lock, book);
     if (job.spec().replace() != 0) {
@@ -197,6 +199,8 @@ final class SwitchRules {
         new RollupRules(state, files).bucketCompacted(lock.table(), bucket, lock.cut());
       }
     } else {
+      new ClosingRules(state)
+          .changed(earlier, Reopening.Kind.REPLACE, lock.job(), lock.id(), starts);
       history.record(earlier, Change.Kind.REPLACE, lock.job(), lock.cut(), starts);
     }
     return starts;

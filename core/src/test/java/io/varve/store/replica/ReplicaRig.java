@@ -160,8 +160,7 @@ abstract class ReplicaRig implements Rpc {
     var cache = new SegmentCache(copies, loop, loop, ROOMY);
     var storage = new StorageReads(env, () -> true, () -> {});
     var context =
-        new ReplicaContext(
-            env, cache, tailMemory, storage, () -> false, new Intake(new SlotMeter()), () -> {});
+        new ReplicaContext(env, cache, tailMemory, storage, new Intake(new SlotMeter()), () -> {});
     return new TableReplica(
         context, new FollowedShards(schema.keyColumn(), ShardRange.whole(slots)));
   }
