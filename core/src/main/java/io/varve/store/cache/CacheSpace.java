@@ -2,7 +2,9 @@ package io.varve.store.cache;
 
 import io.varve.segment.Segment;
 import io.varve.segment.bytes.PageSets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +34,8 @@ final class CacheSpace {
     LIKELY_USE
   }
 
+  private record Waiter(long bytes, CompletableFuture<Boolean> room) {}
+
   private final LocalCopies copies;
   private final long capacityBytes;
   private final Executor threads;
@@ -40,8 +44,12 @@ final class CacheSpace {
   /** In the order of their turns. */
   private final SequencedSet<CachedSegment> open = new LinkedHashSet<>();
 
-  private final List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
+  private final Deque<Waiter> waiting = new ArrayDeque<>();
+
+  /** It includes {@link #waitingBytes}. */
   private long reservedBytes;
+
+  private long waitingBytes;
   private boolean evicting;
   private volatile long loadedBytes;
   private volatile int loadedSegments;
@@ -76,15 +84,20 @@ final class CacheSpace {
   }
 
   /** Ends when the room may be used. It must then be given up. */
-  CompletableFuture<?> reserve(long bytes) {
+  CompletableFuture<?> reserve(long bytes, Reason reason) {
     CompletableFuture<Boolean> room = new CompletableFuture<>();
     boolean begins;
     synchronized (this) {
       reservedBytes += bytes;
-      if (owesLittle()) {
+      long promised = owedBytes() - waitingBytes;
+      // A commit's rows are not visible until they are loaded, so queries must not hold them up.
+      if (reason == Reason.LIKELY_USE
+          ? promised <= 2 * mayOweBytes()
+          : promised <= mayOweBytes() && waiting.isEmpty()) {
         room.complete(true);
       } else {
-        waiting.add(room);
+        waiting.add(new Waiter(bytes, room));
+        waitingBytes += bytes;
       }
       begins = !evicting && owedBytes() > 0;
       evicting |= begins;
@@ -133,14 +146,16 @@ final class CacheSpace {
   }
 
   private void release(boolean regardless) {
-    List<CompletableFuture<Boolean>> released = List.of();
+    List<Waiter> released = new ArrayList<>(0);
     synchronized (this) {
-      if (regardless || owesLittle()) {
-        released = List.copyOf(waiting);
-        waiting.clear();
+      while (!waiting.isEmpty()
+          && (regardless
+              || owedBytes() - waitingBytes + waiting.getFirst().bytes <= mayOweBytes())) {
+        released.add(waiting.remove());
+        waitingBytes -= released.getLast().bytes;
       }
     }
-    released.forEach(room -> threads.execute(() -> room.complete(true)));
+    released.forEach(waiter -> threads.execute(() -> waiter.room.complete(true)));
   }
 
   private synchronized @Nullable CachedSegment nextInTurn() {
@@ -198,8 +213,8 @@ final class CacheSpace {
     return copies.unclaimedBytes() - spareBytes();
   }
 
-  private boolean owesLittle() {
-    return owedBytes() <= capacityBytes / OWED_PART;
+  private long mayOweBytes() {
+    return capacityBytes / OWED_PART;
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // They are written only under the lock.

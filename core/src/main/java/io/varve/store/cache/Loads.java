@@ -240,7 +240,7 @@ final class Loads {
         bytes,
         () ->
             space
-                .reserve(bytes)
+                .reserve(bytes, reason)
                 .thenCompose(_ -> request.get())
                 .whenComplete((_, failure) -> {
                   if (failure != null) {

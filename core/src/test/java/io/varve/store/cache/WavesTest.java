@@ -130,6 +130,30 @@ final class WavesTest {
   }
 
   @Test
+  void aCommitIsLoadedWhileQueriesWaitForEviction() {
+    VirtualLoop stalledDisk = new VirtualLoop();
+    var full =
+        new SegmentCache(
+            new HeapCopies(objects),
+            loaders,
+            new SegmentCache.Fetchers(stalledDisk, Long.MAX_VALUE),
+            loaders,
+            (long) ROOM_FOR_FILES * FILE.bytes().length);
+    var _ = full.loadAll(files(full, "a", ROOM_FOR_FILES));
+    loaders.run(1);
+    CompletableFuture<Void> query = fetchAll(full, files(full, "b", 6));
+
+    CompletableFuture<?> commit = full.loadAll(files(full, "c", 1));
+    loaders.run(1);
+
+    assertThat(commit).isCompleted();
+    assertThat(query).isNotDone();
+    stalledDisk.run(1);
+    assertThat(query).isCompleted();
+    assertThat(full.loadedSegments()).isLessThanOrEqualTo(ROOM_FOR_FILES);
+  }
+
+  @Test
   void nothingIsFetchedForAQueryThatHasEnded() {
     CompletableFuture<Wave> wave =
         cache.fetch(
