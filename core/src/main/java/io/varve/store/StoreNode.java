@@ -71,7 +71,7 @@ public final class StoreNode implements RoleNode {
             pages(node),
             memory.bytes(Budget.SMALL_SEGMENTS));
     CoreShares cores = cores(memory, lanes);
-    StoreEnv.Bounds bounds = bounds(node, lanes);
+    StoreEnv.Bounds bounds = bounds(node, lanes, copies.usualCapacity());
     watch = new SuspectWatch(node);
     var env =
         new StoreEnv(
@@ -135,13 +135,12 @@ public final class StoreNode implements RoleNode {
         loop, new RunQueue(loop, scanThreads, Math.max(lanes, threads), suspended));
   }
 
-  private static StoreEnv.Bounds bounds(NodeContext node, int lanes) {
+  private static StoreEnv.Bounds bounds(NodeContext node, int lanes, long usualCacheBytes) {
     MemoryLedger memory = node.memory();
-    long disk = node.config().dataDir().toFile().getTotalSpace();
     // An array that doubles takes three times its size for a moment.
     long oneScan = memory.limits().heap() / Math.max(8, 2 * (lanes + 1));
     return new StoreEnv.Bounds(
-        node.config().setting("store.cacheBytes", disk / 10 * 8),
+        node.config().setting("store.cacheBytes", usualCacheBytes),
         memory.bytes(Budget.FRESH_ROWS),
         memory.bytes(Budget.RETAINED_ROWS),
         TailBlock.FINAL_ROWS,

@@ -185,6 +185,12 @@ public final class DiskCopies implements LocalCopies {
     return opened.get(file);
   }
 
+  /** A size for the cache that leaves slack, also on a disk that others use. Ask at the start. */
+  public long usualCapacity() {
+    long room = folder.toFile().getUsableSpace() + leftovers.unclaimedBytes();
+    return Math.min(folder.toFile().getTotalSpace() / 10 * 8, room / 10 * 9);
+  }
+
   /** How often a reader has had to wait for a page that nobody had fetched for it. */
   public long stalls() {
     return stalls.sum();

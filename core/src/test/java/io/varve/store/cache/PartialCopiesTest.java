@@ -129,6 +129,13 @@ final class PartialCopiesTest {
   }
 
   @Test
+  void theUsualCapacityFitsIntoWhatIsFree(@TempDir Path other) {
+    var copies = new DiskCopies(objects, other, new PagePool(Long.MAX_VALUE), 0);
+
+    assertThat(copies.usualCapacity()).isBetween(1L, other.toFile().getUsableSpace());
+  }
+
+  @Test
   void aLargeCommitIsLoadedOnlyIntoSpareRoom() {
     List<CachedSegment> first = holdMany(14);
     List<CachedSegment> second = holdMany(14);
