@@ -55,6 +55,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [What one task can read](broad-tasks.md)
 - [Pushing live rows](pushed-rows.md)
 - [When stores cannot keep up with writers](back-pressure.md)
+- [A backlog skips the live stage](backlogs-as-files.md)
 - [Slowing pushes down for stores](push-throttle.md)
 - [Pushes with a few rows in many hours](scattered-pushes.md)
 - [Reading Kafka without its consumer](kafka-topic-identity.md)

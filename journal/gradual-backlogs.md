@@ -1,5 +1,7 @@
 # Backlogs and floods of rows, beside many queries
 
+The ramp that this entry chose for streams [has since been replaced](backlogs-as-files.md).
+
 **Problem.** The standard audit got 380 refusals in the episode that loses quorum and wipes every store (K14). In `neighbours`, a flood of rows and queries on one table got 42% of another's queries refused.
 We took these for a cold start and for an unfair brake. They had one cause, and it was neither.
 

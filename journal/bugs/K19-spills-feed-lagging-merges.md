@@ -17,3 +17,6 @@ oldest, so a thin stream's merges reset nothing. `TailSpillerTest` has the three
 **Since then** 32 machines have [read 480 partitions in 8 tasks](../lanes-on-machines.md), four times without a collapse. Storage stalled in one run, which cost freshness and no query. The marked test was not run.
 
 Answers that lack such rows are now [marked lagging](N1280-events-wait-in-kafka-unmarked.md). Nothing more was tried to clear the backlog sooner, since one machine cannot carry that rate.
+
+**Third try.** The slow clearing was traced to a ramp, which is gone. [A backlog now goes straight to files](../backlogs-as-files.md), and full tails no longer hold it back. `BacklogFilesTest` and `FollowersTest` have a stall and full tails.
+Neither the marked test nor that rate has been run since, so this stays open.

@@ -1,0 +1,79 @@
+# A backlog skips the live stage
+
+**The problem.** Two minutes' backlog took 45 s to clear on 32 cores, at a query p99 of 382 ms. At 3,000,000 events a second, a stall of storage left rows 30 s late, and a lost writer marked answers for 25 s.
+We had suspected the tails' bound and slow merges. Counting each wait of a task by its reason showed that **all waiting for stores was [the ramp](gradual-backlogs.md)**: 55 to 60% of each task's time.
+No tail held over 600,000 unmerged rows of the 3,000,000 allowed.
+
+The ramp was sized for tasks of one partition. Its credit was 20,000 records, and one chunk of a wide task has 42,000, so the task then slept for 2 s. Each new task began at its foot, and a lost writer's heir was regrouped as soon as it had paid its debt.
+
+But the ramp had a reason. A live row costs the stores a decoding, a sort and a rollup, and a worker its first merge: about 1,060 of the 2,460 ns that we could assign to an event's steps. Queries also pay for each row in a tail.
+
+## The options
+
+A prototype cleared 6 million events with two writers, at 150,000 events and 300 queries a second, on 7 shared cores. Times count from the restart, of which 7 to 9 s pass before the writers are ready. Each figure is one run.
+
+| Code | Events a second | Cleared after, s | Queries' p99 meanwhile, ms |
+| --- | --- | --- | --- |
+| 0.5.0, three runs | 323,000, 373,000, 345,000 | 48, 52, not in 45 | 82, 145, 16 |
+| No ramp | 627,000 | 24.3 | 587 |
+| No ramp, and backlogs as files | 1,050,000 | 22.7 | 34 |
+
+So the ramp could only go together with its reason. [The protocol](../docs/protocol.md#backlogs) has the result.
+
+## Choices made while building it
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Do a backlog's late hours still go through chunks, as in the prototype? | No. All its rows go to files, and stores read the small ones from the commit's object. | The cut is held anyway, so nothing could show them sooner. The prototype also had to guess from a segment's size whether stores had been sent its rows. |
+| Do those rows fill pending origins? | No. They get origins at their commit. | One origin cannot be divided by groups, and reading would stop for an allocation in each new hour. |
+| Then need the task hold any origin? | It keeps one. | Flushes and hand-overs go by origins. Without one, a task would be retired with two commits' work, and a flush would pass it by. |
+| How do stores hold it back? | By the existing wait for late commits. Each commit has one empty chunk. | A store stops polling a task that has no chunks, and a task waits only for stores that poll. Without that chunk, nothing would have paced a backlog. |
+| Does a full tail hold it back? | Only if most rows of its last commit were in small files | After a stall, tails are full of what merges have yet to take, which is just when the backlog begins. A backlog that is spread over many hours does fill tails. |
+| When is a lag a backlog? | From 32,768 records for each of up to four partitions, until an eighth of that is left | The prototype's 400,000 would have sent the last 19 million rows of 48 tasks through the tails. Below 32,768, the file would go to the tails anyway. |
+| How does a task know its lag? | A fetch now gives the ends of all partitions that are behind. | A full chunk has three or four partitions, and told only of those. |
+| Which groups? | Those that the table stores by, as for a large push | A cluster of few stores has a width of 64, and every store holds all of it. Sixteen parts would gain nothing there. |
+| A new source of entries, or `PUSH`? | `BACKLOG` | Stores ask the writer for a small push, and version 5's backfills take a push to be a client's. |
+
+`CatchUp` is gone, and stores no longer send `GENTLY` or `NO_RUSH`. The two constants stay while a store of 0.5.0 may send them.
+
+**The costs.** A backlog's rows show about once a second, not ten times. Queries that queue no longer slow a stream, so where writers and stores share cores, a backlog takes its share of them.
+Until an upgrade is finalized there is neither the ramp nor the files, which is the second row above.
+
+## A lost writer
+
+Its partitions went to one survivor, and all tasks were regrouped once that had paid its debt, while it still lagged. Now each survivor gets a part as a further task, and they are combined when none lags.
+
+- The catalog cannot see a lag. A flag that each commit sets would stay set when the topic falls quiet. So tasks report it, in the field that 0.5.0 used for its marks. No answer depends on it.
+- To wait for that alone would trap a stream whose uneven parts are the cause of its lag. So it is regrouped at once if that brings in another writer.
+- Our first rule took every task without a writer for a lost one. That also held back the tasks of a topic's new partitions. The second used version 5's "not known to be level", by which every new stream lags. Existing tests caught both.
+
+## What each change gained
+
+These ran on 8 cores of a crowded machine, with Kafka and the load on the same cores. No answer was wrong. The old side is 3487abb5.
+
+**Files in place of the ramp,** with the prototype's load, one run each. The new side had neither the division of a lost writer nor the rows on full tails and on a task's lag.
+
+| | Events a second | Ready after, s | Cleared after, s | Queries' p99 meanwhile, ms |
+| --- | --- | --- | --- | --- |
+| Before | 375,000 | 6.4 | Not in 40 | 52 |
+| After | 895,000 | 8.5 | 20.9 | 80 |
+
+**A killed writer,** one of three, at 100,000 events a second in 48 partitions. The runs alternated, and the new side had all the changes. A third new run was overloaded before the kill, and says nothing.
+
+| | Answers were marked for, s | Until, s after the kill |
+| --- | --- | --- |
+| Before | 2.0, 1.7 | 2.8, 2.5 |
+| After | 1.5, 1.2 | 2.2, 1.8 |
+
+The old code also meets the goal of 4 s at this rate. The rate at which it took 25 s was not run.
+
+## Checks
+
+Simulated storms with 2^31 added to their seeds have small fetches and surges. 150 of them committed 1,091 backlogs: 355 under a lock, 176 under a flush, 22 in a hand-over, and 28 by heirs.
+`BrokenBacklogRulesTest` patches five rules out. A sixth, that later live rows wait for a backlog's commit, was not noticed in 40 seeds. A commit there is probably over before the next fetch. `BacklogFilesTest` has that case, and the division by groups, for which simulated files are too small.
+
+## What is left
+
+- **Writers' start.** It takes 6 to 8.5 s until they are ready, and more while they compile.
+- **One thread of each task** fetches, inflates, parses a quarter and joins the slices. It had 36% of a writer's samples in a backlog, the other parsers 17%, and the encoding of files 21%, of which rollups were over a third.
+- **An upload that hangs** is given up only after 20 s of silence, and its task commits nothing meanwhile.
