@@ -55,6 +55,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [What one task can read](broad-tasks.md)
 - [Pushing live rows](pushed-rows.md)
 - [When stores cannot keep up with writers](back-pressure.md)
+- [A backlog skips the live stage](backlogs-as-files.md)
 - [Slowing pushes down for stores](push-throttle.md)
 - [Pushes with a few rows in many hours](scattered-pushes.md)
 - [Reading Kafka without its consumer](kafka-topic-identity.md)
@@ -127,6 +128,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [A store's cache, when the data does not fit](store-cache.md)
 - [Reading segments by the page](range-reads.md)
 - [Why a month did not fit, and what its cache keeps now](month-cache.md)
+- [Fetching without threads](fetching-without-threads.md)
 - [Which store holds which rows](placement.md)
 - [A table on only the stores that it needs](table-widths.md)
 - [Widths that stay put](steady-widths.md)
@@ -177,6 +179,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [The gate and the brake, beside the release](overload-figures.md)
 - [Repairs to the brake](brake-repairs.md)
 - [What a warm-up compiles](warm-up-flags.md)
+- [Warming up on real traffic](warming-on-traffic.md)
 - [Backlogs and floods of rows, beside many queries](gradual-backlogs.md)
 - [The first seconds of a flood, and of a router](flood-onset.md)
 - [What a query costs, and a flag that slowed decoding](inlining.md)

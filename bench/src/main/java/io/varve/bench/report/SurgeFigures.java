@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Works out what a surge did. */
@@ -64,7 +65,19 @@ final class SurgeFigures {
         loads.stream()
             .mapToDouble(load -> load.ledger().filler().oldestMissingMillis(withCalm::contains))
             .reduce(visibleMax, Math::max),
-        recoverySeconds(Math.clamp(3 * usualP99, NORMAL_P99_MILLIS, Verdict.CAPACITY_P99_MILLIS)));
+        recoverySeconds(Math.clamp(3 * usualP99, NORMAL_P99_MILLIS, Verdict.CAPACITY_P99_MILLIS)),
+        span.seconds(),
+        worstSecondP99(withCalm));
+  }
+
+  private double worstSecondP99(Span in) {
+    return due(watched, in)
+        .collect(Collectors.groupingBy(receipt -> (receipt.due() - in.start()) / SECOND))
+        .values()
+        .stream()
+        .mapToDouble(second -> Latency.of(second.stream()).p99())
+        .max()
+        .orElse(0);
   }
 
   private Report.Traffic traffic(List<Receipt> all) {

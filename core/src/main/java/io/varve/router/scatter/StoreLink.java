@@ -117,9 +117,8 @@ final class StoreLink {
   private final Loop loop;
   private final Rpc rpc;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
-  private final Map<Integer, Credit<Call>> credits = new ConcurrentHashMap<>();
-  private final AtomicInteger outstanding = new AtomicInteger();
-  private final SlowStart slowStart = new SlowStart();
+  private final FlowWindows windows;
+  private final Clog clog;
   private final Semaphore views = new Semaphore(MAX_VIEWS);
   private final Silences silences = new Silences();
   private volatile Status status = Status.UNKNOWN;
@@ -129,14 +128,6 @@ final class StoreLink {
   private volatile long noticeAtNanos;
   private long advancedAtNanos;
   private int watches;
-
-  /** Of its recent answers. Any thread writes it, since a lost update does no harm. */
-  private float lateShare = 1;
-
-  private volatile int crowd = CROWD;
-
-  /** Whether the store, once it answers, will be newer than others that this router has used. */
-  private boolean newcomer;
 
   /** Whether its last status came on time and had no news, as when it hears none from metadata. */
   private boolean idle;
@@ -148,12 +139,13 @@ final class StoreLink {
     void statusEnded(StoreLink link, Duration atLeast);
   }
 
-  StoreLink(String name, String address, Loop loop, Rpc rpc, boolean newcomer) {
+  StoreLink(String name, String address, Loop loop, Rpc rpc) {
     this.name = name;
     this.address = address;
     this.loop = loop;
     this.rpc = rpc;
-    this.newcomer = newcomer;
+    windows = new FlowWindows(CROWD, loop.nanos());
+    clog = new Clog(loop.nanos());
     heardAtNanos = loop.nanos() - Timeouts.STORE_GONE.toNanos();
     refusedAtNanos = heardAtNanos;
     noticeAtNanos = heardAtNanos;
@@ -192,11 +184,6 @@ final class StoreLink {
 
   int outstanding() {
     return outstanding.get();
-  }
-
-  /** Its legs in flight, of which a newcomer's count for more. */
-  int load() {
-    return slowStart.weigh(outstanding());
   }
 
   /** Sends a slot's queries to one of its stores unless that is busier, which suits its caches. */
@@ -256,9 +243,8 @@ final class StoreLink {
           if (news) {
             advancedAtNanos = loop.nanos();
           }
-          if (newcomer) {
-            newcomer = false;
-            slowStart.begin(loop.nanos());
+          if (health == Health.UNREACHABLE) {
+            windows.beginCold();
           }
           status = latest;
           statusOverdue = false;
@@ -271,7 +257,6 @@ final class StoreLink {
           long quiet = loop.nanos() - heardAtNanos;
           if (failure.code() != ErrorCode.TIMEOUT || quiet > Timeouts.STORE_GONE.toNanos()) {
             health = Health.UNREACHABLE;
-            newcomer = true;
           } else if (health == Health.ANSWERING && quiet >= Timeouts.STATUS_TIMEOUT.toNanos()) {
             health = Health.SILENT;
           }
@@ -377,11 +362,11 @@ final class StoreLink {
       @Nullable ScanReply reply,
       @Nullable Throwable failure) {
     long now = loop.nanos();
-    outstanding.decrementAndGet();
-    if (reply instanceof ScanReply.Scanned scan) {
-      boolean late = credit.scanned(call, now - sentAt, scan.ranNanos(), IoTurn.lagNanos(), now);
-      lateShare += ((late ? 1 : 0) - lateShare) / RECENT_ANSWERS;
-      slowStart.noteAnswer(now - sentAt, now);
+    ErrorCode code = failure == null ? null : VarveException.of(failure).code();
+    if (reply != null && clog.foundBy(outstanding(), now)) {
+      windows.failed(ticket, now);
+    } else if (reply instanceof ScanReply.Scanned scan) {
+      windows.scanned(ticket, scan.ranNanos(), now);
     } else if (reply instanceof ScanReply.Refused) {
       credit.refused(call, now);
       refusedAtNanos = now;
