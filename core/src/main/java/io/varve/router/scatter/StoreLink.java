@@ -362,11 +362,10 @@ final class StoreLink {
       @Nullable ScanReply reply,
       @Nullable Throwable failure) {
     long now = loop.nanos();
-    ErrorCode code = failure == null ? null : VarveException.of(failure).code();
-    if (reply != null && clog.foundBy(outstanding(), now)) {
-      windows.failed(ticket, now);
-    } else if (reply instanceof ScanReply.Scanned scan) {
-      windows.scanned(ticket, scan.ranNanos(), now);
+    answersInAQueue = outstanding.decrementAndGet() < LEAST_CROWD ? 0 : Math.min(answersInAQueue + 1, LASTING);
+    if (reply instanceof ScanReply.Scanned scan) {
+      boolean late = credit.scanned(call, now - sentAt, scan.ranNanos(), IoTurn.lagNanos(), now);
+      lateShare += ((late ? 1 : 0) - lateShare) / RECENT_ANSWERS;
     } else if (reply instanceof ScanReply.Refused) {
       credit.refused(call, now);
       refusedAtNanos = now;
