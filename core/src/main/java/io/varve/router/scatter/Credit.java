@@ -82,13 +82,18 @@ final class Credit<T extends Credit.Waiter> {
     standsUntilNanos = now;
   }
 
-  /** Whether a leg may be offered. {@code crowded} says that more wait than any stall would leave. */
-  boolean admits(int key, boolean crowded, long now) {
+  /**
+   * Whether a leg may be offered.
+   *
+   * @param crowded whether more legs wait for the store than a stall would leave
+   * @param lasting whether a queue is known to stand, wherever it lies
+   */
+  boolean admits(int key, boolean crowded, boolean lasting, long now) {
     if (!binds(now)) {
       return true;
     }
     synchronized (this) {
-      boolean stands = now - standsUntilNanos < 0 || (crowded && legs() > legsBefore + GROWTH);
+      boolean stands = lasting || now - standsUntilNanos < 0 || (crowded && legs() > legsBefore + GROWTH);
       // The others have a room of their own beside a flood on one key.
       int others = legs() - (key == busiestKey ? 0 : legsByKey.get(busiestKey));
       if (!stands || others < room() || withinShare(key, room())) {

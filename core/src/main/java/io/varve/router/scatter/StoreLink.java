@@ -40,6 +40,12 @@ final class StoreLink {
 
   private static final int LEAST_CROWD = 512;
 
+  /**
+   * A queue of at least that many stands once it has outlasted so many answers. That of a client
+   * which limits its connections gets neither huge nor old here, but does so in the client.
+   */
+  private static final int LASTING = 16_384;
+
   /** One call seems stuck, as on a slow disk, after this and a third of its time. */
   private static final Duration STUCK_CALL = Timeouts.STORE_WORKING;
 
@@ -117,8 +123,8 @@ final class StoreLink {
   private final Loop loop;
   private final Rpc rpc;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
-  private final FlowWindows windows;
-  private final Clog clog;
+  private final Map<Integer, Credit<Call>> credits = new ConcurrentHashMap<>();
+  private final AtomicInteger outstanding = new AtomicInteger();
   private final Semaphore views = new Semaphore(MAX_VIEWS);
   private final Silences silences = new Silences();
   private volatile Status status = Status.UNKNOWN;
@@ -128,6 +134,11 @@ final class StoreLink {
   private volatile long noticeAtNanos;
   private long advancedAtNanos;
   private int watches;
+  private volatile int crowd = CROWD;
+
+  // Any thread writes these two, since a lost update does no harm.
+  private float lateShare = 1;
+  private int answersInAQueue;
 
   /** Whether its last status came on time and had no news, as when it hears none from metadata. */
   private boolean idle;
@@ -144,8 +155,6 @@ final class StoreLink {
     this.address = address;
     this.loop = loop;
     this.rpc = rpc;
-    windows = new FlowWindows(CROWD, loop.nanos());
-    clog = new Clog(loop.nanos());
     heardAtNanos = loop.nanos() - Timeouts.STORE_GONE.toNanos();
     refusedAtNanos = heardAtNanos;
     noticeAtNanos = heardAtNanos;
@@ -243,9 +252,6 @@ final class StoreLink {
           if (news) {
             advancedAtNanos = loop.nanos();
           }
-          if (health == Health.UNREACHABLE) {
-            windows.beginCold();
-          }
           status = latest;
           statusOverdue = false;
           heard();
@@ -268,8 +274,8 @@ final class StoreLink {
   boolean admits(Flow flow) {
     Credit<Call> credit = credits.get(flow.shape());
     long now = loop.nanos();
-    if (credit == null
-        || credit.admits(flow.key(), outstanding() > crowd || IoTurn.backlogged(), now)) {
+    boolean lasting = answersInAQueue == LASTING || IoTurn.backlogged();
+    if (credit == null || credit.admits(flow.key(), outstanding() > crowd, lasting, now)) {
       return true;
     }
     refusedAtNanos = now;

@@ -433,7 +433,7 @@ class CreditTest {
   }
 
   private boolean admits(Flow flow) {
-    return creditOf(flow).admits(flow.key(), outstanding > CROWD, now);
+    return creditOf(flow).admits(flow.key(), outstanding > CROWD, false, now);
   }
 
   private void offer(Flow flow) {
