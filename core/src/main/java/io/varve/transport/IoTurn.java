@@ -62,7 +62,9 @@ public final class IoTurn implements Runnable {
     return turn.requests == 0 ? 0 : System.nanoTime() - turn.startNanos;
   }
 
-  /** How long the calling thread may itself have held up a call: this round, and two like the last. */
+  /**
+   * How long the calling thread may itself have held up a call: this round, and two like the last.
+   */
   public static long lagNanos() {
     return nanos() + 2 * CURRENT.get().lastNanos;
   }

@@ -11,14 +11,14 @@ import io.varve.router.scatter.TableScan;
 import io.varve.timeline.command.Command;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whom a router asks, when a query does not name the table's key. */
 final class WideQueriesTest {

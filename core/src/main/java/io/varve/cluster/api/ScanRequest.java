@@ -76,7 +76,8 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
     }
 
     private Query with(long millis, int as, List<Long> rollups) {
-      return new Query(id, table, commit, select, params, live, fastPaths, millis, tenant, as, key, rollups);
+      return new Query(
+          id, table, commit, select, params, live, fastPaths, millis, tenant, as, key, rollups);
     }
   }
 

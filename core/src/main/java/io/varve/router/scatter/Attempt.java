@@ -105,8 +105,7 @@ final class Attempt implements Round.Requests {
       unsent.put(leg, plan.coverageOutside(view));
     }
     var request = new ScanRequest(plan.query(), plan.shardsOf(leg), want, view);
-    return leg.store()
-        .scan(request, plan.flow(), plan.deadlineNanos(), whenSilent);
+    return leg.store().scan(request, plan.flow(), plan.deadlineNanos(), whenSilent);
   }
 
   @Override

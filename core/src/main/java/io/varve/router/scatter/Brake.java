@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Decides whether legs may be sent. Every attempt, hedge and repeat passes here, so that being late
  * never makes much more work.
  *
- * <p>Each leg needs room in its shape's {@link Credit} at its store. One that may be
- * scanned twice also needs the {@link RetryBudget}.
+ * <p>Each leg needs room in its shape's {@link Credit} at its store. One that may be scanned twice
+ * also needs the {@link RetryBudget}.
  */
 final class Brake {
   /** Why legs are sent. */

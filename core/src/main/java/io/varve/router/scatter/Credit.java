@@ -60,7 +60,8 @@ final class Credit<T extends Credit.Waiter> {
   private static final long STANDING_NANOS = Duration.ofMillis(400).toNanos();
 
   private final Int2IntOpenHashMap legsByKey = new Int2IntOpenHashMap(4);
-  private final Int2ObjectLinkedOpenHashMap<Deque<T>> heldByKey = new Int2ObjectLinkedOpenHashMap<>(4);
+  private final Int2ObjectLinkedOpenHashMap<Deque<T>> heldByKey =
+      new Int2ObjectLinkedOpenHashMap<>(4);
   private int busiestKey;
   private int inFlight;
   private int held;
@@ -93,7 +94,8 @@ final class Credit<T extends Credit.Waiter> {
       return true;
     }
     synchronized (this) {
-      boolean stands = lasting || now - standsUntilNanos < 0 || (crowded && legs() > legsBefore + GROWTH);
+      boolean stands =
+          lasting || now - standsUntilNanos < 0 || (crowded && legs() > legsBefore + GROWTH);
       // The others have a room of their own beside a flood on one key.
       int others = legs() - (key == busiestKey ? 0 : legsByKey.get(busiestKey));
       if (!stands || others < room() || withinShare(key, room())) {
@@ -106,7 +108,8 @@ final class Credit<T extends Credit.Waiter> {
 
   /** Tells whether the leg may be sent now. If not, it is held. */
   synchronized boolean offer(T leg, long now) {
-    boolean sent = !binds(now) || (held == 0 && inFlight < limit()) || withinShare(leg.key(), limit());
+    boolean sent =
+        !binds(now) || (held == 0 && inFlight < limit()) || withinShare(leg.key(), limit());
     if (legsByKey.addTo(leg.key(), 1) > legsByKey.get(busiestKey)) {
       busiestKey = leg.key();
     }
@@ -143,7 +146,8 @@ final class Credit<T extends Credit.Waiter> {
   synchronized boolean scanned(T leg, long tripNanos, long ranNanos, long ownLagNanos, long now) {
     double ran = Math.max(0, ranNanos); // The store's figure is a difference.
     if (ran > 0) {
-      usualRunNanos = timed ? Math.clamp(ran, usualRunNanos / RUN_STEP, usualRunNanos * RUN_STEP) : ran;
+      usualRunNanos =
+          timed ? Math.clamp(ran, usualRunNanos / RUN_STEP, usualRunNanos * RUN_STEP) : ran;
       timed = true;
     }
     double waitNanos = Math.max(SHORT_WAIT_NANOS, usualRunNanos) + (double) ownLagNanos;
@@ -182,7 +186,8 @@ final class Credit<T extends Credit.Waiter> {
     List<T> late = new ArrayList<>(0);
     for (Deque<T> ofKey : heldByKey.values()) {
       T oldest = ofKey.element();
-      long patience = Timeouts.waitedOutNanos(prompt ? 0 : oldest.deadlineNanos() - oldest.sinceNanos());
+      long patience =
+          Timeouts.waitedOutNanos(prompt ? 0 : oldest.deadlineNanos() - oldest.sinceNanos());
       if (due && legs() >= legsBefore && now - oldest.sinceNanos() > patience && legs() > room()) {
         stand(now);
       }

@@ -25,6 +25,7 @@ record Flow(int shape, int key) {
 
   static Flow of(ScanRequest.Query query) {
     long table = HashCommon.murmurHash3(query.table() + ((long) query.tenant().hashCode() << 32));
-    return new Flow((int) HashCommon.murmurHash3(table + query.shape()), Long.hashCode(query.key()));
+    return new Flow(
+        (int) HashCommon.murmurHash3(table + query.shape()), Long.hashCode(query.key()));
   }
 }

@@ -215,8 +215,7 @@ final class RunningQuery {
       return false;
     }
     Attempt attempt =
-        new Attempt(
-            context, plan, legs, needsView(plan), limits, casualties, this::hedge);
+        new Attempt(context, plan, legs, needsView(plan), limits, casualties, this::hedge);
 
     sent = plan;
     attempts.add(attempt);
@@ -275,7 +274,8 @@ final class RunningQuery {
       }
       case Setback.Failed(StoreLink store, VarveException cause) -> {
         // A store that cannot even give its status in time says nothing of the query.
-        boolean overloaded = refused() || store.refusedSince(startedAtNanos) || store.statusOverdue();
+        boolean overloaded =
+            refused() || store.refusedSince(startedAtNanos) || store.statusOverdue();
         fail(cause.code() == ErrorCode.TIMEOUT && overloaded ? Refusal.STORES.forFuture() : cause);
       }
     }

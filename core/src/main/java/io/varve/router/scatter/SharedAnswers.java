@@ -11,13 +11,14 @@ import io.varve.schema.Slots;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
- * Gives one answer to all the queries that ask the same thing at one commit. That pays if they need many stores, or if the router is busy.
+ * Gives one answer to all the queries that ask the same thing at one commit. That pays if they need
+ * many stores, or if the router is busy.
  *
  * <p>Dashboards' windows end now, so no two are equal. They may differ in their ends as long as the
  * stores know of no row between those.

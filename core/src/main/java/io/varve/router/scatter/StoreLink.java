@@ -18,8 +18,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,8 +33,8 @@ final class StoreLink {
   private static final int MAX_VIEWS = 256;
 
   /**
-   * A router's stores may hold this many legs between them before a young queue stands. That is
-   * a fifth of a second at 30,000 queries a second, and four seconds at 1,500.
+   * A router's stores may hold this many legs between them before a young queue stands. That is a
+   * fifth of a second at 30,000 queries a second, and four seconds at 1,500.
    */
   private static final int CROWD = 6_144;
 
@@ -80,7 +80,8 @@ final class StoreLink {
     private final Consumer<StoreLink> onSilence;
     private long reportedAtNanos;
 
-    Call(ScanRequest request, int key, long now, long deadlineNanos, Consumer<StoreLink> onSilence) {
+    Call(
+        ScanRequest request, int key, long now, long deadlineNanos, Consumer<StoreLink> onSilence) {
       this.request = request;
       this.key = key;
       sentAtNanos = now;
@@ -296,10 +297,7 @@ final class StoreLink {
    * stuck.
    */
   CompletableFuture<ScanReply> scan(
-      ScanRequest request,
-      Flow flow,
-      long deadlineNanos,
-      Consumer<StoreLink> onSilence) {
+      ScanRequest request, Flow flow, long deadlineNanos, Consumer<StoreLink> onSilence) {
     boolean hasView = request.view() != null;
     if (hasView && !views.tryAcquire()) {
       return CompletableFuture.failedFuture(Refusal.AD_HOC.forFuture());
@@ -368,7 +366,8 @@ final class StoreLink {
       @Nullable ScanReply reply,
       @Nullable Throwable failure) {
     long now = loop.nanos();
-    answersInAQueue = outstanding.decrementAndGet() < LEAST_CROWD ? 0 : Math.min(answersInAQueue + 1, LASTING);
+    answersInAQueue =
+        outstanding.decrementAndGet() < LEAST_CROWD ? 0 : Math.min(answersInAQueue + 1, LASTING);
     if (reply instanceof ScanReply.Scanned scan) {
       boolean late = credit.scanned(call, now - sentAt, scan.ranNanos(), IoTurn.lagNanos(), now);
       lateShare += ((late ? 1 : 0) - lateShare) / RECENT_ANSWERS;

@@ -3,29 +3,30 @@ package io.varve.store.admission;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.store.scheduler.RunQueue;
-import io.netty.channel.EventLoop;
 import io.varve.store.scheduler.IoThread;
+import io.varve.store.scheduler.RunQueue;
 import io.varve.transport.IoTurn;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.ToIntFunction;
-import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.ToIntFunction;
 
 /**
  * The one place where a store decides whether a scan runs, waits or is refused.
  *
  * <p>Only scans that have a place run, so those that have begun also end, however many more come.
  * The others wait in a {@link Line} of their {@link ScanClass}. One is refused if it is late in a
- * standing queue, or has waited for half of the time that it had left. Safe for many threads, and a short scan takes no lock that another I/O thread wants.
+ * standing queue, or has waited for half of the time that it had left. Safe for many threads, and a
+ * short scan takes no lock that another I/O thread wants.
  */
 public final class ScanGate {
   /** Bounds the memory of waiting requests. Routers keep a store far below it. */
@@ -70,7 +71,8 @@ public final class ScanGate {
       throw refusal();
     }
     EventLoop loop = IoTurn.loop();
-    Entrance entrance = loop == null ? forOtherThreads : entrances.computeIfAbsent(loop, this::entranceOf);
+    Entrance entrance =
+        loop == null ? forOtherThreads : entrances.computeIfAbsent(loop, this::entranceOf);
     Line first = adHoc ? line(ScanClass.AD_HOC) : entrance.line;
     return new Ticket(this, entrance.thread, first, query, flow, deadlineNanos, meter);
   }
@@ -104,8 +106,12 @@ public final class ScanGate {
         .register(metrics);
     for (ScanClass each : ScanClass.values()) {
       String name = each.name().toLowerCase(Locale.ROOT);
-      Gauge.builder("varve.store.gate.placed", () -> sum(each, Line::placed)).tag("class", name).register(metrics);
-      Gauge.builder("varve.store.gate.waiting", () -> sum(each, Line::waiting)).tag("class", name).register(metrics);
+      Gauge.builder("varve.store.gate.placed", () -> sum(each, Line::placed))
+          .tag("class", name)
+          .register(metrics);
+      Gauge.builder("varve.store.gate.waiting", () -> sum(each, Line::waiting))
+          .tag("class", name)
+          .register(metrics);
     }
   }
 

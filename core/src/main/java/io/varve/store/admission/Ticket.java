@@ -30,7 +30,14 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
   private volatile Claim claim;
   private boolean closed;
 
-  Ticket(ScanGate gate, IoThread home, Line first, long query, Flow flow, long deadlineNanos, LongConsumer meter) {
+  Ticket(
+      ScanGate gate,
+      IoThread home,
+      Line first,
+      long query,
+      Flow flow,
+      long deadlineNanos,
+      LongConsumer meter) {
     this.gate = gate;
     this.home = home;
     this.query = query;
@@ -76,7 +83,8 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
         _ -> {
           CompletableFuture<T> begun =
               claim.scanClass() == ScanClass.SHORT
-                  ? home.tryStart(flow.shape(), this, () -> work == null ? step.get() : work.step(step))
+                  ? home.tryStart(
+                      flow.shape(), this, () -> work == null ? step.get() : work.step(step))
                   : null;
           return begun != null ? begun : start(step);
         },

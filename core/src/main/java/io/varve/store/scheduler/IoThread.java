@@ -1,5 +1,6 @@
 package io.varve.store.scheduler;
 
+import io.netty.channel.EventLoop;
 import io.varve.base.Clock;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -8,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import io.netty.channel.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**

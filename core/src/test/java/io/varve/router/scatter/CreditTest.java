@@ -7,19 +7,19 @@ import io.varve.cluster.api.Timeouts;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Comparator;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -47,7 +47,8 @@ class CreditTest {
   private record Trip(long nanos, long ranNanos, long ownLagNanos) {}
 
   private final Map<Integer, Trip> trips = new HashMap<>();
-  private final Queue<Call> travelling = new PriorityQueue<>(Comparator.comparingLong(this::arrivalOf));
+  private final Queue<Call> travelling =
+      new PriorityQueue<>(Comparator.comparingLong(this::arrivalOf));
   private final boolean storeRefuses;
   private final Random random = new Random(1);
   private final Map<Integer, Credit<Leg>> credits = new HashMap<>();
@@ -364,7 +365,10 @@ class CreditTest {
   private void run(double seconds, int offered, int capacity, Supplier<Flow> flows) {
     for (long step = 0; step < seconds * STEPS_A_SECOND; step++) {
       now += MICROSECONDS.toNanos(100);
-      while (storeRefuses && capacity > 0 && !waiting.isEmpty() && waitedTooLong(waiting.element())) {
+      while (storeRefuses
+          && capacity > 0
+          && !waiting.isEmpty()
+          && waitedTooLong(waiting.element())) {
         Leg leg = waiting.remove().leg;
         creditOf(leg.flow).refused(leg, now);
         outstanding--;
