@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,10 +90,18 @@ final class Ledger {
         : repeats.confirms(source, seq, ack);
   }
 
-  boolean allCommitted() {
+  /** A load that has failed was never acknowledged. Whether it may fail is checked apart. */
+  boolean allCommitted(List<Job> jobs) {
+    Set<Integer> failed =
+        jobs.stream()
+            .filter(job -> job.spec().kind() == JobSpec.Kind.LOAD)
+            .filter(job -> job.state() == Job.State.FAILED)
+            .map(job -> loads.get(requireNonNull(lakeJobs.get(job.id())).request()))
+            .collect(Collectors.toSet());
     return repeats == null
-        ? rows.stream().noneMatch(row -> row.committedAt == Row.NEVER)
-        : repeats.allSealed();
+        ? rows.stream()
+            .noneMatch(row -> row.committedAt == Row.NEVER && !failed.contains(row.source))
+        : repeats.allSealedBut(failed);
   }
 
   /** The request number under which to submit a job or take a lock for a correction. */

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -403,8 +404,9 @@ final class Repeats {
         .map(copy -> copy.row);
   }
 
-  boolean allSealed() {
-    return copies.stream().noneMatch(copy -> copy.settledAt() == Row.NEVER);
+  boolean allSealedBut(Set<Integer> sources) {
+    return copies.stream()
+        .noneMatch(copy -> copy.settledAt() == Row.NEVER && !sources.contains(copy.source));
   }
 
   boolean confirms(int source, long seq, WriterApi.Appended ack) {

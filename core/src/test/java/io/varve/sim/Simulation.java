@@ -115,7 +115,7 @@ final class Simulation {
 
   private static String unfinishedWork(Cluster cluster, Users users) {
     Timeline timeline = cluster.meta.timeline();
-    if (!cluster.ledger.allCommitted() || !users.idle()) {
+    if (!cluster.ledger.allCommitted(timeline.jobs()) || !users.idle()) {
       return "some rows are not committed";
     }
     if (!timeline.jobs().stream().allMatch(Job::finished) || !timeline.locks().isEmpty()) {

@@ -4,6 +4,7 @@ import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -227,7 +228,23 @@ final class Users {
       // A router would wait for it. Here the change may come too early, and a later one succeeds.
       cluster.clientMetadata.settle(
           new Command.HandOver(world.random.nextLong(), Table.NAME, Table.STREAM),
-          _ -> world.after(world.between(0, 1_000) * World.MILLI, () -> putTable(schema)));
+          outcome -> {
+            long delay = world.between(0, 1_000) * World.MILLI;
+            if (cluster.weather == Weather.CALM && outcome instanceof Outcome.Done(long flush)) {
+              putAfterFlush(flush, world.now() + delay, schema);
+            } else {
+              world.after(delay, () -> putTable(schema));
+            }
+          });
+    } else {
+      putTable(schema);
+    }
+  }
+
+  /** The stream pauses until the change, so a user who dawdled would itself make rows late. */
+  private void putAfterFlush(long flush, long atLatest, TableSchema schema) {
+    if (cluster.table().flushing(flush) && world.now() < atLatest) {
+      world.after(World.MILLI, () -> putAfterFlush(flush, atLatest, schema));
     } else {
       putTable(schema);
     }
