@@ -44,6 +44,7 @@ final class ContextKeys {
           "dryRun",
           "acceptLoss",
           "caughtUp",
+          "reopen",
           "final");
 
   /** Druid's own keys that would pass for slips. */

@@ -186,6 +186,7 @@ final class TableRules {
 
   Outcome drop(String name) {
     TableView table = state.table(name);
+    new ClosingRules(state).requireDroppable(table);
     streams.tableDropped(name);
     jobs.tableDropped(name);
     rollups.dropAll(name);
