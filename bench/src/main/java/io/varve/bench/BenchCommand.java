@@ -343,7 +343,7 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Workload workload() {
-    if ((variant == Variant.WIDE || variant.outgrowsStores())
+    if (List.of(Variant.WIDE, Variant.COLD, Variant.MONTH).contains(variant)
         && data.workload != Workloads.CLICKS) {
       throw new IllegalArgumentException("the " + variant + " variant's queries are on clicks");
     }
@@ -398,8 +398,7 @@ final class BenchCommand implements Callable<Integer> {
             || (variant == Variant.NEIGHBOURS
                 && surges.neighbours.contains(SurgeOptions.Neighbour.TABLE));
     int small = requireNonNullElse(smallTables, variant.smallTables());
-    if (List.of(Variant.FAULTS, Variant.S3, Variant.CATCH_UP, Variant.COLD, Variant.MONTH)
-            .contains(variant)
+    if ((variant.usesS3() || variant == Variant.FAULTS || variant == Variant.CATCH_UP)
         && !startsCluster()) {
       throw new IllegalArgumentException("the " + variant + " variant needs a cluster of its own");
     } else if (variant == Variant.CATCH_UP

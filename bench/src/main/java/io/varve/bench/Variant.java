@@ -31,10 +31,14 @@ enum Variant {
   CATCH_UP,
   COLD,
   MONTH,
-  RETRIES;
+  RETRIES,
+  THIN;
 
   /** What a stored click takes with its projections, in an hour of 2 million. */
   private static final int BYTES_PER_ROW = 26;
+
+  /** The same in an hour of 20,000. */
+  private static final int BYTES_PER_THIN_ROW = 52;
 
   @Override
   public String toString() {
@@ -42,11 +46,19 @@ enum Variant {
   }
 
   int queriesPerSecond() {
-    return this == WIDE ? 2_000 : 1_500;
+    return switch (this) {
+      case WIDE -> 2_000;
+      case THIN -> 500;
+      default -> 1_500;
+    };
   }
 
   int historyHours() {
-    return this == WIDE ? 6 : 720;
+    return switch (this) {
+      case WIDE -> 6;
+      case THIN -> 4_400;
+      default -> 720;
+    };
   }
 
   /** An hour of clicks is divided among stores from 4.4 million rows. */
@@ -54,6 +66,7 @@ enum Variant {
     return switch (this) {
       case WIDE -> 5_000_000;
       case COLD -> 2_000_000;
+      case THIN -> 20_000;
       case MONTH -> 1_080_000_000;
       default -> 250_000;
     };
@@ -64,6 +77,7 @@ enum Variant {
       case DEEP -> 37_500;
       case SPREAD -> 68_000;
       case SOAK -> 50_000;
+      case THIN -> 1_000;
       default -> 300_000;
     };
   }
@@ -78,13 +92,14 @@ enum Variant {
   }
 
   int warmupSeconds() {
-    return this == BARE ? 180 : 60;
+    return this == BARE || this == THIN ? 180 : 60;
   }
 
   int timedSeconds() {
     return switch (this) {
       case OVERLOAD, NEIGHBOURS -> 30;
       case BARE -> 60;
+      case THIN -> 120;
       case SOAK -> 4_500;
       default -> 300;
     };
@@ -112,6 +127,7 @@ enum Variant {
       case FLEET -> new Shape(5, 240, 45, 6, 4, Map.of());
       case WIDE -> new Shape(3, 48, 16, 4, 1, Map.of());
       case SHARDED -> new Shape(3, 48, 16, 1, 1, Map.of());
+      case THIN -> new Shape(3, 2, 2, 1, 1, Map.of());
       case MONTH -> new Shape(3, 48, 4, 1, 1, Map.of());
       case FAULTS -> new Shape(3, 48, 2, 2, 1, Map.of());
       default -> new Shape(3, 48, filledMinutes() > 0 ? 1 : 2, 1, 1, Map.of());
@@ -123,10 +139,13 @@ enum Variant {
   }
 
   boolean outgrowsStores() {
-    return this == COLD || this == MONTH;
+    return this == COLD || this == MONTH || this == THIN;
   }
 
-  /** For cold: the stores' disks together hold a fifth of history, and their memory a thirtieth. */
+  /**
+   * For cold: the stores' disks together hold a fifth of history, and their memory a thirtieth. For
+   * thin, each holds a thirtieth.
+   */
   Map<String, String> settings(long historyRows, int stores) {
     if (this == MONTH) {
       return Map.of(
@@ -136,6 +155,12 @@ enum Variant {
           "6000000000",
           "store.layoutBytes",
           "2000000000");
+    } else if (this == THIN) {
+      long cache = historyRows * BYTES_PER_THIN_ROW / 30 / Math.max(1, stores);
+      return Map.of(
+          "store.cacheBytes", Long.toString(cache),
+          "store.pageBytes", Long.toString(cache / 3 * 2),
+          "store.layoutBytes", Long.toString(cache / 3));
     } else if (this != COLD) {
       return Map.of();
     }
@@ -176,6 +201,7 @@ enum Variant {
       case BURST -> Mixes.recent(workload);
       case WIDE -> Mixes.wide(workload);
       case COLD -> Mixes.cold(workload);
+      case THIN -> Mixes.thin(workload);
       default -> workload;
     };
   }
@@ -183,6 +209,7 @@ enum Variant {
   ReplaceSchedule replaces(Duration every, Duration warmup) {
     return switch (this) {
       case SPREAD -> ReplaceSchedule.every(every, ReplaceSchedule.Reach.WIDE);
+      case THIN -> ReplaceSchedule.every(every, ReplaceSchedule.Reach.ANY_HOUR);
       case BURST, MONTH ->
           ReplaceSchedule.every(every, ReplaceSchedule.Reach.CURRENT)
               .only(Turn.Kind.COMPACT_CURRENT, Turn.Kind.BACKFILL);

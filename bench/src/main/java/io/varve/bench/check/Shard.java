@@ -21,7 +21,7 @@ final class Shard {
   static final int COUNT = 251;
 
   private static final int EVENTS_PER_TASK = 1 << 21;
-  private static final int ROW_BITS = 30;
+  private static final int ROW_BITS = 29;
   private static final int EVENTS_PER_BLOCK = 1 << 17;
 
   final int[] indexes;

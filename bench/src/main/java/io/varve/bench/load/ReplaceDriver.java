@@ -80,7 +80,7 @@ final class ReplaceDriver {
       return new Interval(start, start + count * HOUR);
     } else if (layout.denseRows() > 0) {
       return layout.denseHour();
-    } else if (kind == Turn.Kind.COMPACT_OLD) {
+    } else if (kind == Turn.Kind.COMPACT_OLD || reach == ReplaceSchedule.Reach.ANY_HOUR) {
       long start = layout.historyStart() + random.nextInt(layout.historyHours()) * HOUR;
       return new Interval(start, start + HOUR);
     }

@@ -20,7 +20,9 @@ public record ReplaceSchedule(Duration every, Duration first, List<Turn.Kind> ki
     UP_TO_CURRENT,
     CURRENT,
     /** Dozens anywhere in history, as compactions of older hours do too. */
-    WIDE
+    WIDE,
+    /** One anywhere in history. */
+    ANY_HOUR
   }
 
   /** All kinds in their usual order, starting half a gap in. */

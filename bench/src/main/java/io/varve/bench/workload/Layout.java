@@ -33,8 +33,8 @@ public record Layout(
 
   private static final Duration CLOCK_START = Duration.ofMinutes(20);
 
-  /** The checker packs a time's distance from the earliest into 33 bits. */
-  private static final int MAX_HISTORY_HOURS = 2_000;
+  /** The checker packs a time's distance from the earliest into 34 bits. */
+  private static final int MAX_HISTORY_HOURS = 4_500;
 
   public Layout {
     require(

@@ -55,6 +55,30 @@ public final class Mixes {
     return clicks.asking(Stream.concat(clicks.queries().stream(), Stream.of(sites)).toList());
   }
 
+  /**
+   * A workload's dashboards, and half as many queries on one key's raw rows, which reach anywhere in
+   * half a year.
+   */
+  public static Workload thin(Workload workload) {
+    double usual = workload.queries().stream().mapToDouble(QueryShape::share).sum();
+    Dimension key = workload.key();
+    List<Dimension> others = workload.dimensions();
+    Stream<QueryShape> raw =
+        Stream.of(
+            QueryShape.of("raw-recent", 0.25 * usual, last(ofDays(1), ofDays(30), HOUR))
+                .forOne(key)
+                .by(others.get(2))
+                .top(10),
+            QueryShape.of("raw-week", 0.2 * usual, QueryShape.Window.past(ofDays(7), DAY))
+                .forOne(key)
+                .by(others.get(2))
+                .top(10),
+            QueryShape.of("raw-months", 0.05 * usual, last(ofDays(30), ofDays(180), DAY))
+                .forOne(key, others.get(2))
+                .by(DAY));
+    return workload.asking(Stream.concat(workload.queries().stream(), raw).toList());
+  }
+
   /** A report on clicks that needs the raw rows of a week anywhere in history. */
   public static Workload oldWeeks(Workload clicks) {
     var week = QueryShape.Window.past(ofDays(7), DAY);
