@@ -151,7 +151,8 @@ final class Benchmark {
     out.printf(
         "loaded %d rows of history in %.1f s; %s%n", rows, seen.history.seconds(), disk.now());
     if (schedule.variant() == Variant.COLD
- || (schedule.variant() == Variant.THIN && !tables.getFirst().workload().projections().isEmpty())) {
+        || (schedule.variant() == Variant.THIN
+            && !tables.getFirst().workload().projections().isEmpty())) {
       RolledUpDays.await(rig.cluster().orElseThrow(), tables.getFirst());
       out.printf("its days were rolled up after %.1f s%n", (System.nanoTime() - start) / 1e9);
     }

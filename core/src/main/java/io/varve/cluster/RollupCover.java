@@ -3,26 +3,31 @@ package io.varve.cluster;
 import io.varve.base.Interval;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.read.KeyFilter;
+import io.varve.query.exec.read.RollupNeed;
 import io.varve.query.plan.Params;
 import io.varve.schema.TableSchema;
 import io.varve.segment.rollup.RollupShape;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the stored rollups that answer a query: at most one for each bucket, and the longest that
- * has a layer which fits the window's ends and the query's boundaries in time.
+ * has a layer which fits the window's ends and the query's boundaries in time. A query on a few
+ * keys reads what is left from the longest layers that keep rows.
  *
  * <p>The choice follows from the query and the timeline alone, so a router and all stores agree.
  */
 public final class RollupCover<R extends RollupCover.Candidate<L>, L extends RollupCover.Layer> {
   /** Beyond every stored time, and far enough from the ends of a long to be rounded. */
   private static final long FAR = 3L << 61;
+
+  private static final int MONTHS = Rollups.LENGTHS.size() - 1;
 
   /** A rollup as one kind of node keeps it. */
   public interface Candidate<L> {
@@ -38,6 +43,11 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
 
     /** See {@link StoredRollup.Shape#ownKey}. */
     boolean ownKey();
+
+    /** See {@link StoredRollup.Shape#ofRows}. */
+    default boolean keepsRows() {
+      return shape().grainMillis() == 0;
+    }
   }
 
   /** Finds the rollups of one of {@link Rollups#LENGTHS} that start in an interval, in order. */
@@ -60,6 +70,11 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
   private final Choices<R, L> choices;
   private final LongUnaryOperator boundaryAfter;
 
+  private @Nullable KeyFilter keyFilter;
+
+  /** The end of the times for which the choice has been made. */
+  private long chosenUntil;
+
   private RollupCover(
       CompiledSelect select,
       Params params,
@@ -71,8 +86,9 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
     this.schema = schema;
     this.finder = finder;
     this.choices = choices;
-    sought = Objects.requireNonNull(select.rollupNeed()).sought();
-    boundaryAfter = select.timeCuts(params);
+    RollupNeed need = select.rollupNeed();
+    sought = need == null ? List.of() : need.sought();
+    boundaryAfter = need == null ? LongUnaryOperator.identity() : select.timeCuts(params);
   }
 
   /** The {@code window} is what {@link #windowOf} gives for the query's times. */
@@ -83,10 +99,12 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
       Interval window,
       Finder<R> finder,
       Choices<R, L> choices) {
+    RollupCover<R, L> cover = new RollupCover<>(select, params, schema, finder, choices);
+    cover.chosenUntil = window.start();
     if (select.rollupNeed() != null) {
-      new RollupCover<>(select, params, schema, finder, choices)
-          .cover(Rollups.LENGTHS.size() - 1, window.start(), window.end());
+      cover.cover(MONTHS, window.start(), window.end());
     }
+    cover.coverWithRows(MONTHS, cover.chosenUntil, window.end());
   }
 
   /** The window that has all rows within some times. */
@@ -106,12 +124,52 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
     long first = Rollups.spanOf(from, Rollups.LENGTHS.get(level)).start();
     long at = from;
     for (R rollup : finder.startingIn(level, new Interval(first, to))) {
-      Interval span = rollup.stored().span();
-      cover(level - 1, at, span.start());
-      coverWith(rollup, level, Math.max(at, span.start()), Math.min(to, span.end()));
-      at = span.end();
+      for (Interval span : partsOf(rollup, from, to)) {
+        cover(level - 1, at, span.start());
+        coverWith(rollup, level, span.start(), span.end());
+        at = span.end();
+      }
     }
     cover(level - 1, at, to);
+  }
+
+  /** An hour keeps no rows. */
+  private void coverWithRows(int level, long from, long to) {
+    if (level == 0 || from >= to) {
+      return;
+    }
+    long first = Rollups.spanOf(from, Rollups.LENGTHS.get(level)).start();
+    long at = from;
+    for (R rollup : finder.startingIn(level, new Interval(first, to))) {
+      for (L layer : rollup.layers()) {
+        if (layer.keepsRows() && keyFilter().skipsSlots()) {
+          for (Interval part : partsOf(rollup, from, to)) {
+            coverWithRows(level - 1, at, part.start());
+            choices.read(rollup, layer, part);
+            at = part.end();
+          }
+        }
+      }
+    }
+    coverWithRows(level - 1, at, to);
+  }
+
+  /** What a rollup answers for between two times. */
+  private List<Interval> partsOf(R rollup, long from, long to) {
+    Interval times = rollup.stored().times();
+    long start = Math.max(from, times.start());
+    long end = Math.min(to, times.end());
+    List<Interval> parts = new ArrayList<>(1);
+    for (long hole : rollup.stored().holes()) {
+      if (start < Math.min(hole, end)) {
+        parts.add(new Interval(start, Math.min(hole, end)));
+      }
+      start = Math.max(start, hole + schema.segmentGranularity().millis());
+    }
+    if (start < end) {
+      parts.add(new Interval(start, end));
+    }
+    return parts;
   }
 
   /** Where a boundary is too fine for a rollup, one step of time is left to the shorter ones. */
@@ -156,7 +214,9 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
    * filter whose keys lie in every slot may read it, as nodes of protocol 4 also decide.
    */
   private boolean canRead(L layer) {
-    return select.canRead(layer.shape()) && (!layer.ownKey() || !keyFilter().skipsSlots());
+    return !layer.keepsRows()
+        && select.canRead(layer.shape())
+        && (!layer.ownKey() || !keyFilter().skipsSlots());
   }
 
   /** It goes by the query's slots, and not a request's, so that all requests agree. */
@@ -166,7 +226,10 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
   }
 
   private KeyFilter keyFilter() {
-    return select.keyFilter(params, schema.keyColumn());
+    if (keyFilter == null) {
+      keyFilter = select.keyFilter(params, schema.keyColumn());
+    }
+    return keyFilter;
   }
 
   /**
@@ -178,13 +241,16 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
     for (L layer : from < to ? rollup.layers() : List.<L>of()) {
       long grain = layer.shape().grainMillis();
       if ((best == null || (seeks(layer) && !seeks(best)))
+          && !layer.keepsRows()
           && (alignment % grain | from % grain | to % grain) == 0
           && canRead(layer)) {
         best = layer;
       }
     }
     if (best != null) {
+      coverWithRows(MONTHS, chosenUntil, from);
       choices.read(rollup, best, new Interval(from, to));
+      chosenUntil = to;
     }
   }
 

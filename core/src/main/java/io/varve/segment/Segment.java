@@ -20,7 +20,8 @@ import java.util.function.IntSupplier;
 
 /**
  * An open segment: immutable rows of one bucket, sorted by {@code clusterBy} and then time, with
- * their rollups. It is read in place, from memory or through a {@link PagePool}.
+ * their rollups. A stored rollup's files have the same form. It is read in place, from memory or
+ * through a {@link PagePool}.
  *
  * <pre>
  * segment  = "VRVS" version:i32 body contents trailer

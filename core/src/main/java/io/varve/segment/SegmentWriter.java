@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -78,7 +79,7 @@ public final class SegmentWriter {
       List<? extends Block> blocks,
       long heapBytes,
       Consumer<EncodedSegment> sink) {
-    write(schema, blocks, true, heapBytes, sink);
+    write(blocks, heapBytes, (some, budget) -> write(schema, some, true, budget), sink);
   }
 
   /** The same without rollups, for rows that are only put aside. */
@@ -87,22 +88,31 @@ public final class SegmentWriter {
       List<? extends Block> blocks,
       long heapBytes,
       Consumer<EncodedSegment> sink) {
-    write(schema, blocks, false, heapBytes, sink);
+    write(blocks, heapBytes, (some, budget) -> write(schema, some, false, budget), sink);
+  }
+
+  /** The same for rows of any buckets, which are put in order of the table's key and time alone. */
+  public static void writeAcrossBuckets(
+      TableSchema schema,
+      List<? extends Block> blocks,
+      long heapBytes,
+      Consumer<EncodedSegment> sink) {
+    int[] order = {schema.keyColumn(), 0};
+    write(blocks, heapBytes, (some, budget) -> encode(schema, order, some, false, budget), sink);
   }
 
   private static void write(
-      TableSchema schema,
       List<? extends Block> blocks,
-      boolean rollups,
       long heapBytes,
+      BiFunction<List<? extends Block>, HeapBudget, EncodedSegment> encoder,
       Consumer<EncodedSegment> sink) {
     long rows = rowsOf(blocks);
     EncodedSegment whole;
     try {
-      whole = write(schema, blocks, rollups, new HeapBudget(rows > 1 ? heapBytes : Long.MAX_VALUE));
+      whole = encoder.apply(blocks, new HeapBudget(rows > 1 ? heapBytes : Long.MAX_VALUE));
     } catch (HeapBudget.Exceeded _) {
-      write(schema, between(blocks, 0, rows / 2), rollups, heapBytes, sink);
-      write(schema, between(blocks, rows / 2, rows), rollups, heapBytes, sink);
+      write(between(blocks, 0, rows / 2), heapBytes, encoder, sink);
+      write(between(blocks, rows / 2, rows), heapBytes, encoder, sink);
       return;
     }
     sink.accept(whole);
@@ -135,18 +145,32 @@ public final class SegmentWriter {
   /** Writes blocks as one segment, or throws what the budget does. */
   public static EncodedSegment write(
       TableSchema schema, List<? extends Block> blocks, boolean rollups, HeapBudget budget) {
-    SegmentWriter writer;
-    SegmentSummary summary;
-    try (HeapBudget sorting = budget.scope()) {
-      SortedRows rows = new SortedRows(schema, withoutDroppedValues(schema, blocks), sorting);
-      writer = new SegmentWriter(schema, rows.rows(), budget);
-      summary = writer.writeRaw(rows);
-      rows = null; // The interpreter would hold on to it.
-    }
+    EncodedSegment segment =
+        encode(schema, RowBatch.sortColumnsOf(schema), blocks, rollups, budget);
+    SegmentSummary summary = segment.summary();
     if (!schema.segmentGranularity().bucketOf(summary.minTime()).contains(summary.maxTime())) {
       throw new IllegalArgumentException(
           "Times %d and %d are in different buckets"
               .formatted(summary.minTime(), summary.maxTime()));
+    }
+    return segment;
+  }
+
+  private static EncodedSegment encode(
+      TableSchema schema,
+      int[] sortColumns,
+      List<? extends Block> blocks,
+      boolean rollups,
+      HeapBudget budget) {
+    SegmentWriter writer;
+    SegmentSummary summary;
+    try (HeapBudget sorting = budget.scope()) {
+      SortedRows rows =
+          new SortedRows(
+              schema.types(), sortColumns, withoutDroppedValues(schema, blocks), sorting);
+      writer = new SegmentWriter(schema, rows.rows(), budget);
+      summary = writer.writeRaw(rows, sortColumns);
+      rows = null; // The interpreter would hold on to it.
     }
     int tail = writer.writeRollups(rollups && summary.rows() >= RollupChooser.MIN_ROWS);
     byte[] bytes = writer.finish();
@@ -161,10 +185,9 @@ public final class SegmentWriter {
         : blocks.stream().map(each -> BlockView.of(each, schema.types()).emptied(dropped)).toList();
   }
 
-  private SegmentSummary writeRaw(SortedRows rows) {
+  private SegmentSummary writeRaw(SortedRows rows, int[] sortColumns) {
     file.addInt(Segment.MAGIC);
     file.addInt(Segment.VERSION);
-    int[] sortColumns = RowBatch.sortColumnsOf(schema);
     KeySpread spread = writeHead(rows, sortColumns[0]);
     contents.addInts(IntStream.of(sortColumns).boxed().toList());
     contents.addInt(rows.width());

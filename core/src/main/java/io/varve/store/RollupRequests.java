@@ -2,20 +2,14 @@ package io.varve.store;
 
 import io.varve.base.Loop;
 import io.varve.cluster.metadata.CommandSink;
-import io.varve.schema.Granularity;
-import io.varve.schema.Projection;
 import io.varve.store.cache.SegmentCache;
-import io.varve.store.layout.LastingLayout;
-import io.varve.store.layout.Layouts;
+import io.varve.store.choice.RollupDemand;
 import io.varve.timeline.FileRef;
-import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -30,7 +24,7 @@ record RollupRequests(
     CommandSink catalog,
     Supplier<Timeline> timeline,
     SegmentCache cache,
-    Layouts layouts) {
+    RollupDemand demand) {
   private static final Logger LOG = LoggerFactory.getLogger(RollupRequests.class);
   private static final Duration EVERY = Duration.ofSeconds(1);
 
@@ -40,14 +34,13 @@ record RollupRequests(
         () -> {
           start();
           Set<FileRef> unreadable = cache.unreadableFiles();
-          List<LastingLayout> lasting = layouts.takeLasting();
           for (TableView table : timeline.get().tables()) {
             if (!unreadable.isEmpty()) {
               dropRollupsWith(unreadable, table);
             }
-            lasting.stream()
-                .filter(each -> each.table() == table.id())
-                .forEach(each -> choose(table, each));
+          }
+          for (Command choice : demand.review(timeline.get(), loop.nanos())) {
+            var _ = catalog.submit(choice);
           }
         });
   }
@@ -62,25 +55,5 @@ record RollupRequests(
         var _ = catalog.submit(new Command.DropRollup(table.name(), rollup.span(), rollup.cut()));
       }
     }
-  }
-
-  /** A projection that serves the layout already is only renewed. */
-  private void choose(TableView table, LastingLayout layout) {
-    Projection wanted = layout.projection();
-    if (table.schema().projections().stream()
-        .anyMatch(each -> layout.isServedBy(each, table.schema()))) {
-      return;
-    }
-    boolean reachesFar = layout.unrolledMillis() >= Granularity.DAY.millis();
-    table.rollups().chosen().stream()
-        .map(Rollups.Chosen::projection)
-        .filter(each -> layout.isServedBy(each, table.schema()))
-        .findFirst()
-        .or(() -> Optional.of(wanted).filter(_ -> reachesFar))
-        .map(
-            each -> new Command.ChooseProjection(table.name(), each, layout.from()).meantFor(table))
-        .ifPresent(command -> {
-          var _ = catalog.submit(command);
-        });
   }
 }

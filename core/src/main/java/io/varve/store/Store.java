@@ -106,7 +106,11 @@ public final class Store {
   /** From now on, it sends the catalog its {@link RollupRequests}. */
   public void requestRollups(CommandSink catalog) {
     new RollupRequests(
-            loop, catalog, () -> Objects.requireNonNullElse(latest, Timeline.EMPTY), cache, layouts)
+            loop,
+            catalog,
+            () -> Objects.requireNonNullElse(latest, Timeline.EMPTY),
+            cache,
+            scans.demand())
         .start();
   }
 

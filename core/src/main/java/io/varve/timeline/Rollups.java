@@ -1,6 +1,8 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
+import io.varve.base.Since;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.timeline.index.Index;
@@ -9,6 +11,7 @@ import io.varve.timeline.index.Patch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param built sorted by the length of their spans, and then by time
  * @param builds those that are being built, without layers, in the same order
- * @param chosen the projections that stores have asked for, beside the declared ones
+ * @param chosen what stores have asked for, beside the declared projections
  */
 public record Rollups(List<StoredRollup> built, List<StoredRollup> builds, List<Chosen> chosen) {
   /** The lengths that a span may have: an hour, a day and a month of 32 days. */
   public static final List<Long> LENGTHS =
       List.of(Granularity.HOUR.millis(), Granularity.DAY.millis(), 32 * Granularity.DAY.millis());
+
+  public static final long DAY = LENGTHS.get(1);
+  public static final long MONTH = LENGTHS.getLast();
 
   public static final Comparator<Interval> SPANS =
       Comparator.comparingLong(Rollups::lengthOf).thenComparingLong(Interval::start);
@@ -32,9 +38,31 @@ public record Rollups(List<StoredRollup> built, List<StoredRollup> builds, List<
   public static final Rollups NONE = new Rollups(List.of(), List.of(), List.of());
 
   /**
-   * It is wanted in the spans that end after {@code from}. {@code askedAt} is on the lease clock.
+   * What is wanted in the rollups of some times.
+   *
+   * @param projection null for the rows themselves
+   * @param askedAt on the lease clock
+   * @param until null if it is wanted in all times to come
    */
-  public record Chosen(Projection projection, long from, long askedAt) {}
+  public record Chosen(
+      @Nullable Projection projection,
+      long from,
+      long askedAt,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long until) {
+    public static Chosen of(@Nullable Projection projection, Interval times, long askedAt) {
+      return new Chosen(
+          projection, times.start(), askedAt, times.end() == Long.MAX_VALUE ? null : times.end());
+    }
+
+    public Interval times() {
+      return new Interval(from, Objects.requireNonNullElse(until, Long.MAX_VALUE));
+    }
+
+    /** A month is not built for the sake of a few days of the past. */
+    public boolean isWantedIn(Interval span) {
+      return until == null ? from < span.end() : times().encloses(span);
+    }
+  }
 
   /** How they differ from earlier ones. */
   record Changes(

@@ -1,6 +1,8 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
+import io.varve.base.Since;
 import io.varve.schema.Projection;
 import io.varve.segment.rollup.RollupShape;
 import io.varve.timeline.index.PackedCodec;
@@ -9,19 +11,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
- * Pre-aggregates of all the rows that a span of buckets had at one commit, in files of their own.
+ * Pre-aggregates or a copy of the rows that a span of buckets had at one commit, in files of their
+ * own.
  *
  * @param cut that commit, which began its build and names it
  * @param origin minted then, so that its files are kept as long as segments of that age would be
  * @param builder the session that builds or built it
  * @param plan the builder's fingerprint of the shapes that it tried to make
  * @param totals of the rows that it covers: their number, then each column's count and sum
- * @param raisedCuts by bucket, where a compaction has given those rows later commits
+ * @param raisedCuts by bucket, where a compaction has given those rows later commits. It is {@link
+ *     #HOLE} where they have been replaced.
  * @param staleSlots those that it no longer answers for, since an edit has changed their rows
+ * @param until where it ends, if that is before its span does
  */
 public record StoredRollup(
     Interval span,
@@ -32,7 +38,11 @@ public record StoredRollup(
     List<Long> totals,
     Map<Long, Long> raisedCuts,
     long staleSlots,
-    List<Layer> layers) {
+    List<Layer> layers,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long until) {
+  /** The cut in a bucket that it does not answer for. No entry is that early. */
+  public static final long HOLE = 0;
+
   /**
    * See {@link RollupShape}.
    *
@@ -41,6 +51,15 @@ public record StoredRollup(
   public record Shape(long grain, List<Integer> groupedBy, List<Integer> measures, boolean ownKey) {
     public Shape(long grain, List<Integer> groupedBy, List<Integer> measures) {
       this(grain, groupedBy, measures, false);
+    }
+
+    /** That of a layer whose files are segments of the table, in order of its key and time. */
+    public static Shape ofRows(int tableKey) {
+      return new Shape(0, List.of(tableKey, 0), List.of());
+    }
+
+    public boolean keepsRows() {
+      return grain == 0;
     }
 
     /** Whether a file's slots are those that its rows have by the table's key. */
@@ -74,7 +93,23 @@ public record StoredRollup(
 
   /** It covers a bucket's entries through this commit, and no others. */
   public long cutOf(long bucket) {
-    return raisedCuts.getOrDefault(bucket, cut);
+    return until != null && bucket >= until ? HOLE : raisedCuts.getOrDefault(bucket, cut);
+  }
+
+  /** The part of its span that it was built of. */
+  public Interval times() {
+    return until == null ? span : new Interval(span.start(), until);
+  }
+
+  /** The starts of the buckets of which its files have rows that are no longer the table's. */
+  public List<Long> holes() {
+    return raisedCuts.containsValue(HOLE)
+        ? raisedCuts.keySet().stream().filter(each -> cutOf(each) == HOLE).sorted().toList()
+        : List.of();
+  }
+
+  public boolean keepsRows() {
+    return layers.stream().anyMatch(each -> each.shape.keepsRows());
   }
 
   public long coveredRows() {
@@ -83,9 +118,11 @@ public record StoredRollup(
 
   /** Whether its files have something of a column's values. */
   public boolean reads(int column) {
-    return layers.stream()
-        .flatMap(each -> Stream.concat(each.shape.groupedBy.stream(), each.shape.measures.stream()))
-        .anyMatch(each -> Projection.sourceOf(each) == column);
+    return keepsRows()
+        || layers.stream()
+            .flatMap(
+                each -> Stream.concat(each.shape.groupedBy.stream(), each.shape.measures.stream()))
+            .anyMatch(each -> Projection.sourceOf(each) == column);
   }
 
   public Stream<StoredSegment> files() {
@@ -94,7 +131,7 @@ public record StoredRollup(
 
   public StoredRollup withLayers(List<Layer> others) {
     return new StoredRollup(
-        span, cut, origin, builder, plan, totals, raisedCuts, staleSlots, others);
+        span, cut, origin, builder, plan, totals, raisedCuts, staleSlots, others, until);
   }
 
   /** It keeps no sums, which are no longer true and could tell an erased value. */
@@ -108,12 +145,14 @@ public record StoredRollup(
         List.of(coveredRows()),
         raisedCuts,
         staleSlots | more,
-        layers);
+        layers,
+        until);
   }
 
   public StoredRollup withCut(long bucket, long raised) {
     Map<Long, Long> cuts = new HashMap<>(raisedCuts);
     cuts.put(bucket, raised);
-    return new StoredRollup(span, cut, origin, builder, plan, totals, cuts, staleSlots, layers);
+    return new StoredRollup(
+        span, cut, origin, builder, plan, totals, cuts, staleSlots, layers, until);
   }
 }

@@ -71,7 +71,7 @@ final class FollowingStore {
             command -> CompletableFuture.completedFuture(rig.apply(command)),
             rig::timeline,
             cache,
-            layouts)
+            service.demand())
         .start();
   }
 

@@ -56,8 +56,8 @@ public final class Mixes {
   }
 
   /**
-   * A workload's dashboards, and half as many queries on one key's raw rows, which reach anywhere in
-   * half a year.
+   * A workload's dashboards, and half as many queries on one key's raw rows, which reach anywhere
+   * in half a year.
    */
   public static Workload thin(Workload workload) {
     double usual = workload.queries().stream().mapToDouble(QueryShape::share).sum();

@@ -10,7 +10,6 @@ import io.varve.store.image.TableImage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -34,9 +32,6 @@ final class LayoutPlanner {
   static final int MIN_QUERIES = 8;
 
   private static final Duration CANDIDATE_IDLE = Duration.ofMinutes(1);
-
-  /** It is lasting once it has had queries in so many minutes, and is reported so often. */
-  private static final int LASTING_MINUTES = 10;
 
   /** What a layout should have, as of its last review. */
   record Goal(
@@ -58,7 +53,6 @@ final class LayoutPlanner {
   private volatile @Nullable Goal goal;
   private final AtomicLong queries = new AtomicLong();
   private volatile long usedAtNanos;
-  private final Set<Long> busyMinutes = new HashSet<>();
 
   LayoutPlanner(Layout layout, Clock clock, long workBytes, BooleanSupplier backlog) {
     this.layout = layout;
@@ -92,16 +86,6 @@ final class LayoutPlanner {
     }
     dropUnwantedExtras();
     return image != null && goal != null;
-  }
-
-  /** Notes that it had queries, and tells whether to report it as a {@link LastingLayout}. */
-  boolean lasts(long now) {
-    busyMinutes.add(TimeUnit.NANOSECONDS.toMinutes(now));
-    boolean due = busyMinutes.size() == LASTING_MINUTES;
-    if (due) {
-      busyMinutes.clear();
-    }
-    return due;
   }
 
   private void dropUnwantedExtras() {

@@ -68,7 +68,6 @@ public final class Layouts {
   private final Bounds bounds;
   private final JobQueue jobs;
   private final Map<Layout.Key, LayoutPlanner> planners = new ConcurrentHashMap<>();
-  private final Map<Layout.Key, LastingLayout> lasting = new ConcurrentHashMap<>();
   private final AtomicBoolean reviewing = new AtomicBoolean();
   private final LayoutBudget budget;
 
@@ -163,11 +162,6 @@ public final class Layouts {
     for (LayoutPlanner planner : inOrder()) {
       if (planner.review(now)) {
         active.add(planner);
-        if (planner.lasts(now)) {
-          lasting.put(
-              planner.layout.key(),
-              LastingLayout.of(planner.layout, Objects.requireNonNull(planner.goal())));
-        }
       } else if (planner.forgotten(now)) {
         planners.remove(planner.layout.key());
       }
@@ -294,13 +288,6 @@ public final class Layouts {
         }
       }
     }
-  }
-
-  /** Those that were found lasting since the last call. */
-  public List<LastingLayout> takeLasting() {
-    List<LastingLayout> taken = List.copyOf(lasting.values());
-    lasting.values().removeAll(taken);
-    return taken;
   }
 
   /** A table's chosen layouts, busiest first. */

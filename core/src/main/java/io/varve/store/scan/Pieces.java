@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -149,6 +150,7 @@ final class Pieces {
   private final Upcoming<RowSet> upcomingRolled = new Upcoming<>(Scan::prefetch);
   private final Upcoming<Rollup> upcomingRollups = new Upcoming<>(Scan::prefetchBlocks);
   private final Upcoming<RowBatch> upcomingBatches = new Upcoming<>(Scan::prefetchBlocks);
+  private final LongSummaryStatistics lackingSegments = new LongSummaryStatistics();
   private final AtomicInteger unread = new AtomicInteger();
   private volatile boolean satisfied;
   private boolean prefetches = true;
@@ -203,6 +205,12 @@ final class Pieces {
   /** Adds a file's rows within some times. */
   void read(HeldFile file, Span times, @Nullable Recording into) {
     open(file, times, into, segment -> read(segment, times, cost(segment, times), into));
+  }
+
+  /** The same for a rollup's file that keeps rows. */
+  void readCopy(HeldFile file, Span times, @Nullable Recording into) {
+    this.<RowSet>open(
+        file, file::inItsSlots, times, into, rows -> read(rows, times, cost(rows, times), into));
   }
 
   void read(RowSet segment, Span times, long cost, @Nullable Recording into) {
@@ -264,7 +272,11 @@ final class Pieces {
    * of the query's keys.
    */
   void open(HeldFile file, Span times, @Nullable Recording into, Consumer<RowSet> use) {
+    int before = missing.size();
     this.<RowSet>open(file, file::inItsSlots, times, into, use);
+    if (missing.size() > before) {
+      lackingSegments.accept(file.rows());
+    }
   }
 
   /** The same for a file that is read through a view of its segment. */
@@ -335,6 +347,11 @@ final class Pieces {
 
   boolean needsFetch() {
     return !missing.isEmpty() && !satisfied;
+  }
+
+  /** The rows of each of the table's own segments that lacked pages. */
+  LongSummaryStatistics lackingSegments() {
+    return lackingSegments;
   }
 
   /** The files that have yet to give their pieces. */

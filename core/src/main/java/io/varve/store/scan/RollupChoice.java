@@ -44,7 +44,7 @@ final class RollupChoice {
   /** In order of time. The window must be far enough from the ends of a long to be rounded. */
   static List<RollupRead> of(
       TableImage image, ScanRequest request, CompiledSelect select, Interval window) {
-    if (select.rollupNeed() == null || !request.query().fastPaths()) {
+    if (!request.query().fastPaths()) {
       return List.of();
     }
     RollupChoice choice = new RollupChoice(image, request, select);

@@ -87,8 +87,11 @@ record RollupRead(
       files.removeIf(file -> (readerOf(file) & share.slots) == 0);
     }
     Span span = new Span(times.start(), times.end() - 1);
+    if (layer.keepsRows()) {
+      files.forEach(file -> pieces.readCopy(file, span, into));
+      return;
+    }
     for (HeldFile file : files) {
-
       pieces.open(
           file,
           segment ->

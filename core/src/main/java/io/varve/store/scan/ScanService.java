@@ -16,6 +16,7 @@ import io.varve.store.admission.ScanGate;
 import io.varve.store.admission.Ticket;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.cache.SegmentCache;
+import io.varve.store.choice.RollupDemand;
 import io.varve.store.env.StoreEnv;
 import io.varve.store.image.ImageLeases;
 import io.varve.store.image.Images;
@@ -59,6 +60,10 @@ public final class ScanService {
     leases = new ImageLeases(env.bounds().retainedBytes(), images::latest);
     inline = new InlineStart(env.loop(), env.cores().scans());
     scanner = new Scanner(env, cache, new ResultCache(env.bounds().resultBytes()), layouts);
+  }
+
+  public RollupDemand demand() {
+    return scanner.demand;
   }
 
   public CompletableFuture<ScanReply> scan(ScanRequest request) {

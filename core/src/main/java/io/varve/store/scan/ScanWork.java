@@ -11,6 +11,7 @@ import io.varve.query.exec.read.Span;
 import io.varve.query.plan.Params;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
+import io.varve.store.choice.RollupDemand;
 import io.varve.store.image.BucketGroup;
 import io.varve.store.image.FileSet;
 import io.varve.store.image.FileTiers;
@@ -20,6 +21,7 @@ import io.varve.store.layout.Layout;
 import io.varve.store.layout.LayoutQuery;
 import io.varve.store.tail.TailBlock;
 import io.varve.store.tail.TailSlice;
+import io.varve.timeline.Rollups;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,6 +49,7 @@ final class ScanWork {
 
   private final Pieces pieces;
   private final List<RollupRead> rolled;
+  private final LayoutQuery query;
   private final long newest;
   private long coverage;
 
@@ -77,9 +80,8 @@ final class ScanWork {
             rolled,
             layout);
     long alignment = 0;
+    query = LayoutQuery.of(select, params, times, files.unrolled, request.slots(), image);
     if (layout != null) {
-      LayoutQuery query =
-          LayoutQuery.of(select, params, times, files.unrolled, request.slots(), image);
       layout.observe(query, image);
       alignment = layout.seeks() ? query.alignment() : 0;
     }
@@ -93,7 +95,6 @@ final class ScanWork {
     boolean wide = request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL;
     if (reuse == null) {
       files.stretches.forEach(stretch -> summaries.add(stretch, Span.ALL, null));
-      rolled.forEach(read -> read.addTo(pieces, null));
       addUncached(files.all(), select);
     } else {
       // The legs of wide queries on one commit share the result of the whole tail instead.
@@ -135,13 +136,19 @@ final class ScanWork {
   }
 
   private void addUncached(List<HeldFile> files, CompiledSelect select) {
+    record Source(long start, Runnable add) {}
+    List<Source> sources = new ArrayList<>();
+    for (RollupRead read : rolled) {
+      sources.add(new Source(read.times().start(), () -> read.addTo(pieces, null)));
+    }
+    for (HeldFile file : files) {
+      sources.add(new Source(file.minTime(), () -> pieces.read(file, Span.ALL, null)));
+    }
     if (!select.select().grouped()) {
       // A LIMIT on rows in order of time skips the most this way.
-      files.sort(Comparator.comparingLong(HeldFile::minTime));
+      sources.sort(Comparator.comparingLong(Source::start));
     }
-    for (HeldFile file : select.prefersNewestFirst() ? files.reversed() : files) {
-      pieces.read(file, Span.ALL, null);
-    }
+    (select.prefersNewestFirst() ? sources.reversed() : sources).forEach(each -> each.add.run());
   }
 
   /** The tail's blocks that may have rows for a request. It accounts for all of them. */
@@ -188,6 +195,18 @@ final class ScanWork {
         .filter(RollupRead::isLost)
         .map(read -> read.rollup().stored().cut())
         .toList();
+  }
+
+  /** Call before anything is fetched. */
+  RollupDemand.Use use(long table, TableImage image) {
+    long projected = 0;
+    boolean readsRows = false;
+    for (RollupRead read : rolled) {
+      readsRows |= read.layer().keepsRows();
+      projected += read.layer().keepsRows() ? 0 : Rollups.lengthOf(read.times());
+    }
+    return new RollupDemand.Use(
+        table, image, query, projected, readsRows, pieces.lackingSegments());
   }
 
   Pieces pieces() {

@@ -27,6 +27,7 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import io.varve.store.admission.Ticket;
 import io.varve.store.cache.SegmentCache;
+import io.varve.store.choice.RollupDemand;
 import io.varve.store.env.StoreEnv;
 import io.varve.store.image.ImageLeases;
 import io.varve.store.image.TableImage;
@@ -58,6 +59,7 @@ final class Scanner {
   private final Layouts layouts;
   private final FetchAhead ahead;
   private final Vocabularies vocabularies;
+  final RollupDemand demand;
   private final AtomicLong stageIds = new AtomicLong();
   private final Cache<Shape, Stage> compiled =
       Caffeine.newBuilder()
@@ -74,6 +76,7 @@ final class Scanner {
     this.results = results;
     lanes = new ParallelScans(env.loop(), env.lanes());
     this.layouts = layouts;
+    demand = new RollupDemand(cache);
     ahead = new FetchAhead(cache, env.loop(), env.fetchers().threads());
     vocabularies = new Vocabularies(env.loop(), env.bounds().resultBytes() / 2);
   }
@@ -131,6 +134,7 @@ final class Scanner {
     pieces.noteUses();
     lease.reads(pieces.files());
     int fetched = pieces.lacking().size();
+    RollupDemand.Use use = work.use(request.query().table(), image);
     if (pieces.metParts() && request.view() == null && select.select().grouped()) {
       ahead.observe(request, stage.id(), select, image);
     }
@@ -151,6 +155,7 @@ final class Scanner {
         .thenCompose(done -> lanes.mergeParts(ticket, hold, done, whole, scans))
         .<ScanReply>thenApply(done -> {
           byte[] result = encode(done, request.want(), groupedByKey, memory);
+          demand.answered(use, done.stats());
           if (layout != null) {
             layout.observe(done.stats());
           }
@@ -164,6 +169,7 @@ final class Scanner {
               ranNanos);
         })
         .exceptionallyCompose(failure -> {
+          demand.unanswered(use);
           List<Long> lost = work.lostRollups();
           return lost.isEmpty()
               ? CompletableFuture.failedFuture(failure)

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Interval;
 import io.varve.timeline.Delta;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -209,7 +210,10 @@ public final class Catalog {
       case Command.CommitRollup commit -> rollups.commit(commit);
       case Command.DropRollup drop -> rollups.drop(drop);
       case Command.ChooseProjection choose ->
-          rollups.choose(choose.table(), choose.projection(), choose.from());
+          rollups.choose(
+              choose.table(), choose.projection(), new Interval(choose.from(), Long.MAX_VALUE));
+      case Command.ChooseRollup choose ->
+          rollups.choose(choose.table(), choose.projection(), choose.times());
       case Command.RequestFlush flush -> flushes.request(flush.table(), flush.needed());
       case Command.HandOver handOver -> flushes.handOver(handOver.table(), handOver.stream());
       case Command.LockReplace lock -> locks.lock(lock);

@@ -35,6 +35,7 @@ final class ErasureRules {
   void begin(Job job) {
     String table = job.spec().table();
     history.erase(table);
+    new RollupRules(state, files).rowsErased(table);
     new SpareRules(state, files).dropAllUnneeded(table);
     long discarded =
         state.rejectBooks.stream()

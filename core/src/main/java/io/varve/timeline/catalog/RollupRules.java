@@ -23,13 +23,16 @@ import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stored rollups. One is right for as long as the entries through its cut hold the same rows, and
- * goes in the commit that could change them.
+ * goes in the commit that could change them. One that keeps rows is dear to build again, and gets a
+ * hole there instead.
  */
 final class RollupRules {
   private static final int MAX_CHOSEN = 8;
+  private static final int MAX_HOLES = 64;
   private static final Duration CHOSEN_FOR = Duration.ofDays(7);
 
   private final State state;
@@ -55,7 +58,13 @@ final class RollupRules {
     if (new BackfillCuts(table).fillIn(span)) {
       throw Refusal.conflict("A backfill's cut is filling in " + span);
     }
-    List<Long> totals = RollupTotals.ofRowsIn(table, span).figures();
+    Interval times =
+        new Interval(span.start(), Objects.requireNonNullElse(command.until(), span.end()));
+    if (command.until() != null
+        && (!span.contains(times.end()) || times.end() % Rollups.DAY != 0)) {
+      throw Refusal.invalid(times + " are not the first days of " + span);
+    }
+    List<Long> totals = RollupTotals.ofRowsIn(table, times).figures();
     if (totals.isEmpty()) {
       throw Refusal.conflict("There are no rows in " + span);
     }
@@ -70,7 +79,8 @@ final class RollupRules {
             totals,
             Map.of(),
             0,
-            List.of());
+            List.of(),
+            command.until());
     state.stagedRollups = state.stagedRollups.with(build);
     change(table.name(), all -> all.withBuilds(all.buildIndex().with(build)));
     return state.done();
@@ -105,7 +115,7 @@ final class RollupRules {
     staged
         .layers()
         .forEach(each -> (command.shapes().contains(each.shape()) ? kept : unwanted).add(each));
-    kept.forEach(layer -> RollupTotals.requireSame(build, layer));
+    kept.forEach(layer -> RollupTotals.requireSame(table.schema(), build, layer));
     files.hide(staged.withLayers(unwanted));
     state.stagedRollups = state.stagedRollups.without(build.cut());
     StoredRollup earlier = table.rollups().builtIndex().find(build.span());
@@ -137,7 +147,29 @@ final class RollupRules {
 
   /** A bucket's new version may hold other rows. */
   void bucketReplaced(String table, long bucket) {
-    over(table, bucket).forEach(rollup -> drop(table, rollup));
+    over(table, bucket).forEach(rollup -> uncover(table, rollup, bucket));
+  }
+
+  /** A rollup answers for a bucket no more. It keeps no rows of one that was emptied. */
+  private void uncover(String table, StoredRollup rollup, long bucket) {
+    Bucket now = state.table(table).bucket(bucket);
+    boolean emptied = now == null || now.committed().isEmpty();
+    if (!rollup.times().contains(bucket) || (!emptied && rollup.holes().contains(bucket))) {
+      return;
+    }
+    if (emptied || !rollup.keepsRows() || rollup.holes().size() == MAX_HOLES) {
+      drop(table, rollup);
+    } else {
+      StoredRollup holed = rollup.withCut(bucket, StoredRollup.HOLE);
+      change(table, all -> all.withBuilt(all.builtIndex().with(holed)));
+    }
+  }
+
+  /** An erasure finds no row that only a hole has. */
+  void rowsErased(String table) {
+    state.table(table).rollups().built().stream()
+        .filter(rollup -> !rollup.holes().isEmpty())
+        .forEach(rollup -> drop(table, rollup));
   }
 
   /** Some entries have left a bucket or entered it. A rollup stays for the slots that they lack. */
@@ -149,7 +181,9 @@ final class RollupRules {
               .filter(entry -> entry.firstCommit() <= rollup.cutOf(bucket))
               .mapToLong(entry -> entry.stored().summary().slotsBy(key))
               .reduce(0, (a, b) -> a | b);
-      if ((slots & ~rollup.staleSlots()) != 0) {
+      if (slots != 0 && rollup.keepsRows()) {
+        uncover(table, rollup, bucket);
+      } else if ((slots & ~rollup.staleSlots()) != 0) {
         StaleSlots parts = new StaleSlots(rollup, key, slots);
         StoredRollup kept = parts.kept();
         if (kept.files().findAny().isEmpty()) {
@@ -170,8 +204,8 @@ final class RollupRules {
     for (StoredRollup rollup : over(table, before.start())) {
       long own = rollup.cutOf(before.start());
       if (before.committedThrough(own).size() < before.committedThrough(cut).size()) {
-        drop(table, rollup);
-      } else if (own < cut) {
+        uncover(table, rollup, before.start());
+      } else if (own < cut && own != StoredRollup.HOLE) {
         StoredRollup raised = rollup.withCut(before.start(), cut);
         change(
             table,
@@ -202,13 +236,17 @@ final class RollupRules {
     List<Rollups.Chosen> chosen =
         all.chosen().stream()
             .filter(each ->
-                IntStream.of(gone)
-                    .noneMatch(id -> each.projection().reads(old.columns().get(id).name())))
+                each.projection() == null
+                    || IntStream.of(gone)
+                        .noneMatch(id -> each.projection().reads(old.columns().get(id).name())))
             .map(each ->
                 new Rollups.Chosen(
-                    each.projection().renamed(old.namesIn(now.columns())),
+                    each.projection() == null
+                        ? null
+                        : each.projection().renamed(old.namesIn(now.columns())),
                     each.from(),
-                    each.askedAt()))
+                    each.askedAt(),
+                    each.until()))
             .toList();
     change(table, rollups -> rollups.withChosen(chosen));
   }
@@ -240,17 +278,21 @@ final class RollupRules {
     return state.table(table).rollups().over(time);
   }
 
-  Outcome choose(String name, Projection projection, long from) {
+  Outcome choose(String name, @Nullable Projection projection, Interval times) {
     TableView table = state.table(name);
-    Definitions.requireValid(table.schema(), projection);
+    if (projection != null) {
+      Definitions.requireValid(table.schema(), projection);
+    }
     List<Rollups.Chosen> chosen = new ArrayList<>(table.rollups().chosen());
     int known = chosen.stream().map(Rollups.Chosen::projection).toList().indexOf(projection);
     if (known < 0) {
-      chosen.add(new Rollups.Chosen(projection, from, state.now));
+      chosen.add(Rollups.Chosen.of(projection, times, state.now));
     } else {
-      chosen.set(
-          known,
-          new Rollups.Chosen(projection, Math.min(from, chosen.get(known).from()), state.now));
+      Interval before = chosen.get(known).times();
+      Interval both =
+          new Interval(
+              Math.min(times.start(), before.start()), Math.max(times.end(), before.end()));
+      chosen.set(known, Rollups.Chosen.of(projection, both, state.now));
     }
     Refusal.limit(chosen.size(), MAX_CHOSEN, "chosen projections");
     change(name, all -> all.withChosen(List.copyOf(chosen)));

@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
 import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
 import io.varve.segment.RollupFile;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupShape;
@@ -30,8 +31,12 @@ final class RollupTotals {
     return totals;
   }
 
-  static void requireSame(StoredRollup rollup, StoredRollup.Layer layer) {
+  static void requireSame(TableSchema schema, StoredRollup rollup, StoredRollup.Layer layer) {
     Totals covered = new Totals(rollup.totals(), null);
+    if (layer.shape().keepsRows()) {
+      covered.minus(layer.files()).requireZero(schema, rollup.span().start());
+      return;
+    }
     Totals stored = Totals.ofSegments(layer.files());
     RollupShape shape = layer.shape().inSlots(Slots.ALL);
     boolean same =

@@ -71,7 +71,12 @@ public sealed interface Command {
 
   /** Carries out a command, unless one of the names now belongs to a table with another id. */
   @Since(5)
-  record ForTables(Map<String, Long> ids, Command bare) implements Command {}
+  record ForTables(Map<String, Long> ids, Command bare) implements Command {
+    @Override
+    public Command beforeVersion6() {
+      return new ForTables(ids, bare.beforeVersion6());
+    }
+  }
 
   // Tables and streams
 
@@ -522,8 +527,18 @@ public sealed interface Command {
   // Rollups
 
   /** Begins a build. The commit of {@link Outcome.Done} is its cut, and names it. */
-  record BeginRollup(long request, String table, long session, Interval span, int plan)
-      implements Identified {}
+  record BeginRollup(
+      long request,
+      String table,
+      long session,
+      Interval span,
+      int plan,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long until)
+      implements Identified {
+    public BeginRollup(long request, String table, long session, Interval span, int plan) {
+      this(request, table, session, span, plan, null);
+    }
+  }
 
   /** Adds files to a build. {@link Outcome.Done}. */
   record StageRollup(long request, long cut, List<StoredRollup.Layer> layers)
@@ -897,4 +912,17 @@ public sealed interface Command {
       @Nullable String requestId,
       long contents)
       implements Identified {}
+
+  /**
+   * Asks that the rollups of some times have a projection, or without one the rows themselves.
+   * {@link Outcome.Done}.
+   */
+  @Since(6)
+  record ChooseRollup(String table, @Nullable Projection projection, Interval times)
+      implements Command {
+    @Override
+    public Command beforeVersion6() {
+      return projection == null ? this : new ChooseProjection(table, projection, times.start());
+    }
+  }
 }

@@ -65,6 +65,11 @@ public record Capacity(long outputCells, long waveRows, long heapBytes, long que
         && Run.rowsOf(bucket) >= (long) LARGE_FROM_OUTPUTS * outputRows(schema);
   }
 
+  /** The most rows that a rollup keeps as they are. More would take too long to write again. */
+  public long keptRows() {
+    return 4 * waveRows;
+  }
+
   public int packRows(TableSchema schema) {
     return Math.ceilDiv(outputRows(schema), PACK_SHARE);
   }

@@ -4,13 +4,18 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.segment.Division;
 import io.varve.segment.EncodedSegment;
 import io.varve.segment.KeyCells;
 import io.varve.segment.RollupFile;
 import io.varve.segment.RollupFileWriter;
+import io.varve.segment.Segment;
+import io.varve.segment.SegmentMerger;
 import io.varve.segment.SegmentSummary;
+import io.varve.segment.SegmentWriter;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupChooser;
+import io.varve.segment.rollup.RollupShape;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredRollup.Layer;
@@ -108,7 +113,9 @@ final class RollupBuild {
     latest = new View(table, build);
     layers =
         RollupPlan.of(table, build.span()).shapes().stream()
-            .map(shape -> RollupSources.of(table, build.span(), shape))
+            .filter(
+                shape -> !shape.keepsRows() || build.coveredRows() <= context.capacity().keptRows())
+            .map(shape -> RollupSources.of(table, build, shape))
             .flatMap(Optional::stream)
             .toList();
     layers.forEach(layer -> sizes.put(layer.shape, Size.NONE));
@@ -238,6 +245,10 @@ final class RollupBuild {
 
   private void write(Pass pass, RollupSources layer, List<Raw> raw, Consumer<EncodedSegment> sink) {
     Shape shape = layer.shape;
+    if (shape.keepsRows()) {
+      copy(pass, layer, raw, sink);
+      return;
+    }
     RollupFileWriter writer = writerOf(shape, schema.keyColumn());
     for (Raw rows : raw) {
       if (pass.inputs.contains(rows.entry())) {
@@ -254,6 +265,31 @@ final class RollupBuild {
         Integer.MAX_VALUE,
         shape.ownKey(),
         file -> sink.accept(placed(file, shape, pass.slots)));
+  }
+
+  /** No slot of a layer that keeps rows is ever stale, so every source serves all of the pass. */
+  private void copy(Pass pass, RollupSources layer, List<Raw> raw, Consumer<EncodedSegment> sink) {
+    List<Segment> inputs = new ArrayList<>();
+    layer.rolled(false).forEach(rolled -> inputs.addAll(segmentsOf(rolled, pass)));
+    raw.stream()
+        .map(Raw::entry)
+        .filter(pass.inputs::contains)
+        .forEach(entry -> inputs.add(pass.fetched.get(entry)));
+    Capacity capacity = context.capacity();
+    int fileRows = (int) Math.ceil(capacity.outputRows(schema) / capacity.bulk(schema, inputs));
+    SegmentMerger merger =
+        new SegmentMerger(
+            schema, inputs, fileRows, new Division(pass.slots, 1), capacity.heapBytes());
+    for (int output = 0; output < merger.outputs(); output++) {
+      SegmentWriter.writeAcrossBuckets(
+          schema,
+          merger.partsOf(output),
+          capacity.bytesPerThread(),
+          file -> {
+            var _ = view(); // Rows that were erased meanwhile must not be uploaded.
+            sink.accept(file);
+          });
+    }
   }
 
   private RollupFileWriter writerOf(Shape shape, int key) {
@@ -347,21 +383,24 @@ final class RollupBuild {
     return pays ? size : null;
   }
 
-  /** A damaged rollup is dropped, so that the next build does without it. */
   private List<RollupFile> open(Rolled rolled, Pass pass) {
+    RollupShape shape = rolled.layer().shape().inSlots(Slots.ALL);
+    return segmentsOf(rolled, pass).stream()
+        .map(file -> new RollupFile(file.raw(), shape, rolled.rollup().span()))
+        .toList();
+  }
+
+  /** A damaged rollup is dropped, so that the next build does without it. */
+  private List<Segment> segmentsOf(Rolled rolled, Pass pass) {
     StoredRollup rollup = rolled.rollup();
-    List<RollupFile> files = new ArrayList<>();
+    List<Segment> files = new ArrayList<>();
     for (StoredSegment file : rolled.files()) {
       Entry entry = rolledFiles.get(file);
       if (entry != null && pass.inputs.contains(entry)) {
         if (pass.fetched.damageOf(entry) != null) {
           var _ = context.settle(new Command.DropRollup(table, rollup.span(), rollup.cut()));
         }
-        files.add(
-            new RollupFile(
-                pass.fetched.get(entry).raw(),
-                rolled.layer().shape().inSlots(Slots.ALL),
-                rollup.span()));
+        files.add(pass.fetched.get(entry));
       }
     }
     return files;

@@ -9,6 +9,7 @@ import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup.Shape;
 import io.varve.timeline.TableView;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  *
  * <p>Every projection is added up over the whole span. An hour also keeps a finer projection's own
  * grain. Such a projection draws charts, so longer spans keep it at the grains that fit any time
- * zone's days.
+ * zone's days. Days and months may also keep the rows themselves.
  *
  * @param fingerprint of the shapes, and the same in every process
  */
@@ -46,22 +47,31 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
       return new RollupPlan(List.of());
     }
 
-    return new RollupPlan(
+    List<Rollups.Chosen> chosen = chosenIn(table, span);
+    boolean rows =
+        schema.keyColumn() > 0
+            && length >= Rollups.DAY
+            && length > schema.segmentGranularity().millis()
+            && chosen.stream().anyMatch(each -> each.projection() == null);
+    Stream<Shape> projections =
         Stream.concat(
                 schema.projections().stream().flatMap(Projection::parts),
-                chosenIn(table, span).stream())
+                chosen.stream().map(Rollups.Chosen::projection).filter(Objects::nonNull))
             .flatMap(each ->
                 grainsOf(schema, each, length).map(grain -> shapeOf(schema, each, grain, length)))
-            .distinct()
+            .distinct();
+    return new RollupPlan(
+        Stream.concat(projections, rows ? Stream.of(Shape.ofRows(schema.keyColumn())) : Stream.of())
             .toList());
   }
 
+  boolean keepsRows() {
+    return shapes.stream().anyMatch(Shape::keepsRows);
+  }
+
   /** With the span's length, these decide the plan. */
-  static List<Projection> chosenIn(TableView table, Interval span) {
-    return table.rollups().chosen().stream()
-        .filter(each -> each.from() < span.end())
-        .map(Rollups.Chosen::projection)
-        .toList();
+  static List<Rollups.Chosen> chosenIn(TableView table, Interval span) {
+    return table.rollups().chosen().stream().filter(each -> each.isWantedIn(span)).toList();
   }
 
   private static Stream<Long> grainsOf(TableSchema schema, Projection projection, long length) {

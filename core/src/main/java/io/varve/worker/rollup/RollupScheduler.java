@@ -85,7 +85,7 @@ public final class RollupScheduler {
   }
 
   private void sweep() {
-    record Due(TableView table, TableRollups spans, Interval span) {}
+    record Due(TableView table, TableRollups spans, Interval span, Interval times) {}
     if (!hasRoom()) {
       return;
     }
@@ -103,13 +103,15 @@ public final class RollupScheduler {
       TableRollups spans =
           known != null ? known : new TableRollups(table, context.capacity(), quiet);
       followed.put(table.id(), spans);
-      spans.due(table, loop.nanos()).forEach(span -> due.add(new Due(table, spans, span)));
+      spans
+          .due(table, loop.nanos())
+          .forEach((span, times) -> due.add(new Due(table, spans, span, times)));
     }
     tables = followed;
     due.sort(Comparator.comparingLong((Due each) -> each.span.start()).reversed());
     for (Due each : due) {
       if (hasRoom() && isFree(each.table, each.span, team) && !isBarred(each.table, each.span)) {
-        build(each.table, each.spans, each.span);
+        build(each.table, each.spans, each.span, each.times);
       }
     }
   }
@@ -131,15 +133,17 @@ public final class RollupScheduler {
     return "rollup:table=%d,from=%d,to=%d".formatted(table.id(), span.start(), span.end());
   }
 
-  private void build(TableView table, TableRollups spans, Interval span) {
+  private void build(TableView table, TableRollups spans, Interval span, Interval times) {
     boolean large =
-        table.buckets(span).stream()
+        table.buckets(times).stream()
             .anyMatch(bucket -> context.capacity().isLarge(table.schema(), bucket.committed()));
     Job job = new Job(table.id(), span, large);
     underWay.add(job);
     int plan = RollupPlan.of(table, span).fingerprint();
     long request = context.random().nextLong();
-    var begin = new Command.BeginRollup(request, table.name(), context.session().id(), span, plan);
+    Long until = times.equals(span) ? null : times.end();
+    var begin =
+        new Command.BeginRollup(request, table.name(), context.session().id(), span, plan, until);
     CompletableFuture<Outcome.Done> begun =
         context.settle(begin.meantFor(table), Outcome.Done.class);
     loop.await(

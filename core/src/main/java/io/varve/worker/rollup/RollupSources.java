@@ -47,13 +47,16 @@ final class RollupSources {
    * Empty if an earlier build within the span found the shape not worth having. Hours say nothing
    * of their day, which may shrink far more.
    */
-  static Optional<RollupSources> of(TableView table, Interval span, Shape shape) {
+  static Optional<RollupSources> of(TableView table, StoredRollup build, Shape shape) {
+    Interval span = build.span();
 
     RollupSources sources = new RollupSources(shape);
     int key = table.schema().keyColumn();
     for (StoredRollup rollup : table.rollups().built().reversed()) {
       long slots =
-          span.encloses(rollup.span())
+          build.times().encloses(rollup.span())
+                  && rollup.until() == null
+                  && rollup.holes().isEmpty()
               ? sources.unrolledAt(rollup.span().start()) & ~rollup.staleSlots()
               : 0;
       if (slots == 0) {
@@ -85,6 +88,9 @@ final class RollupSources {
 
   /** A layer with a key of its own is divided by that, which suits only another such. */
   private static boolean gives(Shape source, Shape wanted) {
+    if (source.keepsRows() || wanted.keepsRows()) {
+      return source.equals(wanted);
+    }
     boolean sameKey =
         wanted.ownKey() && wanted.groupedBy().getFirst().equals(source.groupedBy().getFirst());
     return (!source.ownKey() || sameKey)
@@ -112,7 +118,7 @@ final class RollupSources {
   /** The entries that now hold the other rows which a build covers. Merges keep changing them. */
   List<Raw> rawIn(TableView table, StoredRollup build, long slots) {
     List<Raw> raw = new ArrayList<>();
-    for (Bucket bucket : table.buckets(build.span())) {
+    for (Bucket bucket : table.buckets(build.times())) {
       long start = bucket.start();
       List<Entry> covered = bucket.committedThrough(build.cutOf(start));
       add(covered, slots & unrolledAt(start), table, raw);

@@ -1,7 +1,6 @@
 package io.varve.worker.rollup;
 
 import io.varve.base.Interval;
-import io.varve.schema.Projection;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Rollups;
@@ -10,9 +9,8 @@ import io.varve.timeline.TableView;
 import io.varve.worker.env.Capacity;
 import io.varve.worker.env.Run;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -38,17 +36,30 @@ final class TableRollups {
 
   private static final long ROWS_REWRITTEN_A_SECOND = 2_000;
 
+  /** A month that lacks its last days is built again for so many. */
+  private static final int DAYS_BESIDE_A_MONTH = 4;
+
+  /**
+   * The rows that queries read beside a rollup.
+   *
+   * @param widespread whether they lie in so many buckets that their files cost more than their
+   *     rows
+   */
+  private record Late(long rows, boolean widespread) {}
+
   /** What is known of one span. */
   private static final class Watch {
     long rows;
     long rowsWhenStirred;
     long stirredAtNanos;
+    long restsUntilNanos;
 
     /** When it was last seen with no late rows beside its rollup. */
     long coveredAtNanos;
 
     Watch(long now) {
       stirredAtNanos = now;
+      restsUntilNanos = now;
       coveredAtNanos = now;
     }
   }
@@ -64,48 +75,71 @@ final class TableRollups {
     this.quiet = quiet;
   }
 
-  /** Takes a later view of the table, and gives the spans that are due, newest first. */
-  List<Interval> due(TableView next, long now) {
+  /**
+   * Takes a later view of the table. Gives the spans that are due, and the times to build of each.
+   */
+  Map<Interval, Interval> due(TableView next, long now) {
     next.forEachChangedBucket(table, (before, after) -> note(before, after, now));
     table = next;
-    List<Interval> due = new ArrayList<>();
+    Map<Interval, Interval> due = new LinkedHashMap<>();
     // A longer span waits for those within it, or it would read their raw rows too.
     NavigableSet<Long> awaited = new TreeSet<>();
     for (int level = 0; level < PATIENCE.size(); level++) {
       addDue(Rollups.LENGTHS.get(level), quiet.toNanos() * PATIENCE.get(level), now, awaited, due);
     }
-    due.sort(Comparator.comparingLong(Interval::start).reversed());
     return due;
   }
 
   private void addDue(
-      long length, long patience, long now, NavigableSet<Long> awaited, List<Interval> due) {
+      long length,
+      long patience,
+      long now,
+      NavigableSet<Long> awaited,
+      Map<Interval, Interval> due) {
     Interval first = new Interval(Long.MIN_VALUE, Long.MIN_VALUE + length);
     Interval last = new Interval(Long.MAX_VALUE - length, Long.MAX_VALUE);
-    Map<List<Projection>, RollupPlan> plans = new HashMap<>();
+    Map<List<Rollups.Chosen>, RollupPlan> plans = new HashMap<>();
     watches
         .subMap(first, last)
         .forEach((span, watch) -> {
           StoredRollup built = table.rollups().builtIndex().find(span);
-          if (built == null || built.coveredRows() == watch.rows) {
-            watch.coveredAtNanos = now;
-          }
           RollupPlan plan =
               plans.computeIfAbsent(
                   RollupPlan.chosenIn(table, span), _ -> RollupPlan.of(table, span));
           boolean lacks =
               built == null
-                  ? !plan.shapes().isEmpty() && deservesOne(span, watch)
+                  ? !plan.shapes().isEmpty() && deservesOne(span, plan, watch)
                   : built.plan() != plan.fingerprint() || built.staleSlots() != 0;
-          if ((lacks || (built != null && isBehind(built, watch, patience, now)))
-              && now - watch.stirredAtNanos >= patience
-              && awaited.subSet(span.start(), span.end()).isEmpty()) {
-            due.add(span);
+          // A month of rows does not wait for its end, since most queries read the newest.
+          boolean byDays =
+              length == Rollups.MONTH && plan.keepsRows() && watch.rows <= capacity.keptRows();
+          Interval times = byDays ? rolledDaysOf(span, awaited) : span;
+          if (built == null) {
+            watch.coveredAtNanos = now;
+          }
+          boolean behind = built != null && isBehind(built, times, watch, patience, now);
+          if ((lacks || behind)
+              && now - watch.restsUntilNanos >= 0
+              && (byDays || now - watch.stirredAtNanos >= patience)
+              && times.start() < times.end()
+              && awaited.subSet(times.start(), times.end()).isEmpty()) {
+            due.put(span, times);
           }
           if (lacks) {
             awaited.add(span.start());
           }
         });
+  }
+
+  /** From a month's start to the end of the last day that has the rollup that it should. */
+  private Interval rolledDaysOf(Interval month, NavigableSet<Long> awaited) {
+    long end = month.end();
+    while (end > month.start()
+        && (awaited.contains(end - Rollups.DAY)
+            || table.rollups().builtIndex().find(new Interval(end - Rollups.DAY, end)) == null)) {
+      end -= Rollups.DAY;
+    }
+    return new Interval(month.start(), end);
   }
 
   /** Notes that a span's build has ended. After a failure, it waits for some time more. */
@@ -114,6 +148,7 @@ final class TableRollups {
     if (watch != null) {
       watch.coveredAtNanos = now;
       watch.stirredAtNanos = now + rest.toNanos();
+      watch.restsUntilNanos = watch.stirredAtNanos;
     }
   }
 
@@ -144,21 +179,48 @@ final class TableRollups {
    * An hour of one small segment gains nothing over that segment's own projections. A span that
    * retention has begun on would lose its rollup with every bucket.
    */
-  private boolean deservesOne(Interval span, Watch watch) {
+  private boolean deservesOne(Interval span, RollupPlan plan, Watch watch) {
     boolean hour = Rollups.lengthOf(span) == Rollups.LENGTHS.getFirst();
     long least = hour ? capacity.outputRows(table.schema()) / 2 : capacity.packRows(table.schema());
     boolean expiring =
         table.schema().retention() != null && span.start() < table.buckets().getFirst().start();
-    return watch.rows >= least && !expiring;
+    return (plan.keepsRows() || watch.rows >= least) && !expiring;
   }
 
-  private static boolean isBehind(StoredRollup built, Watch watch, long patience, long now) {
-    long late = watch.rows - built.coveredRows();
+  /** {@code times} are those that a build would have now. */
+  private boolean isBehind(
+      StoredRollup built, Interval times, Watch watch, long patience, long now) {
+    boolean byBuckets = built.keepsRows() || built.until() != null;
+    Late late = byBuckets ? lateBeside(built) : new Late(watch.rows - built.coveredRows(), false);
+    if (late.rows == 0 && built.holes().isEmpty()) {
+      watch.coveredAtNanos = now;
+    }
     Duration waited = Duration.ofNanos(now - watch.coveredAtNanos);
-    return late * LATE_SHARE >= built.coveredRows()
-        || (late > 0
+    long rewritten = built.layers().stream().mapToLong(StoredRollup.Layer::rows).sum();
+    return late.rows * LATE_SHARE >= built.coveredRows()
+        || times.end() - built.times().end() >= DAYS_BESIDE_A_MONTH * Rollups.DAY
+        || (late.widespread && waited.toNanos() / LATE_PATIENCE >= quiet.toNanos())
+        || ((late.rows > 0 || !built.holes().isEmpty())
             && waited.toNanos() / LATE_PATIENCE >= patience
-            && waited.toSeconds() * ROWS_REWRITTEN_A_SECOND
-                >= built.layers().stream().mapToLong(StoredRollup.Layer::rows).sum());
+            && waited.toSeconds() * ROWS_REWRITTEN_A_SECOND >= rewritten);
+  }
+
+  private Late lateBeside(StoredRollup built) {
+    List<Bucket> buckets = table.buckets(built.times());
+    long rows = 0;
+    int touched = 0;
+    for (Bucket bucket : buckets) {
+      List<Entry> late = bucket.committedAfter(built.cutOf(bucket.start()));
+      rows += Run.rowsOf(late);
+      touched += late.isEmpty() ? 0 : 1;
+    }
+    return new Late(rows, touched * LATE_SHARE >= buckets.size() && !hasRowsInItsMonth(built));
+  }
+
+  /** Queries then read the month's. */
+  private boolean hasRowsInItsMonth(StoredRollup day) {
+    return table.rollups().over(day.span().start()).stream()
+        .anyMatch(each ->
+            each.cut() != day.cut() && each.keepsRows() && each.times().encloses(day.span()));
   }
 }

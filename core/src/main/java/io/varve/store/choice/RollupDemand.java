@@ -1,0 +1,134 @@
+package io.varve.store.choice;
+
+import io.varve.base.Interval;
+import io.varve.query.exec.ScanStats;
+import io.varve.query.exec.read.RollupNeed;
+import io.varve.store.cache.SegmentCache;
+import io.varve.store.image.TableImage;
+import io.varve.store.layout.LayoutQuery;
+import io.varve.timeline.Rollups;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Charges what queries spend on a table's segments to the rollup that would have spared it. That is
+ * chosen for the days whose charges have reached the cost of building it.
+ *
+ * <p>Costs are in rows that a worker could have rolled up with the same time on a core, about half
+ * a microsecond each. Any thread may report a query, and one reviews.
+ */
+public final class RollupDemand {
+  /** A few requests to object storage, and opening the segment. */
+  private static final long COST_OF_A_FETCH = 4_000;
+
+  /** Looking a key up in a bucket that is cached. */
+  private static final long COST_OF_A_BUCKET = 10;
+
+  private static final long ROWS_SCANNED_FOR_ONE_BUILT = 100;
+
+  /** A query that was refused or timed out costs its user more than the time. */
+  private static final int WEIGHT_OF_A_FAILURE = 8;
+
+  /**
+   * Smaller segments cost more to find than to read. One copy of their rows by key then serves
+   * every query on a key, and a month of them is still quick to build.
+   */
+  private static final long THIN_ROWS = 1 << 18;
+
+  /** Queries that would need another go uncounted, until one of these falls idle. */
+  private static final int MAX_CANDIDATES = 256;
+
+  /**
+   * How one request was planned.
+   *
+   * @param projectedMillis how much of its window stored projections answer
+   * @param readsRows whether it reads a rollup that keeps rows
+   * @param lacking the rows of each segment that it must fetch from
+   */
+  public record Use(
+      long table,
+      TableImage image,
+      LayoutQuery query,
+      long projectedMillis,
+      boolean readsRows,
+      LongSummaryStatistics lacking) {}
+
+  private final SegmentCache cache;
+  private final Map<Candidate.Key, Candidate> candidates = new ConcurrentHashMap<>();
+
+  public RollupDemand(SegmentCache cache) {
+    this.cache = cache;
+  }
+
+  public void answered(Use use, ScanStats read) {
+    charge(use, 1, read.rawRows());
+  }
+
+  public void unanswered(Use use) {
+    charge(use, WEIGHT_OF_A_FAILURE, 0);
+  }
+
+  private void charge(Use use, int weight, long rawRows) {
+    LayoutQuery query = use.query;
+    RollupNeed need = query.select().rollupNeed();
+    long bareMillis = Rollups.lengthOf(query.window()) - use.projectedMillis;
+    // A cache with room lacks each file only once.
+    boolean counts = bareMillis >= Rollups.DAY && cache.loadedBytes() > cache.capacityBytes() / 2;
+    long fetching = counts ? weight * COST_OF_A_FETCH * use.lacking.getCount() : 0;
+    int key = use.image.schema().keyColumn();
+    boolean toRows =
+        fetching > 0
+            && key > 0
+            && (need == null || use.lacking.getAverage() <= THIN_ROWS)
+            && query.select().keyFilter(query.params(), key).skipsSlots();
+    if (toRows || use.readsRows) {
+      charge(new Candidate.Key(use.table, null), use, toRows ? fetching : 0);
+    }
+    if (need != null && (bareMillis >= Rollups.DAY || use.projectedMillis > 0)) {
+      long buckets =
+          use.readsRows ? 0 : bareMillis / use.image.schema().segmentGranularity().millis();
+      long reading = COST_OF_A_BUCKET * buckets + rawRows / ROWS_SCANNED_FOR_ONE_BUILT;
+      charge(
+          new Candidate.Key(use.table, need),
+          use,
+          bareMillis < Rollups.DAY ? 0 : reading + (toRows ? 0 : fetching));
+    }
+  }
+
+  private void charge(Candidate.Key key, Use use, long cost) {
+    Candidate candidate = candidates.get(key);
+    if (candidate == null && candidates.size() < MAX_CANDIDATES) {
+      candidate = candidates.computeIfAbsent(key, Candidate::new);
+    }
+    if (candidate != null) {
+      Interval window = use.query.window();
+      candidate.charge(window, cost, use.query.alignment(), use.image.slots());
+    }
+  }
+
+  /** What to tell the catalog now. */
+  public List<Command> review(Timeline timeline, long nowNanos) {
+    List<Command> commands = new ArrayList<>();
+    for (Candidate candidate :
+        candidates.values().stream().sorted(Comparator.comparing(each -> each.name)).toList()) {
+      TableView table =
+          timeline.tables().stream()
+              .filter(each -> each.id() == candidate.key.table())
+              .findAny()
+              .orElse(null);
+      if (table == null || candidate.isIdle(nowNanos)) {
+        candidates.remove(candidate.key);
+      } else {
+        candidate.review(table, nowNanos).ifPresent(each -> commands.add(each.meantFor(table)));
+      }
+    }
+    return commands;
+  }
+}
