@@ -3,6 +3,7 @@ package io.varve.bench;
 import io.varve.bench.load.ReplaceSchedule;
 import io.varve.bench.load.Turn;
 import io.varve.bench.rig.LocalCluster.Shape;
+import io.varve.bench.workload.Layout;
 import io.varve.bench.workload.Mixes;
 import io.varve.bench.workload.Workload;
 import java.time.Duration;
@@ -39,6 +40,9 @@ enum Variant {
 
   /** The same in an hour of 20,000. */
   private static final int BYTES_PER_THIN_ROW = 52;
+
+  /** The same in an hour of 60 million or more. */
+  private static final int BYTES_PER_DENSE_ROW = 18;
 
   @Override
   public String toString() {
@@ -143,20 +147,18 @@ enum Variant {
   }
 
   /**
-   * For cold: the stores' disks together hold a fifth of history, and their memory a thirtieth. For
-   * thin, each holds a thirtieth.
+   * For cold, the stores' disks together hold a fifth of history, and their memory a thirtieth. For
+   * month, the disks hold {@code diskHours}. For thin, disks and memory each hold a thirtieth.
    */
-  Map<String, String> settings(long historyRows, int stores) {
+  Map<String, String> settings(Layout layout, double diskHours, int stores) {
     if (this == MONTH) {
+      long disks = (long) (diskHours * layout.rowsPerHour() * BYTES_PER_DENSE_ROW);
       return Map.of(
-          "store.cacheBytes",
-          "8000000000",
-          "store.pageBytes",
-          "6000000000",
-          "store.layoutBytes",
-          "2000000000");
+          "store.cacheBytes", Long.toString(disks / Math.max(1, stores)),
+          "store.pageBytes", "6000000000",
+          "store.layoutBytes", "2000000000");
     } else if (this == THIN) {
-      long cache = historyRows * BYTES_PER_THIN_ROW / 30 / Math.max(1, stores);
+      long cache = (long) layout.historyRows() * BYTES_PER_THIN_ROW / 30 / Math.max(1, stores);
       return Map.of(
           "store.cacheBytes", Long.toString(cache),
           "store.pageBytes", Long.toString(cache / 3 * 2),
@@ -164,7 +166,7 @@ enum Variant {
     } else if (this != COLD) {
       return Map.of();
     }
-    long share = historyRows * BYTES_PER_ROW / Math.max(1, stores);
+    long share = (long) layout.historyRows() * BYTES_PER_ROW / Math.max(1, stores);
     // Pages get two thirds of the memory, as they do by default.
     return Map.of(
         "store.cacheBytes", Long.toString(share / 5),

@@ -204,6 +204,16 @@ final class BrokenRulesTest {
         ".limit(0)"),
     ROLLUPS_OVERLAP_IN_A_PLAN(
         Promise.NOTHING_BREAKS_DOWN, "cluster/RollupCover", "at = span.end();", ""),
+    KEPT_ROWS_ARE_READ_IN_A_HOLE(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "cluster/RollupCover",
+        "long hole : rollup.stored().holes()",
+        "long hole : List.<Long>of()"),
+    KEPT_ROWS_OUTLIVE_AN_EDIT(
+        Promise.ROLLUPS_COVER_THE_SAME_ROWS,
+        "timeline/catalog/RollupRules",
+        "if (slots != 0 && rollup.keepsRows()) {",
+        "if (rollup.keepsRows()) { continue; } else if (false) {"),
     RULE_3_A_FRESH_FILE_IS_READ_WHOLE_BESIDE_OTHERS_TAILS(
         Promise.ANSWERS_ARE_PREFIXES, "cluster/FileShares", "return fresh", "return false"),
 
@@ -287,6 +297,9 @@ final class BrokenRulesTest {
     }
 
     long firstSeed() {
+      if (name().startsWith("KEPT_ROWS")) {
+        return Simulation.KEEPING_ROWS;
+      }
       if (name().startsWith("OVERWRITE")) {
         return Simulation.FIRST_LAKE_SEED + Simulation.OVERWRITING;
       }

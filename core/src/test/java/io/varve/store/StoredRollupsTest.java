@@ -3,6 +3,7 @@ package io.varve.store;
 import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Interval;
 import io.varve.base.Suspects;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
@@ -305,13 +306,112 @@ final class StoredRollupsTest {
     assertThat(store.ask(sql, legs)).isEqualTo(store.truth(sql));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"key", "text", "key,flag"})
+  void everyAnswerFromKeptRowsIsThatOfTheSegments(String keys) {
+    fill(List.of(keys.split(",")), 100, PROJECTIONS[0], PROJECTIONS[2]);
+    rig.done(new Command.ChooseRollup(Rig.TABLE, null, Interval.ALL));
+    rig.loop.run(60_000);
+    assertThat(built()).anyMatch(each -> each.keepsRows() && each.until() != null);
+    long fromRows = 0;
+    long holes = 0;
+    for (int round = 0; round < 6; round++) {
+      change();
+      holes += built().stream().mapToLong(each -> each.holes().size()).sum();
+      List<ShardRange> legs = randomLegs();
+      FollowingStore cold = new FollowingStore(rig);
+      cold.publish(legs, false);
+      FollowingStore other = new FollowingStore(rig);
+      other.publish(legs, random.nextBoolean());
+      for (int i = 0; i < 20; i++) {
+        String filter =
+            keys.equals("text")
+                ? oneOf("text = 'ab'", "text IS NULL", "text IN ('ab', 'b', 'no')")
+                : oneOf("key = -4", "key IS NULL", "key IN (-3, 5, 40)");
+        String sql =
+            random.nextBoolean()
+                ? randomQuery().replace(" GROUP BY", " AND " + filter + " GROUP BY")
+                : "SELECT __time FROM t WHERE %s AND %s ORDER BY 1 %s"
+                    .formatted(
+                        filter, window(0, randomTime()), oneOf("", "LIMIT 9", "DESC LIMIT 9"));
+        List<String> truth = store.truth(sql);
+        rig.reads.clear();
+        for (int repeat = 0; repeat < 3; repeat++) {
+          assertThat(cold.ask(sql, legs, other)).as("%s in %s", sql, legs).isEqualTo(truth);
+        }
+        fromRows += rollupObjects().stream().anyMatch(rig.reads::contains) ? 1 : 0;
+      }
+    }
+    assertThat(fromRows).as("queries that fetched a rollup").isGreaterThan(6);
+    assertThat(holes).isPositive();
+  }
+
   @Test
-  void aLayoutThatStaysInUseIsStored() {
+  void thinHoursThatOutgrowTheCacheAreReadByTheMonthAndAReplaceAddsOneFile() {
+    rig.define(SampleRows.schema(List.of("key")));
+    IntStream.range(FIRST_HOUR, END_HOUR).forEach(hour -> rig.append(100, hour));
+    rig.startWorker().buildRollups();
+    rig.loop.run(60_000);
+    String sql = "SELECT text, wide FROM t WHERE key = -3";
+    askOften(store, sql, 30);
+    assertThat(built()).as("while the cache has room").isEmpty();
+    assertThat(fetchedBy(sql).size()).isGreaterThan(60);
+
+    askOften(new FollowingStore(rig, 40_000), sql, 30);
+    rig.loop.run(60_000);
+    assertThat(fetchedBy(sql)).hasSize(2).isSubsetOf(rollupObjects());
+
+    String within = window(740 * HOUR, 741 * HOUR);
+    rig.await(
+        rig.submit(
+            Rig.hours(740, 741),
+            "REPLACE INTO t OVERWRITE WHERE %s SELECT * FROM t WHERE %s AND amount > 1000"
+                .formatted(within, within)));
+    long begun = buildsBegun();
+    rig.loop.run(2_000);
+    assertThat(fetchedBy(sql)).hasSize(3);
+    assertThat(buildsBegun()).isEqualTo(begun);
+
+    rig.loop.run(3_600_000);
+    assertThat(built()).allMatch(each -> each.holes().isEmpty());
+    assertThat(fetchedBy(sql)).hasSize(2);
+  }
+
+  @Test
+  void aProjectionIsStoredOnlyForTheDaysWhoseQueriesHavePaidForIt() {
+    fill(List.of("key"), 1_500);
+    String sql =
+        "SELECT flag, SUM(amount) FROM t WHERE %s GROUP BY 1"
+            .formatted(window(744 * HOUR, 768 * HOUR));
+    rig.append(1, 900);
+    IntStream.range(901, 950).forEach(hour -> rig.append(1, hour));
+    FollowingStore small = new FollowingStore(rig, 100_000);
+    askOften(small, sql, 30);
+    rig.loop.run(60_000);
+
+    assertThat(built())
+        .extracting(StoredRollup::span)
+        .contains(Rig.hours(744, 768))
+        .allMatch(Rig.hours(744, 768)::encloses);
+    assertThat(fetchedBy(sql)).isNotEmpty().isSubsetOf(rollupObjects());
+  }
+
+  private void askOften(FollowingStore asked, String sql, int times) {
+    asked.publish(WHOLE, false);
+    for (int i = 0; i < times; i++) {
+      asked.ask(
+          sql.replace("-3", Integer.toString(i)).replace("(amount)", "(amount) + " + i), WHOLE);
+      rig.loop.run(1_000);
+    }
+  }
+
+  @Test
+  void aQueryThatStaysInUseGetsAStoredProjection() {
     fill(List.of("key"), 1_500);
     store.publish(WHOLE, true);
     for (int minute = 0; minute < 12; minute++) {
-      assertThat(minute > 8 || built().isEmpty()).isTrue();
-      IntStream.range(0, 10).forEach(_ -> store.ask(BY_DAY, WHOLE));
+      assertThat(minute > 1 || built().isEmpty()).isTrue();
+      IntStream.range(0, 50).forEach(_ -> store.ask(BY_DAY, WHOLE));
       rig.loop.run(60_000);
     }
     assertThat(rig.timeline().requireTable(Rig.TABLE).rollups().chosen())
