@@ -411,7 +411,7 @@ final class StoredRollupsTest {
     store.publish(WHOLE, true);
     for (int minute = 0; minute < 12; minute++) {
       assertThat(minute > 1 || built().isEmpty()).isTrue();
-      IntStream.range(0, 50).forEach(_ -> store.ask(BY_DAY, WHOLE));
+      IntStream.range(0, 120).forEach(_ -> store.ask(BY_DAY, WHOLE));
       rig.loop.run(60_000);
     }
     assertThat(rig.timeline().requireTable(Rig.TABLE).rollups().chosen())

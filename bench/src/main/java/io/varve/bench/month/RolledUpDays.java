@@ -12,7 +12,7 @@ import java.time.Duration;
 /** Gives workers the time to roll a freshly loaded month up, which a real one has had. */
 public final class RolledUpDays {
   /** Thinner days may get no rollup. */
-  private static final int LEAST_ROWS_AN_HOUR = 20_000;
+  private static final int LEAST_ROWS_AN_HOUR = 12_000;
 
   private static final long DAY = 24 * Layout.HOUR;
   private static final Duration PATIENCE = Duration.ofMinutes(20);

@@ -83,7 +83,7 @@ final class Candidate {
             .takePaidDays(
                 table,
                 known.map(Rollups.Chosen::times).orElse(Interval.NONE),
-                (double) Long.bitCount(slots) / Slots.COUNT)
+                costOfARow() * Long.bitCount(slots) / Slots.COUNT)
             .map(days -> widened(days, table));
     if (renewedAtNanos == null || now - renewedAtNanos > MEMORY.toNanos()) {
       times = times.or(() -> known.map(Rollups.Chosen::times));
@@ -107,6 +107,11 @@ final class Candidate {
             <= 2 * Rollups.DAY;
     return new Interval(
         Rollups.spanOf(days.start(), length).start(), recent ? Long.MAX_VALUE : end);
+  }
+
+  /** Grouping a row takes longer than copying it, and a chart has three grains. */
+  private double costOfARow() {
+    return key.need == null ? 1 : grain == Granularity.HOUR ? 3 : 6;
   }
 
   /** Queries on the table's key cannot read stored rollups that are placed by another. */

@@ -51,9 +51,9 @@ final class DailyCharges {
    * The run of days whose charges exceed the cost of their rollups by most, if any does.
    *
    * @param chosen times that need not be paid for again
-   * @param share of each day's rows, whose queries this store sees
+   * @param price what this store's queries must pay for each row. Other stores' pay the rest.
    */
-  Optional<Interval> takePaidDays(TableView table, Interval chosen, double share) {
+  Optional<Interval> takePaidDays(TableView table, Interval chosen, double price) {
     for (Interval days : List.copyOf(recent.keySet())) {
       long cost = recent.remove(days);
       unspread.merge(days, cost, Long::sum);
@@ -83,7 +83,7 @@ final class DailyCharges {
         start = day.getKey();
       }
       if (!chosen.contains(day.getKey())) {
-        gain += byDay.getOrDefault(day.getKey(), 0.0) - share * (double) day.getValue();
+        gain += byDay.getOrDefault(day.getKey(), 0.0) - price * (double) day.getValue();
       }
       if (gain > bestGain) {
         bestGain = gain;

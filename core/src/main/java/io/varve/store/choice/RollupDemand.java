@@ -21,17 +21,17 @@ import java.util.concurrent.ConcurrentHashMap;
  * Charges what queries spend on a table's segments to the rollup that would have spared it. That is
  * chosen for the days whose charges have reached the cost of building it.
  *
- * <p>Costs are in rows that a worker could have rolled up with the same time on a core, about half
- * a microsecond each. Any thread may report a query, and one reviews.
+ * <p>Costs are in rows that a worker could have copied with the same time on a core, about a
+ * quarter of a microsecond each. Any thread may report a query, and one reviews.
  */
 public final class RollupDemand {
   /** A few requests to object storage, and opening the segment. */
-  private static final long COST_OF_A_FETCH = 4_000;
+  private static final long COST_OF_A_FETCH = 8_000;
 
   /** Looking a key up in a bucket that is cached. */
-  private static final long COST_OF_A_BUCKET = 10;
+  private static final long COST_OF_A_BUCKET = 20;
 
-  private static final long ROWS_SCANNED_FOR_ONE_BUILT = 100;
+  private static final long ROWS_SCANNED_FOR_ONE_COPIED = 50;
 
   /** A query that was refused or timed out costs its user more than the time. */
   private static final int WEIGHT_OF_A_FAILURE = 8;
@@ -93,8 +93,8 @@ public final class RollupDemand {
     }
     if (need != null && (bareMillis >= Rollups.DAY || use.projectedMillis > 0)) {
       long buckets =
-          use.readsRows ? 0 : bareMillis / use.image.schema().segmentGranularity().millis();
-      long reading = COST_OF_A_BUCKET * buckets + rawRows / ROWS_SCANNED_FOR_ONE_BUILT;
+          use.readsRows || toRows ? 0 : bareMillis / use.image.schema().segmentGranularity().millis();
+      long reading = COST_OF_A_BUCKET * buckets + rawRows / ROWS_SCANNED_FOR_ONE_COPIED;
       charge(
           new Candidate.Key(use.table, need),
           use,

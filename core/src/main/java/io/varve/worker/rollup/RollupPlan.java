@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * grain. Such a projection draws charts, so longer spans keep it at the grains that fit any time
  * zone's days. Days and months may also keep the rows themselves.
  *
- * @param fingerprint of the shapes, and the same in every process
+ * @param fingerprint of the shapes, and the same in every process. Kept rows add one to it.
  */
 public record RollupPlan(List<Shape> shapes, int fingerprint) {
   private static final List<Granularity> CHART_GRAINS =
@@ -31,7 +31,8 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
   private RollupPlan(List<Shape> shapes) {
     this(
         shapes,
-        shapes.stream()
+        (shapes.stream().anyMatch(Shape::keepsRows) ? 1 : 0) + shapes.stream()
+            .filter(shape -> !shape.keepsRows())
             .map(shape ->
                 List.of(shape.grain(), shape.groupedBy(), shape.measures(), shape.ownKey()))
             .toList()
@@ -63,6 +64,11 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
     return new RollupPlan(
         Stream.concat(projections, rows ? Stream.of(Shape.ofRows(schema.keyColumn())) : Stream.of())
             .toList());
+  }
+
+  /** Whether a build with some fingerprint has tried to make one of this plan's shapes. */
+  boolean wasTriedBy(int other, Shape shape) {
+    return other == fingerprint || (!shape.keepsRows() && other == fingerprint + (keepsRows() ? -1 : 1));
   }
 
   boolean keepsRows() {

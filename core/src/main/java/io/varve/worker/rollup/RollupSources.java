@@ -82,7 +82,7 @@ final class RollupSources {
   private static boolean tried(TableView table, StoredRollup rollup, Shape wanted) {
     RollupPlan plan = RollupPlan.of(table, rollup.span());
     return rollup.staleSlots() == 0
-        && rollup.plan() == plan.fingerprint()
+        && plan.wasTriedBy(rollup.plan(), wanted)
         && plan.shapes().stream().anyMatch(each -> gives(each, wanted));
   }
 

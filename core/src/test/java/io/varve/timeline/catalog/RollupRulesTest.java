@@ -286,7 +286,8 @@ final class RollupRulesTest {
     StoredRollup built = world.table().rollups().built().getFirst();
 
     world.push(later, ids(30, 40));
-    world.done(world.mergeOf(later, world.bucket(later).committed()));
+    world.submit(world.mergeOf(later, world.bucket(later).committed()));
+    assertThat(world.bucket(later).committed()).hasSize(1);
     world.commit(world.lock(new Interval(later, later + HOUR)));
     assertThat(world.table().rollups().built()).containsExactly(built);
   }

@@ -1,0 +1,1 @@
+# Thin hours, and choosing rollups by cost
