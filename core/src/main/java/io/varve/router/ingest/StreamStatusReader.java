@@ -17,6 +17,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -55,9 +56,14 @@ final class StreamStatusReader {
       Object startAt,
       String lateAfter) {}
 
-  /** Each figure is a next offset. The end is null while no writer can tell it. */
+  /** Each number is a next offset. The end is null while no writer can tell it. */
   record Partition(
-      int partition, long read, long committed, @Nullable Long end, @Nullable String writer) {}
+      int partition,
+      long read,
+      long committed,
+      @Nullable Long end,
+      @Nullable String writer,
+      @Nullable String latestEvent) {}
 
   private final MetaClient meta;
   private final Rpc rpc;
@@ -179,12 +185,14 @@ final class StreamStatusReader {
     long committed = Math.max(0, progress.committed().getOrDefault(number, 0L));
     long read = Math.max(0, served.getOrDefault(number, 0L));
     Long end = seen.ends().get(number);
+    Long latest = progress.latestEvents().get(number);
     return new Partition(
         number,
         read,
         committed,
         end == null ? null : Math.max(end, Math.max(read, committed)),
-        writer == null ? null : writer.name());
+        writer == null ? null : writer.name(),
+        latest == null ? null : Instant.ofEpochMilli(latest).toString());
   }
 
   static String state(StreamView stream, @Nullable String problem) {
