@@ -93,7 +93,9 @@ public final class RollupDemand {
     }
     if (need != null && (bareMillis >= Rollups.DAY || use.projectedMillis > 0)) {
       long buckets =
-          use.readsRows || toRows ? 0 : bareMillis / use.image.schema().segmentGranularity().millis();
+          use.readsRows || toRows
+              ? 0
+              : bareMillis / use.image.schema().segmentGranularity().millis();
       long reading = COST_OF_A_BUCKET * buckets + rawRows / ROWS_SCANNED_FOR_ONE_COPIED;
       charge(
           new Candidate.Key(use.table, need),

@@ -31,13 +31,14 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
   private RollupPlan(List<Shape> shapes) {
     this(
         shapes,
-        (shapes.stream().anyMatch(Shape::keepsRows) ? 1 : 0) + shapes.stream()
-            .filter(shape -> !shape.keepsRows())
-            .map(shape ->
-                List.of(shape.grain(), shape.groupedBy(), shape.measures(), shape.ownKey()))
-            .toList()
-            .toString()
-            .hashCode());
+        (shapes.stream().anyMatch(Shape::keepsRows) ? 1 : 0)
+            + shapes.stream()
+                .filter(shape -> !shape.keepsRows())
+                .map(shape ->
+                    List.of(shape.grain(), shape.groupedBy(), shape.measures(), shape.ownKey()))
+                .toList()
+                .toString()
+                .hashCode());
   }
 
   public static RollupPlan of(TableView table, Interval span) {
@@ -68,7 +69,8 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
 
   /** Whether a build with some fingerprint has tried to make one of this plan's shapes. */
   boolean wasTriedBy(int other, Shape shape) {
-    return other == fingerprint || (!shape.keepsRows() && other == fingerprint + (keepsRows() ? -1 : 1));
+    return other == fingerprint
+        || (!shape.keepsRows() && other == fingerprint + (keepsRows() ? -1 : 1));
   }
 
   boolean keepsRows() {
