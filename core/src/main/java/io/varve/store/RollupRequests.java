@@ -40,6 +40,8 @@ record RollupRequests(
             }
           }
           for (Command choice : demand.review(timeline.get(), loop.nanos())) {
+            LOG.info(
+                "Asking for a stored rollup, since queries have spent its cost: {}", choice.bare());
             var _ = catalog.submit(choice);
           }
         });

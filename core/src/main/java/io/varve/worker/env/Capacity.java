@@ -70,6 +70,11 @@ public record Capacity(long outputCells, long waveRows, long heapBytes, long que
     return 4 * waveRows;
   }
 
+  /** A month of no more rows is copied straight from its segments, and not day by day. */
+  public long rowsCopiedAtOnce() {
+    return waveRows / 2;
+  }
+
   public int packRows(TableSchema schema) {
     return Math.ceilDiv(outputRows(schema), PACK_SHARE);
   }

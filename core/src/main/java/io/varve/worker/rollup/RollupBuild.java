@@ -112,10 +112,10 @@ final class RollupBuild {
     begun = build;
     latest = new View(table, build);
     layers =
-        RollupPlan.of(table, build.span()).shapes().stream()
+        RollupPlan.of(table, build.span(), context.capacity()).shapes().stream()
             .filter(
                 shape -> !shape.keepsRows() || build.coveredRows() <= context.capacity().keptRows())
-            .map(shape -> RollupSources.of(table, build, shape))
+            .map(shape -> RollupSources.of(table, build, shape, context.capacity()))
             .flatMap(Optional::stream)
             .toList();
     layers.forEach(layer -> sizes.put(layer.shape, Size.NONE));

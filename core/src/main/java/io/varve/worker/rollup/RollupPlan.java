@@ -6,8 +6,10 @@ import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Rollups;
+import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredRollup.Shape;
 import io.varve.timeline.TableView;
+import io.varve.worker.env.Capacity;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -41,24 +43,49 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
                 .hashCode());
   }
 
-  public static RollupPlan of(TableView table, Interval span) {
-    long length = Rollups.lengthOf(span);
-    TableSchema schema = table.schema();
+  /** All that a plan follows from, besides the table's definition. */
+  record Wish(long length, List<Projection> chosen, boolean rows) {
+    static Wish of(TableView table, Interval span, Capacity capacity) {
+      List<Rollups.Chosen> wanted =
+          table.rollups().chosen().stream().filter(each -> each.isWantedIn(span)).toList();
+      long length = Rollups.lengthOf(span);
+      boolean rows =
+          wanted.stream().anyMatch(each -> each.projection() == null)
+              && (length == Rollups.MONTH
+                  || (length == Rollups.DAY && !isInSmallMonth(table, span, capacity)));
+      return new Wish(
+          length,
+          wanted.stream().map(Rollups.Chosen::projection).filter(Objects::nonNull).toList(),
+          rows);
+    }
+
+    /** A larger month is made from its days' rows, so those stay. */
+    private static boolean isInSmallMonth(TableView table, Interval day, Capacity capacity) {
+      StoredRollup month =
+          table.rollups().builtIndex().find(Rollups.spanOf(day.start(), Rollups.MONTH));
+      return month != null
+          && month.keepsRows()
+          && month.times().encloses(day)
+          && month.coveredRows() <= capacity.rowsCopiedAtOnce();
+    }
+  }
+
+  static RollupPlan of(TableView table, Interval span, Capacity capacity) {
+    return of(table.schema(), Wish.of(table, span, capacity));
+  }
+
+  static RollupPlan of(TableSchema schema, Wish wish) {
+    long length = wish.length;
     // With time as the key, a row's slot depends on what no rollup has.
     if (schema.keyColumn() == 0 || length < schema.segmentGranularity().millis()) {
       return new RollupPlan(List.of());
     }
 
-    List<Rollups.Chosen> chosen = chosenIn(table, span);
     boolean rows =
-        schema.keyColumn() > 0
-            && length >= Rollups.DAY
-            && length > schema.segmentGranularity().millis()
-            && chosen.stream().anyMatch(each -> each.projection() == null);
+        wish.rows && schema.keyColumn() > 0 && length > schema.segmentGranularity().millis();
     Stream<Shape> projections =
         Stream.concat(
-                schema.projections().stream().flatMap(Projection::parts),
-                chosen.stream().map(Rollups.Chosen::projection).filter(Objects::nonNull))
+                schema.projections().stream().flatMap(Projection::parts), wish.chosen.stream())
             .flatMap(each ->
                 grainsOf(schema, each, length).map(grain -> shapeOf(schema, each, grain, length)))
             .distinct();
@@ -75,11 +102,6 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
 
   boolean keepsRows() {
     return shapes.stream().anyMatch(Shape::keepsRows);
-  }
-
-  /** With the span's length, these decide the plan. */
-  static List<Rollups.Chosen> chosenIn(TableView table, Interval span) {
-    return table.rollups().chosen().stream().filter(each -> each.isWantedIn(span)).toList();
   }
 
   private static Stream<Long> grainsOf(TableSchema schema, Projection projection, long length) {

@@ -139,7 +139,7 @@ public final class RollupScheduler {
             .anyMatch(bucket -> context.capacity().isLarge(table.schema(), bucket.committed()));
     Job job = new Job(table.id(), span, large);
     underWay.add(job);
-    int plan = RollupPlan.of(table, span).fingerprint();
+    int plan = RollupPlan.of(table, span, context.capacity()).fingerprint();
     long request = context.random().nextLong();
     Long until = times.equals(span) ? null : times.end();
     var begin =
@@ -176,7 +176,7 @@ public final class RollupScheduler {
     StoredRollup build = table.rollups().buildIndex().find(span);
     if (build == null
         || build.cut() != cut
-        || build.plan() != RollupPlan.of(table, span).fingerprint()) {
+        || build.plan() != RollupPlan.of(table, span, context.capacity()).fingerprint()) {
       throw new VarveException(ErrorCode.CANCELLED, "The rows or the projections have changed");
     }
     return context.watching(

@@ -12,6 +12,7 @@ import io.varve.timeline.StoredRollup.Layer;
 import io.varve.timeline.StoredRollup.Shape;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
+import io.varve.worker.env.Capacity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -47,7 +48,8 @@ final class RollupSources {
    * Empty if an earlier build within the span found the shape not worth having. Hours say nothing
    * of their day, which may shrink far more.
    */
-  static Optional<RollupSources> of(TableView table, StoredRollup build, Shape shape) {
+  static Optional<RollupSources> of(
+      TableView table, StoredRollup build, Shape shape, Capacity capacity) {
     Interval span = build.span();
 
     RollupSources sources = new RollupSources(shape);
@@ -72,15 +74,14 @@ final class RollupSources {
               || Rollups.lengthOf(rollup.span()) > Rollups.LENGTHS.getFirst();
       if (layer.isPresent()) {
         sources.rolled.put(rollup.span(), new Rolled(rollup, layer.get(), slots));
-      } else if (telling && tried(table, rollup, shape)) {
+      } else if (telling && tried(RollupPlan.of(table, rollup.span(), capacity), rollup, shape)) {
         return Optional.empty();
       }
     }
     return Optional.of(sources);
   }
 
-  private static boolean tried(TableView table, StoredRollup rollup, Shape wanted) {
-    RollupPlan plan = RollupPlan.of(table, rollup.span());
+  private static boolean tried(RollupPlan plan, StoredRollup rollup, Shape wanted) {
     return rollup.staleSlots() == 0
         && plan.wasTriedBy(rollup.plan(), wanted)
         && plan.shapes().stream().anyMatch(each -> gives(each, wanted));

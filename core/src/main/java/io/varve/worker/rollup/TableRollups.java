@@ -67,6 +67,7 @@ final class TableRollups {
   private final Capacity capacity;
   private final Duration quiet;
   private final NavigableMap<Interval, Watch> watches = new TreeMap<>(Rollups.SPANS);
+  private final Map<RollupPlan.Wish, RollupPlan> plans = new HashMap<>();
   private TableView table;
 
   TableRollups(TableView table, Capacity capacity, Duration quiet) {
@@ -81,65 +82,87 @@ final class TableRollups {
   Map<Interval, Interval> due(TableView next, long now) {
     next.forEachChangedBucket(table, (before, after) -> note(before, after, now));
     table = next;
+    plans.clear();
     Map<Interval, Interval> due = new LinkedHashMap<>();
     // A longer span waits for those within it, or it would read their raw rows too.
     NavigableSet<Long> awaited = new TreeSet<>();
-    for (int level = 0; level < PATIENCE.size(); level++) {
-      addDue(Rollups.LENGTHS.get(level), quiet.toNanos() * PATIENCE.get(level), now, awaited, due);
-    }
+    watches.forEach((span, watch) -> {
+      boolean lacks = lacks(span, watch);
+      boolean byDays = goesByDays(span, watch);
+      Interval times = byDays ? quietDaysOf(span, now) : span;
+      boolean ready =
+          byDays
+              ? times.start() < times.end()
+                  && due.keySet().stream().noneMatch(each -> waitsFor(span, each))
+              : isQuiet(span, watch, now)
+                  && awaited.subSet(span.start(), span.end()).isEmpty()
+                  && !comesAfterItsMonth(span);
+      if ((isBehind(span, times, watch, now) || lacks)
+          && ready
+          && now - watch.restsUntilNanos >= 0) {
+        due.put(span, times);
+      }
+      if (lacks) {
+        awaited.add(span.start());
+      }
+    });
     return due;
   }
 
-  private void addDue(
-      long length,
-      long patience,
-      long now,
-      NavigableSet<Long> awaited,
-      Map<Interval, Interval> due) {
-    Interval first = new Interval(Long.MIN_VALUE, Long.MIN_VALUE + length);
-    Interval last = new Interval(Long.MAX_VALUE - length, Long.MAX_VALUE);
-    Map<List<Rollups.Chosen>, RollupPlan> plans = new HashMap<>();
-    watches
-        .subMap(first, last)
-        .forEach((span, watch) -> {
-          StoredRollup built = table.rollups().builtIndex().find(span);
-          RollupPlan plan =
-              plans.computeIfAbsent(
-                  RollupPlan.chosenIn(table, span), _ -> RollupPlan.of(table, span));
-          boolean lacks =
-              built == null
-                  ? !plan.shapes().isEmpty() && deservesOne(span, plan, watch)
-                  : built.plan() != plan.fingerprint() || built.staleSlots() != 0;
-          // A month of rows does not wait for its end, since most queries read the newest.
-          boolean byDays =
-              length == Rollups.MONTH && plan.keepsRows() && watch.rows <= capacity.keptRows();
-          Interval times = byDays ? rolledDaysOf(span, awaited) : span;
-          if (built == null) {
-            watch.coveredAtNanos = now;
-          }
-          boolean behind = built != null && isBehind(built, times, watch, patience, now);
-          if ((lacks || behind)
-              && now - watch.restsUntilNanos >= 0
-              && (byDays || now - watch.stirredAtNanos >= patience)
-              && times.start() < times.end()
-              && awaited.subSet(times.start(), times.end()).isEmpty()) {
-            due.put(span, times);
-          }
-          if (lacks) {
-            awaited.add(span.start());
-          }
-        });
+  private RollupPlan planOf(Interval span) {
+    return plans.computeIfAbsent(
+        RollupPlan.Wish.of(table, span, capacity), wish -> RollupPlan.of(table.schema(), wish));
   }
 
-  /** From a month's start to the end of the last day that has the rollup that it should. */
-  private Interval rolledDaysOf(Interval month, NavigableSet<Long> awaited) {
-    long end = month.end();
-    while (end > month.start()
-        && (awaited.contains(end - Rollups.DAY)
-            || table.rollups().builtIndex().find(new Interval(end - Rollups.DAY, end)) == null)) {
-      end -= Rollups.DAY;
+  private boolean lacks(Interval span, Watch watch) {
+    StoredRollup built = table.rollups().builtIndex().find(span);
+    RollupPlan plan = planOf(span);
+    return built == null
+        ? !plan.shapes().isEmpty() && deservesOne(span, plan, watch)
+        : built.plan() != plan.fingerprint() || built.staleSlots() != 0;
+  }
+
+  private long patienceOf(Interval span) {
+    return quiet.toNanos() * PATIENCE.get(Rollups.LENGTHS.indexOf(Rollups.lengthOf(span)));
+  }
+
+  private boolean isQuiet(Interval span, Watch watch, long now) {
+    return now - watch.stirredAtNanos >= patienceOf(span);
+  }
+
+  /** A month of rows does not wait for its end, since most queries read the newest. */
+  private boolean goesByDays(Interval span, Watch watch) {
+    return Rollups.lengthOf(span) == Rollups.MONTH
+        && watch.rows <= capacity.keptRows()
+        && planOf(span).keepsRows();
+  }
+
+  /** From a month's start to the end of its last day that is quiet. */
+  private Interval quietDaysOf(Interval month, long now) {
+    for (long end = month.end(); end > month.start(); end -= Rollups.DAY) {
+      Interval day = new Interval(end - Rollups.DAY, end);
+      Watch watch = watches.get(day);
+      if (watch != null && isQuiet(day, watch, now)) {
+        return new Interval(month.start(), end);
+      }
     }
-    return new Interval(month.start(), end);
+    return new Interval(month.start(), month.start());
+  }
+
+  private boolean waitsFor(Interval month, Interval due) {
+    return month.encloses(due) && Rollups.lengthOf(due) == Rollups.DAY;
+  }
+
+  /** A small month takes its rows straight from the segments, and its days then need none. */
+  private boolean comesAfterItsMonth(Interval span) {
+    if (Rollups.lengthOf(span) != Rollups.DAY) {
+      return false;
+    }
+    Interval month = Rollups.spanOf(span.start(), Rollups.MONTH);
+    Watch watch = Objects.requireNonNull(watches.get(month));
+    return watch.rows <= capacity.rowsCopiedAtOnce()
+        && goesByDays(month, watch)
+        && lacks(month, watch);
   }
 
   /** Notes that a span's build has ended. After a failure, it waits for some time more. */
@@ -147,8 +170,8 @@ final class TableRollups {
     Watch watch = watches.get(span);
     if (watch != null) {
       watch.coveredAtNanos = now;
-      watch.stirredAtNanos = now + rest.toNanos();
-      watch.restsUntilNanos = watch.stirredAtNanos;
+      watch.restsUntilNanos =
+          now + rest.toNanos() + (goesByDays(span, watch) ? 0 : patienceOf(span));
     }
   }
 
@@ -188,8 +211,12 @@ final class TableRollups {
   }
 
   /** {@code times} are those that a build would have now. */
-  private boolean isBehind(
-      StoredRollup built, Interval times, Watch watch, long patience, long now) {
+  private boolean isBehind(Interval span, Interval times, Watch watch, long now) {
+    StoredRollup built = table.rollups().builtIndex().find(span);
+    if (built == null) {
+      watch.coveredAtNanos = now;
+      return false;
+    }
     boolean byBuckets = built.keepsRows() || built.until() != null;
     Late late = byBuckets ? lateBeside(built) : new Late(watch.rows - built.coveredRows(), false);
     if (late.rows == 0 && built.holes().isEmpty()) {
@@ -201,7 +228,7 @@ final class TableRollups {
         || times.end() - built.times().end() >= DAYS_BESIDE_A_MONTH * Rollups.DAY
         || (late.widespread && waited.toNanos() / LATE_PATIENCE >= quiet.toNanos())
         || ((late.rows > 0 || !built.holes().isEmpty())
-            && waited.toNanos() / LATE_PATIENCE >= patience
+            && waited.toNanos() / LATE_PATIENCE >= patienceOf(span)
             && waited.toSeconds() * ROWS_REWRITTEN_A_SECOND >= rewritten);
   }
 
