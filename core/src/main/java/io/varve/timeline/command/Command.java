@@ -283,6 +283,7 @@ public sealed interface Command {
    * @param spans what has been read of the partitions that advance
    * @param lateFor the arrivals in whose hours it has rows, all of records past their ends
    * @param latest the greatest event time that each partition has within its advance
+   * @param backlog the rows that were in no chunk. They get their origins with this commit.
    */
   record CommitAppend(
       long task,
@@ -298,7 +299,8 @@ public sealed interface Command {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> latest)
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> latest,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<StoredSegment> backlog)
       implements Command {
 
     public CommitAppend(
@@ -327,6 +329,7 @@ public sealed interface Command {
           filtered,
           null,
           null,
+          null,
           null);
     }
 
@@ -345,7 +348,8 @@ public sealed interface Command {
           filtered,
           spans,
           lateFor,
-          times);
+          times,
+          backlog);
     }
 
     @Override
