@@ -1,5 +1,6 @@
 package io.varve.store.choice;
 
+import java.util.Objects;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -55,7 +56,7 @@ final class DailyCharges {
    */
   Optional<Interval> takePaidDays(TableView table, Interval chosen, double price) {
     for (Interval days : List.copyOf(recent.keySet())) {
-      long cost = recent.remove(days);
+      long cost = Objects.requireNonNull(recent.remove(days));
       unspread.merge(days, cost, Long::sum);
       total += cost;
     }

@@ -233,22 +233,17 @@ final class RollupRules {
         drop(table, rollup);
       }
     }
-    List<Rollups.Chosen> chosen =
-        all.chosen().stream()
-            .filter(each ->
-                each.projection() == null
-                    || IntStream.of(gone)
-                        .noneMatch(id -> each.projection().reads(old.columns().get(id).name())))
-            .map(each ->
-                new Rollups.Chosen(
-                    each.projection() == null
-                        ? null
-                        : each.projection().renamed(old.namesIn(now.columns())),
-                    each.from(),
-                    each.askedAt(),
-                    each.until()))
-            .toList();
-    change(table, rollups -> rollups.withChosen(chosen));
+    List<Rollups.Chosen> chosen = new ArrayList<>();
+    for (Rollups.Chosen each : all.chosen()) {
+      Projection wanted = each.projection();
+      if (wanted == null) {
+        chosen.add(each);
+      } else if (IntStream.of(gone).noneMatch(id -> wanted.reads(old.columns().get(id).name()))) {
+        Projection renamed = wanted.renamed(old.namesIn(now.columns()));
+        chosen.add(Rollups.Chosen.of(renamed, each.times(), each.askedAt()));
+      }
+    }
+    change(table, rollups -> rollups.withChosen(List.copyOf(chosen)));
   }
 
   void sessionClosed(long session) {
