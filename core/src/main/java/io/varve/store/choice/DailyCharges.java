@@ -1,6 +1,5 @@
 package io.varve.store.choice;
 
-import java.util.Objects;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
