@@ -396,6 +396,18 @@ final class StoredRollupsTest {
     assertThat(fetchedBy(sql)).isNotEmpty().isSubsetOf(rollupObjects());
   }
 
+  @Test
+  void aMonthOfManySegmentsIsCopiedWhole() {
+    rig.define(SampleRows.schema(List.of("text")));
+    IntStream.range(0, 150).forEach(hour -> rig.append(30, hour));
+    rig.done(new Command.ChooseRollup(Rig.TABLE, null, Interval.ALL));
+    rig.startWorker().buildRollups();
+    rig.loop.run(60_000);
+
+    assertThat(built()).extracting(StoredRollup::times).containsExactly(Rig.hours(0, 7 * 24));
+    assertThat(fetchedBy("SELECT * FROM t WHERE text = 'ab'")).hasSize(1).isSubsetOf(rollupObjects());
+  }
+
   private void askOften(FollowingStore asked, String sql, int times) {
     asked.publish(WHOLE, false);
     for (int i = 0; i < times; i++) {

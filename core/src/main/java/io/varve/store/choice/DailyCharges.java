@@ -1,5 +1,6 @@
 package io.varve.store.choice;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -22,6 +23,9 @@ final class DailyCharges {
   /** The days are weighed again when the charges have grown by one part in so many. */
   private static final int GROWTH = 8;
 
+  /** However much fewer queries cost, they may not come again. */
+  private static final int LEAST_QUERIES = 8;
+
   private static final int SAMPLED_ENTRIES = 16;
 
   /** By the days that the queries touched. */
@@ -29,6 +33,7 @@ final class DailyCharges {
 
   private final Map<Interval, Long> unspread = new HashMap<>();
   private final NavigableMap<Long, Double> byDay = new TreeMap<>();
+  private final LongAdder queries = new LongAdder();
   private long total;
   private long weighedAt;
 
@@ -38,6 +43,7 @@ final class DailyCharges {
             Rollups.spanOf(window.start(), Rollups.DAY).start(),
             Rollups.spanOf(window.end() - 1, Rollups.DAY).end());
     recent.merge(days, cost, Long::sum);
+    queries.increment();
   }
 
   void clear() {
@@ -60,15 +66,21 @@ final class DailyCharges {
       unspread.merge(days, cost, Long::sum);
       total += cost;
     }
-    if (total - weighedAt < Math.max(LEAST_COST, weighedAt / GROWTH)) {
+    if (queries.sum() < LEAST_QUERIES || total - weighedAt < Math.max(LEAST_COST, weighedAt / GROWTH)) {
       return Optional.empty();
     }
     weighedAt = total;
     NavigableMap<Long, Long> costs = costsOfDays(table);
+    long bucketMillis = table.schema().segmentGranularity().millis();
     unspread.forEach((days, cost) -> {
-      var touched = costs.subMap(days.start(), days.end()).keySet();
-      double each = (double) cost / touched.size();
-      touched.forEach(day -> byDay.merge(day, each, Double::sum));
+      int buckets = table.buckets(days).size();
+      // A window may be much longer than the table's history.
+      if (2 * buckets * bucketMillis >= Rollups.DAY) {
+        for (long day : costs.subMap(days.start(), days.end()).keySet()) {
+          int own = table.buckets(Rollups.spanOf(day, Rollups.DAY)).size();
+          byDay.merge(day, (double) cost * own / buckets, Double::sum);
+        }
+      }
     });
     unspread.clear();
     byDay.keySet().removeIf(day -> chosen.contains(day) || !costs.containsKey(day));

@@ -289,7 +289,7 @@ final class RollupRules {
               Math.min(times.start(), before.start()), Math.max(times.end(), before.end()));
       chosen.set(known, Rollups.Chosen.of(projection, both, state.now));
     }
-    Refusal.limit(chosen.size(), MAX_CHOSEN, "chosen projections");
+    Refusal.limit(chosen.stream().filter(each -> each.projection() != null).count(), MAX_CHOSEN, "chosen projections");
     change(name, all -> all.withChosen(List.copyOf(chosen)));
     return state.done();
   }

@@ -1,5 +1,6 @@
 package io.varve.worker.rollup;
 
+import io.varve.worker.env.TaskBuffers;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
@@ -81,7 +82,7 @@ final class RollupBuild {
   }
 
   /** The inputs that were fetched together, for the rows of some slots. */
-  private record Pass(long slots, Set<Entry> inputs, Inputs fetched) {}
+  private record Pass(long slots, Set<Entry> inputs, Inputs fetched, TaskBuffers buffers) {}
 
   /** The build and its table, as some timeline shows them. */
   private record View(TableView table, StoredRollup build) {}
@@ -205,10 +206,10 @@ final class RollupBuild {
     return new Passes(context, pool, context.fetches(), schema.keyColumn(), false)
         .run(
             new InputSplit(List.of(inputs), slots),
-            (split, fetched, _) ->
+            (split, fetched, buffers) ->
                 pool.supply(() ->
                         write(
-                            new Pass(split.slots(), new HashSet<>(split.entries()), fetched), raw))
+                            new Pass(split.slots(), new HashSet<>(split.entries()), fetched, buffers), raw))
                     .thenComposeAsync(this::stage, context.loop()));
   }
 
@@ -269,27 +270,18 @@ final class RollupBuild {
 
   /** No slot of a layer that keeps rows is ever stale, so every source serves all of the pass. */
   private void copy(Pass pass, RollupSources layer, List<Raw> raw, Consumer<EncodedSegment> sink) {
-    List<Segment> inputs = new ArrayList<>();
-    layer.rolled(false).forEach(rolled -> inputs.addAll(segmentsOf(rolled, pass)));
-    raw.stream()
-        .map(Raw::entry)
-        .filter(pass.inputs::contains)
-        .forEach(entry -> inputs.add(pass.fetched.get(entry)));
-    Capacity capacity = context.capacity();
-    int fileRows = (int) Math.ceil(capacity.outputRows(schema) / capacity.bulk(schema, inputs));
-    SegmentMerger merger =
-        new SegmentMerger(
-            schema, inputs, fileRows, new Division(pass.slots, 1), capacity.heapBytes());
-    for (int output = 0; output < merger.outputs(); output++) {
-      SegmentWriter.writeAcrossBuckets(
-          schema,
-          merger.partsOf(output),
-          capacity.bytesPerThread(),
-          file -> {
-            var _ = view(); // Rows that were erased meanwhile must not be uploaded.
-            sink.accept(file);
-          });
-    }
+    List<Segment> rolled = new ArrayList<>();
+    layer.rolled(false).forEach(each -> rolled.addAll(segmentsOf(each, pass)));
+    List<Segment> segments =
+        raw.stream().map(Raw::entry).filter(pass.inputs::contains).map(pass.fetched::get).toList();
+    new RowCopier(schema, context.capacity(), pass.slots, pass.buffers)
+        .copy(
+            rolled,
+            segments,
+            file -> {
+              var _ = view(); // Rows that were erased meanwhile must not be uploaded.
+              sink.accept(file);
+            });
   }
 
   private RollupFileWriter writerOf(Shape shape, int key) {
@@ -332,10 +324,10 @@ final class RollupBuild {
         sources.stream().flatMap(each -> each.files().stream()).map(this::entryOf).toList();
     Passes passes = new Passes(context, pool, context.fetches(), key, false);
     Passes.Step step =
-        (split, fetched, _) ->
+        (split, fetched, buffers) ->
             pool.supply(() ->
                     addUp(
-                        new Pass(split.slots(), new HashSet<>(split.entries()), fetched),
+                        new Pass(split.slots(), new HashSet<>(split.entries()), fetched, buffers),
                         shape,
                         sources))
                 .thenComposeAsync(this::stage, context.loop());

@@ -141,8 +141,8 @@ final class RollupSources {
 
   private static StoredRollup present(TableView table, StoredRollup old) {
     StoredRollup now = table.rollups().builtIndex().find(old.span());
-    if (now == null || now.cut() != old.cut()) {
-      throw new VarveException(ErrorCode.CANCELLED, "A rollup that the build reads was dropped");
+    if (now == null || now.cut() != old.cut() || !now.holes().isEmpty()) {
+      throw new VarveException(ErrorCode.CANCELLED, "A rollup that the build reads has changed");
     }
     return now;
   }
