@@ -405,7 +405,9 @@ final class StoredRollupsTest {
     rig.loop.run(60_000);
 
     assertThat(built()).extracting(StoredRollup::times).containsExactly(Rig.hours(0, 7 * 24));
-    assertThat(fetchedBy("SELECT * FROM t WHERE text = 'ab'")).hasSize(1).isSubsetOf(rollupObjects());
+    assertThat(fetchedBy("SELECT * FROM t WHERE text = 'ab'"))
+        .hasSize(1)
+        .isSubsetOf(rollupObjects());
   }
 
   private void askOften(FollowingStore asked, String sql, int times) {

@@ -1,6 +1,5 @@
 package io.varve.store.choice;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /** What queries have spent on each day of a table. Any thread may add, and one takes. */
 final class DailyCharges {
@@ -66,7 +66,8 @@ final class DailyCharges {
       unspread.merge(days, cost, Long::sum);
       total += cost;
     }
-    if (queries.sum() < LEAST_QUERIES || total - weighedAt < Math.max(LEAST_COST, weighedAt / GROWTH)) {
+    if (queries.sum() < LEAST_QUERIES
+        || total - weighedAt < Math.max(LEAST_COST, weighedAt / GROWTH)) {
       return Optional.empty();
     }
     weighedAt = total;

@@ -15,6 +15,7 @@ import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.RejectFile;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.StreamView;
@@ -318,13 +319,15 @@ public final class CatalogImage {
                   .of(history, revision)
                   .ifPresent(why -> obstacles.put(revision.commit(), why)));
     }
+    List<Reopening> reopenings = new ClosingRules(state).of(table);
     return new Change.History(
         named.stream()
             .flatMap(history -> history.revisions().stream().map(TableHistory.Revision::change))
             .sorted(Comparator.comparingLong(Change::commit).reversed())
             .toList(),
         blockers,
-        obstacles);
+        obstacles,
+        reopenings.isEmpty() ? null : reopenings);
   }
 
   /** Whether a final job cannot be confirmed until a named snapshot has gone. */

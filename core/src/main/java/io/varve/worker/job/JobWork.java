@@ -8,6 +8,7 @@ import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.RetentionGuard;
+import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.JobRequest;
@@ -60,6 +61,7 @@ final class JobWork {
   private final Suspects.Work watched;
   private final long lock;
   private final JobSpec spec;
+  private final CompletableFuture<SnapshotTables> read;
   private final CompletableFuture<Timeline> pinned;
   private @Nullable CompletableFuture<JobSource> source;
   private @Nullable CompletableFuture<FileReader> files;
@@ -83,7 +85,12 @@ final class JobWork {
     this.team = team;
     this.context = context;
     this.spec = spec;
-    pinned = context.metadata().input(lock);
+    read =
+        context
+            .metadata()
+            .input(lock)
+            .thenCompose(own -> SnapshotTables.load(context.metadata(), own, spec.snapshotsRead()));
+    pinned = read.thenApply(SnapshotTables::all);
   }
 
   WorkerContext context() {
@@ -144,8 +151,17 @@ final class JobWork {
               tables -> {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 ExportFolder folder = folderOf(request);
-                var runner = new JobScans(context, tables, () -> cancelled, _ -> ranParts = true);
-                return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner);
+                var runner =
+                    new JobScans(
+                        context,
+                        tables,
+                        () -> cancelled,
+                        part -> {
+                          read.resultNow().check(part);
+                          ranParts = true;
+                        });
+                return ExportQuery.plan(
+                    request, folder, Provenance.markOf(sources()), runner, read.resultNow());
               },
               context.jobs().executor());
     }
@@ -199,6 +215,7 @@ final class JobWork {
   private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
     Timeline tables = scans.tables();
     PlannedQuery query = plan.rows().resolve(scans.schemas(), scans);
+    read.resultNow().check(query);
     retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
     return PartitionedSource.keysOf(query).isEmpty()
         ? new SqlSource(context, tables, spec, query, () -> cancelled)
@@ -337,11 +354,11 @@ final class JobWork {
             leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
             restated = plan.restated();
           }
-          var runner = new JobScans(context, tables, () -> cancelled, retention::check);
+          var runner = new JobScans(context, tables, () -> cancelled, this::checkPart);
           CompletableFuture<?> guarded =
               request.acceptsLoss()
                   ? CompletableFuture.allOf()
-                  : retention.learn(context.metadata(), plan);
+                  : retention.learn(context.metadata(), plan, read.resultNow());
           return guarded
               .thenComposeAsync(_ -> requireNoValueLost(plan, runner), context.jobs().executor())
               .thenCompose(_ ->
@@ -351,6 +368,11 @@ final class JobWork {
                       : CompletableFuture.completedFuture(use.apply(plan, runner)));
         },
         context.jobs().executor());
+  }
+
+  private void checkPart(PlannedQuery part) {
+    read.resultNow().check(part);
+    retention.check(part);
   }
 
   private List<String> sources() {

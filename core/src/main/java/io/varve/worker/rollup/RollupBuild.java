@@ -1,19 +1,15 @@
 package io.varve.worker.rollup;
 
-import io.varve.worker.env.TaskBuffers;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
-import io.varve.segment.Division;
 import io.varve.segment.EncodedSegment;
 import io.varve.segment.KeyCells;
 import io.varve.segment.RollupFile;
 import io.varve.segment.RollupFileWriter;
 import io.varve.segment.Segment;
-import io.varve.segment.SegmentMerger;
 import io.varve.segment.SegmentSummary;
-import io.varve.segment.SegmentWriter;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupChooser;
 import io.varve.segment.rollup.RollupShape;
@@ -28,6 +24,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Capacity;
 import io.varve.worker.env.Run;
+import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerPool;
 import io.varve.worker.rewrite.InputSplit;
@@ -209,7 +206,9 @@ final class RollupBuild {
             (split, fetched, buffers) ->
                 pool.supply(() ->
                         write(
-                            new Pass(split.slots(), new HashSet<>(split.entries()), fetched, buffers), raw))
+                            new Pass(
+                                split.slots(), new HashSet<>(split.entries()), fetched, buffers),
+                            raw))
                     .thenComposeAsync(this::stage, context.loop()));
   }
 

@@ -16,8 +16,8 @@ import java.util.stream.Gatherers;
 /** Merges the rows that many buckets have in some slots into files that are in order of key. */
 record RowCopier(TableSchema schema, Capacity capacity, long slots, TaskBuffers buffers) {
   /**
-   * A merge takes a slice of each input for every chunk that it writes. With hundreds of inputs those
-   * are a few rows each, and two rounds are several times as quick as one.
+   * A merge takes a slice of each input for every chunk that it writes. With hundreds of inputs
+   * those are a few rows each, and two rounds are several times as quick as one.
    */
   private static final int INPUTS_AT_ONCE = 32;
 
