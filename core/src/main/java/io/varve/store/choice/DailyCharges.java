@@ -76,7 +76,7 @@ final class DailyCharges {
     unspread.forEach((days, cost) -> {
       int buckets = table.buckets(days).size();
       // A window may be much longer than the table's history.
-      if (2 * buckets * bucketMillis >= Rollups.DAY) {
+      if (2L * buckets * bucketMillis >= Rollups.DAY) {
         for (long day : costs.subMap(days.start(), days.end()).keySet()) {
           int own = table.buckets(Rollups.spanOf(day, Rollups.DAY)).size();
           byDay.merge(day, (double) cost * own / buckets, Double::sum);
