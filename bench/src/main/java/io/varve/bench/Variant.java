@@ -24,6 +24,7 @@ enum Variant {
   S3,
   PUSH,
   FAULTS,
+  RESTARTS,
   SCATTERED,
   DENSE,
   SOAK,
@@ -52,6 +53,7 @@ enum Variant {
   int queriesPerSecond() {
     return switch (this) {
       case WIDE -> 2_000;
+      case RESTARTS -> 6_000;
       case THIN -> 500;
       default -> 1_500;
     };
@@ -101,7 +103,7 @@ enum Variant {
 
   int timedSeconds() {
     return switch (this) {
-      case OVERLOAD, NEIGHBOURS -> 30;
+      case OVERLOAD, NEIGHBOURS, RESTARTS -> 30;
       case BARE -> 60;
       case THIN -> 120;
       case SOAK -> 4_500;
@@ -119,7 +121,7 @@ enum Variant {
 
   int surgeSeconds() {
     return switch (this) {
-      case BURST, COLD -> 10;
+      case BURST, COLD, RESTARTS -> 10;
       case S3, MONTH -> 60;
       case CATCH_UP -> 120;
       default -> 30;
@@ -133,13 +135,13 @@ enum Variant {
       case SHARDED -> new Shape(3, 48, 16, 1, 1, Map.of());
       case THIN -> new Shape(3, 2, 2, 1, 1, Map.of());
       case MONTH -> new Shape(3, 48, 4, 1, 1, Map.of());
-      case FAULTS -> new Shape(3, 48, 2, 2, 1, Map.of());
+      case FAULTS, RESTARTS -> new Shape(3, 48, 2, 2, 1, Map.of());
       default -> new Shape(3, 48, filledMinutes() > 0 ? 1 : 2, 1, 1, Map.of());
     };
   }
 
   boolean usesS3() {
-    return this == S3 || outgrowsStores();
+    return this == S3 || this == RESTARTS || outgrowsStores();
   }
 
   boolean outgrowsStores() {
