@@ -407,7 +407,8 @@ final class BenchCommand implements Callable<Integer> {
                 Variant.S3,
                 Variant.CATCH_UP,
                 Variant.COLD,
-                Variant.MONTH, Variant.THIN,
+                Variant.MONTH,
+                Variant.THIN,
                 Variant.RESTARTS)
             .contains(variant)
         && !startsCluster()) {
