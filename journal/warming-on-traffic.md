@@ -81,8 +81,9 @@ No row was lost, and each such answer gave its true age. Each row is one run, so
 | 3487abb5, with the made-up cluster | 22 | 11 |
 | 53e061d5, without it; this had the elections | 435 | 704 |
 | That, with the optimizing compilers at `nice 15` | 3 | 18 |
+| In place of that, each replica and writer in a session of its own, at twice the machine's load | 0, but 210 queries failed | 10 |
 
-We also gave replicas and writers sessions of their own, and so a share of the cores each. Their waits fell to 2 to 5 times their runs, but those of the stores' loops rose to 25.
+A session has a share of the cores to itself. Those nodes' waits fell to 2 to 5 times their runs, but those of the stores' loops rose to 25.
 
 **It is not fixed.** Demoting the optimizing compilers is the best lead. It was not kept, since it has one run, and starved compilers are what kept clusters cold under a heavy load in [K16](bugs/K16-ready-before-warm.md).
 A full-size first start on 22 machines had another cause besides: scans took 7.7 cores and layouts 5.1, and the compilers only 2.
