@@ -67,6 +67,15 @@ These ran on 8 cores of a crowded machine, with Kafka and the load on the same c
 
 The old code also meets the goal of 4 s at this rate. The rate at which it took 25 s was not run.
 
+**Storage down for 20 s,** in the `s3` variant with two writers and 100,000 events a second, one run each, with all the changes.
+
+| | Answers were marked lagging for, s | Their greatest age, s |
+| --- | --- | --- |
+| Before | 27.2 | 28.9 |
+| After | 20.4 | 25.0 |
+
+The mark begins at an age of 5 s, so it outlasted the outage by about 12 s before, and 5 s now. We did not trace those 5 s.
+
 ## Checks
 
 Simulated storms with 2^31 added to their seeds have small fetches and surges. 150 of them committed 1,091 backlogs: 355 under a lock, 176 under a flush, 22 in a hand-over, and 28 by heirs.
