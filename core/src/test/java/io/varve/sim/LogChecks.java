@@ -28,10 +28,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +40,13 @@ import org.jspecify.annotations.Nullable;
 final class LogChecks {
   private static final long GRACE_MILLIS = 60_000;
 
+  private record Place(long bucket, int slot) {}
+
   private final World world;
   private final Ledger ledger;
   private final Map<String, byte[]> uploads = new HashMap<>();
   private final Map<FileRef, RowBatch> contents = new HashMap<>();
-  private final Map<Long, long[]> coveredByCut = new HashMap<>();
+  private final Map<Long, Map<Place, Long>> coveredByCut = new HashMap<>();
   private final Map<Long, FileRef> fileOfOrigin = new HashMap<>();
   private final Map<Long, Set<String>> inputsOfLock = new HashMap<>();
   private final Map<String, Long> hiddenAtMillis = new HashMap<>();
@@ -275,7 +277,13 @@ final class LogChecks {
     if (rollup.staleSlots() != 0) {
       world.count("commits with a rollup that an edit kept in part");
     }
-    if (!rollup.raisedCuts().isEmpty()) {
+    if (!rollup.holes().isEmpty()) {
+      world.count("commits with a rollup that has a hole");
+    }
+    if (rollup.keepsRows() && rollup.until() != null) {
+      world.count("commits with the rows of a month's first days");
+    }
+    if (rollup.raisedCuts().size() > rollup.holes().size()) {
       world.count("commits with a rollup that a compaction kept");
     }
     if (table.buckets(rollup.span()).stream()
@@ -286,21 +294,24 @@ final class LogChecks {
 
   private void checkCover(TableView table, StoredRollup rollup) {
     int key = table.schema().keyColumn();
-    long[] digests = new long[Slots.COUNT];
+    Map<Place, Long> digests = new HashMap<>();
     for (Bucket bucket : table.buckets(rollup.span())) {
       for (Entry entry : bucket.committedThrough(rollup.cutOf(bucket.start()))) {
         RowBatch rows = requireNonNull(contents.get(entry.stored().file()));
         for (int row = 0; row < rows.rows(); row++) {
-          digests[key < 0 ? 0 : rows.slot(key, row)] +=
+          digests.merge(
+              new Place(bucket.start(), key < 0 ? 0 : rows.slot(key, row)),
               HashCommon.murmurHash3(
-                  HashCommon.mix(rows.get(Table.REVISION, row)) + rows.get(Table.ID, row) + 1);
+                  HashCommon.mix(rows.get(Table.REVISION, row)) + rows.get(Table.ID, row) + 1),
+              Long::sum);
         }
       }
     }
-    long[] first = coveredByCut.computeIfAbsent(rollup.cut(), _ -> digests);
-    if (IntStream.range(0, Slots.COUNT)
-        .anyMatch(
-            slot -> first[slot] != digests[slot] && !Slots.contains(rollup.staleSlots(), slot))) {
+    Map<Place, Long> first = coveredByCut.computeIfAbsent(rollup.cut(), _ -> digests);
+    if (Stream.concat(first.keySet().stream(), digests.keySet().stream())
+        .filter(each -> !Slots.contains(rollup.staleSlots(), each.slot))
+        .filter(each -> !rollup.holes().contains(each.bucket))
+        .anyMatch(each -> !Objects.equals(first.get(each), digests.get(each)))) {
       world.broken(
           Promise.ROLLUPS_COVER_THE_SAME_ROWS, "rollup " + rollup.cut() + " covers other rows");
     }

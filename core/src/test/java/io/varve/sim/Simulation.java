@@ -53,6 +53,9 @@ final class Simulation {
   /** With this added to any seed, columns are renamed, dropped, widened and added. */
   static final long ALTERING = 1L << 35;
 
+  /** With this added to a seed, rollups keep the table's rows. */
+  static final long KEEPING_ROWS = 1L << 41;
+
   /** With this added to a seed that is not negative, the upgrade from 0.5.0 is never finalized. */
   static final long UNFINALIZED = 1L << 32;
 
@@ -121,7 +124,7 @@ final class Simulation {
 
   private static String unfinishedWork(Cluster cluster, Users users) {
     Timeline timeline = cluster.meta.timeline();
-    if (!cluster.ledger.allCommitted() || !users.idle()) {
+    if (!cluster.ledger.allCommitted(timeline.jobs()) || !users.idle()) {
       return "some rows are not committed";
     }
     if (!timeline.jobs().stream().allMatch(Job::finished) || !timeline.locks().isEmpty()) {

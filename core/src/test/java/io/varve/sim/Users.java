@@ -4,6 +4,7 @@ import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,10 @@ final class Users {
     setbacks = new Setbacks(cluster);
     if (Setbacks.areIn(world)) {
       repeat(world.oneOf(List.of(100, 300)), setbacks::act);
+    }
+    if ((Math.abs(world.seed) & Simulation.KEEPING_ROWS) != 0) {
+      repeat(1_000, this::chooseRows);
+      repeat(100, this::queryKeptRows);
     }
     if (MislaidFiles.areIn(world)) {
       repeat(world.oneOf(List.of(300, 1_000)), cluster.mislaid::act);
@@ -198,6 +203,25 @@ final class Users {
     rollups = built;
   }
 
+  /** As a store would whose cache is too small. */
+  private void chooseRows() {
+    var _ = cluster.clientMetadata.submit(new Command.ChooseRollup(Table.NAME, null, Interval.ALL));
+  }
+
+  private void queryKeptRows() {
+    if (cluster.table().rollups().built().stream().anyMatch(StoredRollup::keepsRows)) {
+      Question any = Question.random(world);
+      if (any.kind() != Question.Kind.TOP_KEYS) {
+        var _ =
+            cluster
+                .any(RouterMember.class)
+                .ask(
+                    new Question(
+                        any.kind(), any.range(), world.between(1, Table.KEYS), any.live()));
+      }
+    }
+  }
+
   private int anySource() {
     int drawn = sources.nextInt(cluster.broker.partitions() + producers.size());
     return drawn < producers.size() ? Row.FIRST_PRODUCER + drawn : drawn - producers.size();
@@ -230,7 +254,23 @@ final class Users {
       // A router would wait for it. Here the change may come too early, and a later one succeeds.
       cluster.clientMetadata.settle(
           new Command.HandOver(world.random.nextLong(), Table.NAME, Table.STREAM),
-          _ -> world.after(world.between(0, 1_000) * World.MILLI, () -> putTable(schema)));
+          outcome -> {
+            long delay = world.between(0, 1_000) * World.MILLI;
+            if (cluster.weather == Weather.CALM && outcome instanceof Outcome.Done(long flush)) {
+              putAfterFlush(flush, world.now() + delay, schema);
+            } else {
+              world.after(delay, () -> putTable(schema));
+            }
+          });
+    } else {
+      putTable(schema);
+    }
+  }
+
+  /** The stream pauses until the change, so a user who dawdled would itself make rows late. */
+  private void putAfterFlush(long flush, long atLatest, TableSchema schema) {
+    if (cluster.table().flushing(flush) && world.now() < atLatest) {
+      world.after(World.MILLI, () -> putAfterFlush(flush, atLatest, schema));
     } else {
       putTable(schema);
     }

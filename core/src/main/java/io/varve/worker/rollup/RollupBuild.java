@@ -8,9 +8,11 @@ import io.varve.segment.EncodedSegment;
 import io.varve.segment.KeyCells;
 import io.varve.segment.RollupFile;
 import io.varve.segment.RollupFileWriter;
+import io.varve.segment.Segment;
 import io.varve.segment.SegmentSummary;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupChooser;
+import io.varve.segment.rollup.RollupShape;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredRollup.Layer;
@@ -22,6 +24,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Capacity;
 import io.varve.worker.env.Run;
+import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerPool;
 import io.varve.worker.rewrite.InputSplit;
@@ -76,7 +79,7 @@ final class RollupBuild {
   }
 
   /** The inputs that were fetched together, for the rows of some slots. */
-  private record Pass(long slots, Set<Entry> inputs, Inputs fetched) {}
+  private record Pass(long slots, Set<Entry> inputs, Inputs fetched, TaskBuffers buffers) {}
 
   /** The build and its table, as some timeline shows them. */
   private record View(TableView table, StoredRollup build) {}
@@ -107,8 +110,10 @@ final class RollupBuild {
     begun = build;
     latest = new View(table, build);
     layers =
-        RollupPlan.of(table, build.span()).shapes().stream()
-            .map(shape -> RollupSources.of(table, build.span(), shape))
+        RollupPlan.of(table, build.span(), context.capacity()).shapes().stream()
+            .filter(
+                shape -> !shape.keepsRows() || build.coveredRows() <= context.capacity().keptRows())
+            .map(shape -> RollupSources.of(table, build, shape, context.capacity()))
             .flatMap(Optional::stream)
             .toList();
     layers.forEach(layer -> sizes.put(layer.shape, Size.NONE));
@@ -198,10 +203,12 @@ final class RollupBuild {
     return new Passes(context, pool, context.fetches(), schema.keyColumn(), false)
         .run(
             new InputSplit(List.of(inputs), slots),
-            (split, fetched, _) ->
+            (split, fetched, buffers) ->
                 pool.supply(() ->
                         write(
-                            new Pass(split.slots(), new HashSet<>(split.entries()), fetched), raw))
+                            new Pass(
+                                split.slots(), new HashSet<>(split.entries()), fetched, buffers),
+                            raw))
                     .thenComposeAsync(this::stage, context.loop()));
   }
 
@@ -238,6 +245,10 @@ final class RollupBuild {
 
   private void write(Pass pass, RollupSources layer, List<Raw> raw, Consumer<EncodedSegment> sink) {
     Shape shape = layer.shape;
+    if (shape.keepsRows()) {
+      copy(pass, layer, raw, sink);
+      return;
+    }
     RollupFileWriter writer = writerOf(shape, schema.keyColumn());
     for (Raw rows : raw) {
       if (pass.inputs.contains(rows.entry())) {
@@ -254,6 +265,22 @@ final class RollupBuild {
         Integer.MAX_VALUE,
         shape.ownKey(),
         file -> sink.accept(placed(file, shape, pass.slots)));
+  }
+
+  /** No slot of a layer that keeps rows is ever stale, so every source serves all of the pass. */
+  private void copy(Pass pass, RollupSources layer, List<Raw> raw, Consumer<EncodedSegment> sink) {
+    List<Segment> rolled = new ArrayList<>();
+    layer.rolled(false).forEach(each -> rolled.addAll(segmentsOf(each, pass)));
+    List<Segment> segments =
+        raw.stream().map(Raw::entry).filter(pass.inputs::contains).map(pass.fetched::get).toList();
+    new RowCopier(schema, context.capacity(), pass.slots, pass.buffers)
+        .copy(
+            rolled,
+            segments,
+            file -> {
+              var _ = view(); // Rows that were erased meanwhile must not be uploaded.
+              sink.accept(file);
+            });
   }
 
   private RollupFileWriter writerOf(Shape shape, int key) {
@@ -296,10 +323,10 @@ final class RollupBuild {
         sources.stream().flatMap(each -> each.files().stream()).map(this::entryOf).toList();
     Passes passes = new Passes(context, pool, context.fetches(), key, false);
     Passes.Step step =
-        (split, fetched, _) ->
+        (split, fetched, buffers) ->
             pool.supply(() ->
                     addUp(
-                        new Pass(split.slots(), new HashSet<>(split.entries()), fetched),
+                        new Pass(split.slots(), new HashSet<>(split.entries()), fetched, buffers),
                         shape,
                         sources))
                 .thenComposeAsync(this::stage, context.loop());
@@ -347,21 +374,24 @@ final class RollupBuild {
     return pays ? size : null;
   }
 
-  /** A damaged rollup is dropped, so that the next build does without it. */
   private List<RollupFile> open(Rolled rolled, Pass pass) {
+    RollupShape shape = rolled.layer().shape().inSlots(Slots.ALL);
+    return segmentsOf(rolled, pass).stream()
+        .map(file -> new RollupFile(file.raw(), shape, rolled.rollup().span()))
+        .toList();
+  }
+
+  /** A damaged rollup is dropped, so that the next build does without it. */
+  private List<Segment> segmentsOf(Rolled rolled, Pass pass) {
     StoredRollup rollup = rolled.rollup();
-    List<RollupFile> files = new ArrayList<>();
+    List<Segment> files = new ArrayList<>();
     for (StoredSegment file : rolled.files()) {
       Entry entry = rolledFiles.get(file);
       if (entry != null && pass.inputs.contains(entry)) {
         if (pass.fetched.damageOf(entry) != null) {
           var _ = context.settle(new Command.DropRollup(table, rollup.span(), rollup.cut()));
         }
-        files.add(
-            new RollupFile(
-                pass.fetched.get(entry).raw(),
-                rolled.layer().shape().inSlots(Slots.ALL),
-                rollup.span()));
+        files.add(pass.fetched.get(entry));
       }
     }
     return files;

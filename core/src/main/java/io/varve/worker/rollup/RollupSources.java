@@ -12,6 +12,7 @@ import io.varve.timeline.StoredRollup.Layer;
 import io.varve.timeline.StoredRollup.Shape;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
+import io.varve.worker.env.Capacity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -47,13 +48,17 @@ final class RollupSources {
    * Empty if an earlier build within the span found the shape not worth having. Hours say nothing
    * of their day, which may shrink far more.
    */
-  static Optional<RollupSources> of(TableView table, Interval span, Shape shape) {
+  static Optional<RollupSources> of(
+      TableView table, StoredRollup build, Shape shape, Capacity capacity) {
+    Interval span = build.span();
 
     RollupSources sources = new RollupSources(shape);
     int key = table.schema().keyColumn();
     for (StoredRollup rollup : table.rollups().built().reversed()) {
       long slots =
-          span.encloses(rollup.span())
+          build.times().encloses(rollup.span())
+                  && rollup.until() == null
+                  && rollup.holes().isEmpty()
               ? sources.unrolledAt(rollup.span().start()) & ~rollup.staleSlots()
               : 0;
       if (slots == 0) {
@@ -69,22 +74,24 @@ final class RollupSources {
               || Rollups.lengthOf(rollup.span()) > Rollups.LENGTHS.getFirst();
       if (layer.isPresent()) {
         sources.rolled.put(rollup.span(), new Rolled(rollup, layer.get(), slots));
-      } else if (telling && tried(table, rollup, shape)) {
+      } else if (telling && tried(RollupPlan.of(table, rollup.span(), capacity), rollup, shape)) {
         return Optional.empty();
       }
     }
     return Optional.of(sources);
   }
 
-  private static boolean tried(TableView table, StoredRollup rollup, Shape wanted) {
-    RollupPlan plan = RollupPlan.of(table, rollup.span());
+  private static boolean tried(RollupPlan plan, StoredRollup rollup, Shape wanted) {
     return rollup.staleSlots() == 0
-        && rollup.plan() == plan.fingerprint()
+        && plan.wasTriedBy(rollup.plan(), wanted)
         && plan.shapes().stream().anyMatch(each -> gives(each, wanted));
   }
 
   /** A layer with a key of its own is divided by that, which suits only another such. */
   private static boolean gives(Shape source, Shape wanted) {
+    if (source.keepsRows() || wanted.keepsRows()) {
+      return source.equals(wanted);
+    }
     boolean sameKey =
         wanted.ownKey() && wanted.groupedBy().getFirst().equals(source.groupedBy().getFirst());
     return (!source.ownKey() || sameKey)
@@ -112,7 +119,7 @@ final class RollupSources {
   /** The entries that now hold the other rows which a build covers. Merges keep changing them. */
   List<Raw> rawIn(TableView table, StoredRollup build, long slots) {
     List<Raw> raw = new ArrayList<>();
-    for (Bucket bucket : table.buckets(build.span())) {
+    for (Bucket bucket : table.buckets(build.times())) {
       long start = bucket.start();
       List<Entry> covered = bucket.committedThrough(build.cutOf(start));
       add(covered, slots & unrolledAt(start), table, raw);
@@ -134,8 +141,8 @@ final class RollupSources {
 
   private static StoredRollup present(TableView table, StoredRollup old) {
     StoredRollup now = table.rollups().builtIndex().find(old.span());
-    if (now == null || now.cut() != old.cut()) {
-      throw new VarveException(ErrorCode.CANCELLED, "A rollup that the build reads was dropped");
+    if (now == null || now.cut() != old.cut() || !now.holes().isEmpty()) {
+      throw new VarveException(ErrorCode.CANCELLED, "A rollup that the build reads has changed");
     }
     return now;
   }
