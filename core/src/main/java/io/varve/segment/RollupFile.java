@@ -213,6 +213,11 @@ public final class RollupFile implements Rollup, RollupSet {
   }
 
   @Override
+  public boolean wantTexts(int column, List<String> texts, WantedPages pages) {
+    return groups.wantTexts(columnOf(shape, column), texts, pages);
+  }
+
+  @Override
   public boolean wantDictionary(int column, WantedPages pages) {
     return groups.wantDictionary(columnOf(shape, column), pages);
   }

@@ -3,6 +3,7 @@ package io.varve.segment.column;
 import io.varve.schema.ColumnType;
 import io.varve.segment.bytes.Matches;
 import io.varve.segment.bytes.WantedPages;
+import java.util.List;
 
 /**
  * Immutable rows, read a column at a time. Safe for many threads, and reads allocate nothing.
@@ -121,6 +122,11 @@ public interface Block {
   /** As {@link #wantKey}, for a column's {@link #dictionary}. */
   default boolean wantDictionary(int column, WantedPages pages) {
     return true;
+  }
+
+  /** The same for only as much of it as finds and decodes some strings. */
+  default boolean wantTexts(int column, List<String> texts, WantedPages pages) {
+    return wantDictionary(column, pages);
   }
 
   /** The same for the bounds of a column's zones. */

@@ -3,12 +3,12 @@ package io.varve.segment.format;
 import io.varve.schema.ColumnType;
 import io.varve.segment.bytes.Cursor;
 import io.varve.segment.bytes.SegmentBytes;
-import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.TypeCodes;
 import java.lang.ref.SoftReference;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,14 +109,15 @@ final class ColumnTable {
     return known;
   }
 
-  boolean wantDictionary(int column, WantedPages pages) {
+  /** {@code want} adds the pages of a dictionary that is in the file alone. */
+  boolean wantDictionary(int column, Predicate<StoredDictionary> want) {
     boolean onHeap = column < COPIED_COLUMNS && dictionaries[column] instanceof SharedDictionary;
     if (onHeap || type(column) != ColumnType.STRING) {
       return true;
     }
     int size = sizeOfDictionary(column);
     return size == 0
-        || new StoredDictionary(file, contents.getInt(at(column, DICTIONARY)), size).want(pages);
+        || want.test(new StoredDictionary(file, contents.getInt(at(column, DICTIONARY)), size));
   }
 
   private Map<Integer, Dictionary> otherDictionaries() {

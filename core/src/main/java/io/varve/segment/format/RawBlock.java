@@ -5,6 +5,7 @@ import io.varve.segment.bytes.Cursor;
 import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.Dictionary;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A segment's own rows. Each column is cut into pages of {@link #ZONE_ROWS} rows, and a page holds
@@ -142,7 +143,16 @@ public final class RawBlock extends StoredBlock {
 
   @Override
   public boolean wantDictionary(int column, WantedPages pages) {
-    return !file.isPaged() || !has(column) || columns.wantDictionary(column, pages);
+    return !file.isPaged()
+        || !has(column)
+        || columns.wantDictionary(column, each -> each.want(pages));
+  }
+
+  @Override
+  public boolean wantTexts(int column, List<String> texts, WantedPages pages) {
+    return !file.isPaged()
+        || !has(column)
+        || columns.wantDictionary(column, each -> each.want(texts, pages));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.varve.segment.column.Dictionary;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupShape;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,6 +141,11 @@ public final class RollupBlock extends StoredBlock implements Rollup {
     }
     scale(column, count, out);
     zeroNulls(nullsOf(lane), selected, count, out);
+  }
+
+  @Override
+  public boolean wantTexts(int column, List<String> texts, WantedPages pages) {
+    return raw.wantTexts(Projection.sourceOf(column), texts, pages);
   }
 
   @Override

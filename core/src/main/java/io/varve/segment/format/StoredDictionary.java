@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ public final class StoredDictionary implements Dictionary {
 
   /** Caches of long strings would fill the heap until a full collection dropped them. */
   private static final int MAX_CACHED_BYTES = 1 << 20;
+
+  /** The pages that one lookup fetches cost about as much as so many strings in one request. */
+  private static final int STRINGS_WORTH_A_LOOKUP = 4_096;
 
   private static final int MAX_SHARED = 512;
   private static final int MAX_SHARED_BYTES = 16 << 10;
@@ -84,6 +88,41 @@ public final class StoredDictionary implements Dictionary {
   boolean want(WantedPages pages) {
     return pages.add(offset, offset + (size + 1L) * Integer.BYTES)
         && pages.add(offset, start(size));
+  }
+
+  /** The same for looking some strings up. A small dictionary takes fewer requests whole. */
+  boolean want(List<String> texts, WantedPages pages) {
+    if (size <= MAX_CACHED || texts.size() > size / STRINGS_WORTH_A_LOOKUP) {
+      return want(pages);
+    }
+    boolean local = true;
+    for (String text : texts) {
+      local &= want(text, pages);
+    }
+    return local;
+  }
+
+  /** Follows {@link #codeOf}. A chain's strings are wanted together, which spares round trips. */
+  private boolean want(String text, WantedPages pages) {
+    boolean local = true;
+    int entry = Bits.home(text.hashCode(), capacity(size));
+    for (int passed = 0; passed < TextHash.LONG_CHAIN; passed++) {
+      if (!pages.addBits(bitOf(entry), bitOf(entry + 1))) {
+        return false;
+      }
+      int code = codeAt(entry);
+      if (code < 0) {
+        return local;
+      }
+      long starts = offset + (long) code * Integer.BYTES;
+      local &=
+          pages.add(starts, starts + 2 * Integer.BYTES) && pages.add(start(code), start(code + 1));
+      if (local && holds(code, text)) {
+        return true;
+      }
+      entry = (entry + 1) % capacity(size);
+    }
+    return want(pages);
   }
 
   public Dictionary shared() {
@@ -211,9 +250,11 @@ public final class StoredDictionary implements Dictionary {
   }
 
   private int codeAt(int entry) {
-    long index = (offset + (size + 1L) * Integer.BYTES) * Byte.SIZE;
-    int width = Bits.needed(size);
-    return (int) file.getBits(index + (long) entry * width, width) - 1;
+    return (int) file.getBits(bitOf(entry), Bits.needed(size)) - 1;
+  }
+
+  private long bitOf(int entry) {
+    return (offset + (size + 1L) * Integer.BYTES) * Byte.SIZE + (long) entry * Bits.needed(size);
   }
 
   /** Compares ASCII in place, and decodes anything else. */

@@ -11,6 +11,7 @@ import io.varve.segment.SampleRows;
 import io.varve.segment.bytes.PagePool;
 import io.varve.segment.bytes.Presence;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.RowBatchBuilder;
 import io.varve.store.StoreRig;
 import io.varve.store.cache.DiskCopies;
 import java.io.IOException;
@@ -125,6 +126,42 @@ final class RangeReadsTest {
 
     expectRight(store, ONE_KEY);
     assertThat(requests).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "key"})
+  void aStringIsLookedUpWithoutTheRestOfALargeDictionary(String clusterBy) {
+    RowBatchBuilder rows = new RowBatchBuilder(SampleRows.schema(List.of()).types());
+    for (int row = 0; row < 60_000; row++) {
+      rows.putLong(0, row);
+      rows.putLong(1, row % 7);
+      rows.putString(2, nameOf(row));
+      rows.endRow();
+    }
+    RowBatch batch = rows.build();
+    Random random = new Random(clusterBy.hashCode());
+    for (int round = 0; round < 12; round++) {
+      StoreRig store = start(folder.resolve("run" + round), Long.MAX_VALUE);
+      store.alter(List.of(clusterBy));
+      store.append(0, batch);
+      String names =
+          random
+              .ints(1 + round % 3, 0, 70_000)
+              .mapToObj(each -> "'" + nameOf(each) + "'")
+              .collect(Collectors.joining(", "));
+      String sql = "SELECT count(*), sum(key) FROM t WHERE text IN (" + names + ")";
+      StoreRig.Answer truth = store.truth(sql, Slots.ALL);
+      bytes.set(0);
+
+      assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(truth);
+      assertThat(bytes.get()).as("of 3 MB of strings").isLessThan(1 << 20);
+      expectRight(store, "SELECT text FROM t WHERE text IN (" + names + ")");
+      assertThat(runs.getLast().stalls()).as(sql).isZero();
+    }
+  }
+
+  private static String nameOf(int number) {
+    return "a name that is long enough to fill pages/" + number * 0x9E3779B1;
   }
 
   @Test

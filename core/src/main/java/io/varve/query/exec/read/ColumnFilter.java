@@ -1,5 +1,6 @@
 package io.varve.query.exec.read;
 
+import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.Block;
 
 /** A test of one column's stored values, bound to one block at a time. For one thread. */
@@ -34,6 +35,11 @@ abstract class ColumnFilter {
 
   /** Prepares for a block's rows. */
   abstract Verdict bind(Block block);
+
+  /** Adds the pages for binding it, and for the strings that pass. Tells whether they are local. */
+  boolean wantStrings(Block block, WantedPages pages) {
+    return block.wantDictionary(column, pages);
+  }
 
   Verdict judgeZone(Block block, int zone) {
     return Verdict.SOME;

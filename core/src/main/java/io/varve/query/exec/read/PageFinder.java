@@ -41,7 +41,7 @@ final class PageFinder {
 
   /** Adds the pages for looking up each key that a filter names. Tells whether they are local. */
   static boolean wantKeys(Block block, ValueFilter keys, WantedPages pages) {
-    return block.wantDictionary(keys.column, pages)
+    return keys.wantStrings(block, pages)
         && (keys.bind(block) == Verdict.NONE || wantAll(block, keys.listed(), pages));
   }
 
@@ -56,7 +56,7 @@ final class PageFinder {
   private void find(List<ColumnFilter> filters, IntStream read) {
     boolean bound = true;
     for (ColumnFilter filter : filters) {
-      boolean canBind = block.wantDictionary(filter.column, pages);
+      boolean canBind = filter.wantStrings(block, pages);
       Verdict verdict = canBind ? filter.bind(block) : Verdict.SOME;
       if (verdict == Verdict.NONE) {
         return;
@@ -66,13 +66,18 @@ final class PageFinder {
       bound &= canBind;
     }
     boolean local = findKeys() && bound;
-    int[] columns = IntStream.concat(read, testedColumns()).distinct().toArray();
+    int[] decoded = read.toArray();
+    int[] columns = IntStream.concat(IntStream.of(decoded), testedColumns()).distinct().toArray();
     if (local && ranges.isEmpty()) {
       return;
     }
     for (int column : columns) {
       local &= block.wantZones(column, pages);
-      block.wantDictionary(column, pages);
+      // A filter has asked for what it needs of its own column's strings.
+      if (IntStream.of(decoded).anyMatch(each -> each == column)
+          || filters.stream().noneMatch(filter -> filter.column == column)) {
+        block.wantDictionary(column, pages);
+      }
     }
     for (int i = 0; local && i < ranges.size(); i++) {
       int from = RowRange.from(ranges.getLong(i));
@@ -86,7 +91,7 @@ final class PageFinder {
   /** Lists the rows of each key that is looked up, or else all. Tells whether it could. */
   private boolean findKeys() {
     ValueFilter keys = pendingOn(block.sortColumn(0));
-    if (keys != null && !block.wantDictionary(keys.column, pages)) {
+    if (keys != null && !keys.wantStrings(block, pages)) {
       return false;
     }
     if (keys == null || !RowFinder.looksUp(keys, block.rows())) {

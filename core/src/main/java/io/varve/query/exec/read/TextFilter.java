@@ -5,6 +5,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.schema.Slots;
 import io.varve.segment.KeyCells;
+import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.Dictionary;
 import java.util.Arrays;
@@ -77,6 +78,13 @@ final class TextFilter extends ValueFilter {
       lookUp(texts, dictionary);
     }
     return judge(block, block.min(column), block.max(column));
+  }
+
+  @Override
+  boolean wantStrings(Block block, WantedPages pages) {
+    return texts == null
+        ? super.wantStrings(block, pages)
+        : block.wantTexts(column, List.of(texts), pages);
   }
 
   private void lookUp(String[] sought, Dictionary dictionary) {
