@@ -38,6 +38,9 @@ public final class StoredDictionary implements Dictionary {
   /** The pages that one lookup fetches cost about as much as so many strings in one request. */
   private static final int STRINGS_WORTH_A_LOOKUP = 4_096;
 
+  /** Nine strings in ten lie within so many entries of their home. */
+  private static final int LIKELY_CHAIN = 2;
+
   private static final int MAX_SHARED = 512;
   private static final int MAX_SHARED_BYTES = 16 << 10;
   private static final int MIN_ROWS_PER_SHARED = 16;
@@ -102,12 +105,12 @@ public final class StoredDictionary implements Dictionary {
     return local;
   }
 
-  /** Follows {@link #codeOf}. A chain's strings are wanted together, which spares round trips. */
+  /** Follows {@link #codeOf}. It wants a chain's first strings together, and then all the rest. */
   private boolean want(String text, WantedPages pages) {
     boolean local = true;
     int entry = Bits.home(text.hashCode(), capacity(size));
     for (int passed = 0; passed < TextHash.LONG_CHAIN; passed++) {
-      if (!pages.addBits(bitOf(entry), bitOf(entry + 1))) {
+      if ((passed == LIKELY_CHAIN && !local) || !pages.addBits(bitOf(entry), bitOf(entry + 1))) {
         return false;
       }
       int code = codeAt(entry);
