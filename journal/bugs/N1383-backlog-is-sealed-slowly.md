@@ -24,3 +24,6 @@ A worker with fewer than 16 cores has two such threads, so real workers had the 
 **Tests.** `SealSchedulerTest.aFullSealWaitsForStoresOnlyThreeTimes`, and both seeds in `SimulationTest`.
 
 **Cost.** A small worker may hold twice as many identities at once. A backlog that is long enough still takes over a minute.
+
+**Now sixteen.** Once backlogs were committed as files, the second seed took another course and missed the minute again, with about seven seals to go. Nothing was refused: each seal took 1.1 to 2.5 s.
+Workers with eight such threads had always sent sixteen slices, so stores meet nothing new. With sixteen that seed recovers after about 53 s, which leaves little room. The next gain is to fetch a seal's input while the one before it commits.

@@ -41,13 +41,11 @@ import org.slf4j.LoggerFactory;
 final class SealTask {
   private static final Logger LOG = LoggerFactory.getLogger(SealTask.class);
 
-  /** Slices are small, so that a second's rows are spread over several threads and stores. */
-  private static final int SLICES_AN_OUTPUT = 16;
-
   /**
-   * A slice mostly waits for stores, so a backlog's pace must not depend on this worker's cores.
+   * Slices are small, so that a second's rows are spread over several threads and stores. They
+   * mostly wait for stores, so all of an output's are under way at once.
    */
-  private static final int LEAST_SLICES_AT_ONCE = SLICES_AN_OUTPUT / 2;
+  private static final int SLICES_AN_OUTPUT = 16;
 
   /** A store that is this slow would soon make rows late. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -116,8 +114,7 @@ final class SealTask {
     }
     List<Entry> visible = plan.probed();
     int sliceRows = Math.ceilDiv(context.capacity().outputRows(schema), SLICES_AN_OUTPUT);
-    return new Sieve(
-            context, pool, schema, sliceRows, Math.max(LEAST_SLICES_AT_ONCE, 2 * pool.width()))
+    return new Sieve(context, pool, schema, sliceRows, Math.max(SLICES_AN_OUTPUT, 2 * pool.width()))
         .sift(
             inputs.stream().map(fetched::get).toList(),
             identities ->
