@@ -49,7 +49,21 @@ Its partitions went to one survivor, and all tasks were regrouped once that had 
 
 ## What each change gained
 
-These ran on 8 cores of a crowded machine, with Kafka and the load on the same cores. No answer was wrong. The old side is 3487abb5.
+**Two minutes' backlog on 32 cores,** 36 million events with eight writers, in `bin/varve bench --variant catch-up --writers 8`. Old (5a9c9020) and new (5dac33fe, with all the changes) alternated. No answer was wrong. The host was noisy in the first old run.
+
+| | Before | After |
+| --- | --- | --- |
+| Cleared, s from the restart | Not in 55, 44.1, 43.8 | 14.6, 15.3, 14.3, which is 8.9 to 9.6 after the writers were ready |
+| Million events a second | 0.89, 1.28, 1.31 | 6.2, 5.2, 6.0 |
+| Queries' p99 meanwhile, ms | 1,672, 141, 175 | 30.5, 15.1, 17.5 |
+| Stores' CPU, s | 413, 314, 314 | 244, 224, 240 |
+| The worker's | 117, 82, 73 | 56, 59, 55 |
+| Writers' | 262, 213, 223 | 257, 250, 262 |
+| All partitions were being read after, s | 5.7, 6.4, 8.8 | 8.5 to 9.1 |
+
+The rate counts only from that last moment, and so flatters the new side. The backlog alone, over the whole time since the writers were ready, comes to about 3.8 million a second.
+
+The rest ran on 8 cores of a crowded machine, with Kafka and the load on the same cores. No answer was wrong. The old side is 3487abb5.
 
 **Files in place of the ramp,** with the prototype's load, one run each. The new side had neither the division of a lost writer nor the rows on full tails and on a task's lag.
 
