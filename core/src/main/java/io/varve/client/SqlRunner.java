@@ -66,10 +66,15 @@ public final class SqlRunner {
     String id = "cli-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     Map<String, String> settings = new HashMap<>(context);
     String given = settings.remove(REQUEST_ID);
-    if (Statements.isWrite(sql)) {
+    if (Statements.isWrite(sql) || Statements.isChange(sql)) {
       writes++;
       String request = given == null ? id : writes == 1 ? given : given + "-" + writes;
-      runJob(Map.of("query", sql, "context", settings, REQUEST_ID, request));
+      Map<String, ?> body = Map.of("query", sql, "context", settings, REQUEST_ID, request);
+      if (Statements.isWrite(sql)) {
+        runJob(body);
+      } else {
+        change(body);
+      }
       return;
     }
     running = settings.computeIfAbsent("sqlQueryId", _ -> id);
@@ -136,6 +141,19 @@ public final class SqlRunner {
       output.note("REJECTED: a stream has rejected records, which are missing. See /v1/status.");
     }
     marked |= reply.stale() || reply.partial() || reply.lagging() || reply.rejects();
+  }
+
+  /** A table that is still being filled gives a timeout, and its repeat waits on. */
+  private void change(Map<String, ?> request) {
+    Json done = api.patiently(() -> api.sql(request, Integer.MAX_VALUE)).json().list().getFirst();
+    String commit = done.get("commit").text();
+    context.put("minCommit", commit);
+    if (done.get("rows").value() == null) {
+      output.result("It had been done before, by commit " + commit);
+    } else {
+      long rows = done.get("rows").number();
+      output.result((rows == 0 ? "Done" : "Wrote " + Output.rows(rows)) + " at commit " + commit);
+    }
   }
 
   private void runJob(Map<String, ?> request) {

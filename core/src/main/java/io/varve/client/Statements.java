@@ -20,6 +20,11 @@ record Statements(List<String> all, boolean finished) {
           "(?>\\s++|" + COMMENT + ")*+(?:REPLACE|DELETE|UPDATE)\\b",
           Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
+  private static final Pattern CHANGE =
+      Pattern.compile(
+          "(?>\\s++|" + COMMENT + ")*+(?:CREATE|ALTER|DROP|INSERT)\\b",
+          Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+
   static Statements split(String text) {
     List<String> all = new ArrayList<>();
     int start = text.startsWith("\uFEFF") ? 1 : 0;
@@ -43,5 +48,10 @@ record Statements(List<String> all, boolean finished) {
 
   static boolean isWrite(String sql) {
     return WRITE.matcher(sql).lookingAt();
+  }
+
+  /** Whether it is a write that is no job. */
+  static boolean isChange(String sql) {
+    return CHANGE.matcher(sql).lookingAt();
   }
 }

@@ -9,6 +9,7 @@ import io.varve.cluster.node.RoleNode;
 import io.varve.cluster.streams.UnreadRecords;
 import io.varve.router.api.ApiRoutes;
 import io.varve.router.console.ConsoleRoutes;
+import io.varve.router.ingest.Appends;
 import io.varve.router.ingest.IngestRoutes;
 import io.varve.router.scatter.Scatter;
 import io.varve.router.sql.SqlRoutes;
@@ -39,11 +40,11 @@ public final class RouterNode implements RoleNode {
 
     node.routes().explainWith(meta::forUsers);
     queries.hearSuspicions(node.rpcServer());
-    IngestRoutes.register(node, meta, queries::awaitVisible, queries::serving);
+    Appends appends = IngestRoutes.register(node, meta, queries::awaitVisible, queries::serving);
     var unread = new UnreadRecords(meta, node.rpc());
     ApiRoutes.install(node, meta, queries, unread);
     ConsoleRoutes.install(node.routes(), meta.feed());
-    SqlRoutes.install(node, queries, meta.feed(), meta.metadata(), meta.session(), unread);
+    SqlRoutes.install(node, queries, meta.feed(), meta.metadata(), meta.session(), unread, appends);
   }
 
   public static RoleNode start(NodeContext node, StoredLog log) {

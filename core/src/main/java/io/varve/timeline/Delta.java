@@ -21,7 +21,8 @@ public record Delta(
     Patch<Long, Node> nodes,
     Patch<Long, Job> jobs,
     Patch<Long, LockPatch> locks,
-    Patch<String, Assignment> placement) {
+    Patch<String, Assignment> placement,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Patch<String, View> views) {
 
   /** Snapshots of format 1 hold deltas without a placement. */
   public Delta {
@@ -33,6 +34,7 @@ public record Delta(
    * derived from the other.
    */
   public static Delta between(Timeline before, Timeline after) {
+    Patch<String, View> views = Patch.between(before.views(), after.views());
     return new Delta(
         before.commit(),
         after.commit(),
@@ -47,7 +49,8 @@ public record Delta(
             before.lockIndex(),
             after.lockIndex(),
             (older, newer) -> LockPatch.between(older, newer, before)),
-        Patch.between(before.placementIndex(), after.placementIndex()));
+        Patch.between(before.placementIndex(), after.placementIndex()),
+        views.changesNothing() ? null : views);
   }
 
   /** This delta as the feed sends it, without segments' column totals. */
@@ -65,7 +68,8 @@ public record Delta(
         && nodes.changesNothing()
         && jobs.changesNothing()
         && locks.changesNothing()
-        && placement.changesNothing();
+        && placement.changesNothing()
+        && views == null;
   }
 
   Timeline applyTo(Timeline base) {
@@ -80,7 +84,8 @@ public record Delta(
         nodes.applyTo(base.nodeIndex()),
         jobs.applyTo(base.jobIndex()),
         locks.applyTo(base.lockIndex(), lock -> lock.applyTo(base)),
-        placement.applyTo(base.placementIndex()));
+        placement.applyTo(base.placementIndex()),
+        views == null ? base.defined() : views.applyTo(base.views()));
   }
 
   /**

@@ -1,7 +1,9 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
+import io.varve.base.Since;
 import io.varve.base.VarveException;
 import io.varve.timeline.index.Index;
 import java.util.Iterator;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes sorted by session
  * @param jobs unfinished jobs and the latest finished ones, sorted by id
  * @param placement sorted by store
+ * @param defined its {@link #views}, or null if it has none
  */
 public record Timeline(
     long commit,
@@ -26,7 +29,8 @@ public record Timeline(
     List<Node> nodes,
     List<Job> jobs,
     List<ReplaceLock> locks,
-    List<Assignment> placement) {
+    List<Assignment> placement,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<View> defined) {
   public static final Timeline EMPTY = ofTables(0, 1, List.of());
 
   public Timeline {
@@ -35,6 +39,19 @@ public record Timeline(
     jobs = Index.of(Job.ORDER, jobs);
     locks = Index.of(ReplaceLock.ORDER, locks);
     placement = Index.of(Assignment.ORDER, placement);
+    defined = defined == null || defined.isEmpty() ? null : Index.of(View.ORDER, defined);
+  }
+
+  /** One without views. */
+  public Timeline(
+      long commit,
+      long nextOrigin,
+      List<TableView> tables,
+      List<Node> nodes,
+      List<Job> jobs,
+      List<ReplaceLock> locks,
+      List<Assignment> placement) {
+    this(commit, nextOrigin, tables, nodes, jobs, locks, placement, null);
   }
 
   /** Tables alone, which is all that a query or a job reads. */
@@ -49,6 +66,15 @@ public record Timeline(
 
   public @Nullable TableView table(String name) {
     return tableIndex().find(name);
+  }
+
+  /** It takes time in proportion to the number of tables. */
+  public @Nullable TableView tableWithId(long id) {
+    return tables.stream().filter(table -> table.id() == id).findAny().orElse(null);
+  }
+
+  public Index<String, View> views() {
+    return defined == null ? Index.empty(View.ORDER) : Index.of(View.ORDER, defined);
   }
 
   /** The table, or {@code NOT_FOUND}. */

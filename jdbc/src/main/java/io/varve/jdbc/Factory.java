@@ -41,7 +41,7 @@ final class Factory implements AvaticaFactory {
       int type,
       int concurrency,
       int holdability) {
-    return new AvaticaStatement(connection, handle, type, concurrency, holdability) {};
+    return new VarveStatement(connection, handle, type, concurrency, holdability);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.sql.Date;
 import java.sql.JDBCType;
+import java.sql.ResultSet;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -18,7 +19,9 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
 import java.util.Calendar;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -50,6 +53,7 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
           Map.entry(UUID.class, Types.VARCHAR));
 
   private final VarveConnection owner;
+  private final boolean changes;
 
   VarvePreparedStatement(
       VarveConnection owner,
@@ -61,6 +65,43 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
       throws SQLException {
     super(owner, handle, signature, type, concurrency, holdability);
     this.owner = owner;
+    this.changes = Changes.isOne(signature.sql);
+  }
+
+  /** Avatica asks once for each execution. A change's {@link Changes id} follows its parameters. */
+  @Override
+  protected List<TypedValue> getParameterValues() {
+    List<TypedValue> values = new ArrayList<>(super.getParameterValues());
+    if (changes) {
+      values.add(TypedValue.ofSerial(Rep.STRING, Changes.newId()));
+    }
+    return values;
+  }
+
+  @Override
+  public boolean execute() throws SQLException {
+    checkCommits();
+    return super.execute();
+  }
+
+  @Override
+  public long executeLargeUpdate() throws SQLException {
+    checkCommits();
+    return super.executeLargeUpdate();
+  }
+
+  @Override
+  public ResultSet executeQuery() throws SQLException {
+    if (changes) {
+      throw new SQLException("A change gives no rows: use executeUpdate", "07005");
+    }
+    return super.executeQuery();
+  }
+
+  private void checkCommits() throws SQLException {
+    if (changes) {
+      Changes.requireAutoCommit(owner);
+    }
   }
 
   /** All of Avatica's setters begin here, and many would then do nothing. */

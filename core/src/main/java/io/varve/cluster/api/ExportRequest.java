@@ -1,6 +1,8 @@
 package io.varve.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
+import io.varve.base.Since;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.SqlQuery;
@@ -12,7 +14,21 @@ import org.jspecify.annotations.Nullable;
  * @param id drawn at random, and part of each file's name
  * @param tenant whose filters apply, if anyone's
  */
-public record ExportRequest(String id, String uri, SqlQuery query, @Nullable Tenant tenant) {
+public record ExportRequest(
+    String id,
+    String uri,
+    SqlQuery query,
+    @Nullable Tenant tenant,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobNames names) {
+
+  public ExportRequest(String id, String uri, SqlQuery query, @Nullable Tenant tenant) {
+    this(id, uri, query, tenant, null);
+  }
+
+  public ExportRequest with(@Nullable JobNames meant) {
+    return new ExportRequest(id, uri, query, tenant, meant);
+  }
+
   public VarveException folderInUse(String file) {
     return new VarveException(
         ErrorCode.CONFLICT,

@@ -3,6 +3,8 @@ package io.varve.cluster.api;
 import io.varve.base.Mappers;
 import io.varve.base.Since;
 import io.varve.query.sql.parse.SqlQuery;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -12,7 +14,12 @@ import tools.jackson.databind.node.ObjectNode;
  * @param acceptsLoss whether it may read where retention has dropped rows
  * @param leavesTombstones true of a final erasure from version 6 on
  */
-public record JobRequest(SqlQuery query, boolean acceptsLoss, @Since(6) boolean leavesTombstones) {
+public record JobRequest(
+    SqlQuery query,
+    boolean acceptsLoss,
+    @Since(6) boolean leavesTombstones,
+    @Since(6) @Nullable JobNames names) {
+  private static final String NAMES = "names";
   private static final String ACCEPTS_LOSS = "acceptsLoss";
   private static final String LEAVES_TOMBSTONES = "leavesTombstones";
 
@@ -20,19 +27,28 @@ public record JobRequest(SqlQuery query, boolean acceptsLoss, @Since(6) boolean 
     this(query, acceptsLoss, false);
   }
 
+  public JobRequest(SqlQuery query, boolean acceptsLoss, boolean leavesTombstones) {
+    this(query, acceptsLoss, leavesTombstones, null);
+  }
+
   public static JobRequest fromJson(String json) {
     ObjectNode fields = Mappers.JSON.readValue(json, ObjectNode.class);
     boolean loss = fields.remove(ACCEPTS_LOSS) != null;
     boolean tombstones = fields.remove(LEAVES_TOMBSTONES) != null;
+    JsonNode names = fields.remove(NAMES);
     SqlQuery query =
-        loss || tombstones
+        loss || tombstones || names != null
             ? Mappers.JSON.treeToValue(fields, SqlQuery.class)
             : SqlQuery.fromJson(json);
-    return new JobRequest(query, loss, tombstones);
+    return new JobRequest(
+        query,
+        loss,
+        tombstones,
+        names == null ? null : Mappers.JSON.treeToValue(names, JobNames.class));
   }
 
   public String toJson() {
-    if (!acceptsLoss && !leavesTombstones) {
+    if (!acceptsLoss && !leavesTombstones && names == null) {
       return query.toJson();
     }
     ObjectNode fields = Mappers.JSON.valueToTree(query);
@@ -41,6 +57,9 @@ public record JobRequest(SqlQuery query, boolean acceptsLoss, @Since(6) boolean 
     }
     if (leavesTombstones) {
       fields.put(LEAVES_TOMBSTONES, true);
+    }
+    if (names != null) {
+      fields.set(NAMES, Mappers.JSON.valueToTree(names));
     }
     return fields.toString();
   }

@@ -162,7 +162,8 @@ final class FeedState implements TimelineFeed {
             timeline.nodes(),
             timeline.jobs(),
             timeline.locks(),
-            timeline.placement());
+            timeline.placement(),
+            timeline.defined());
   }
 
   /** Moves on to a snapshot, if it is newer. */

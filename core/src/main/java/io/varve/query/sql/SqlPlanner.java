@@ -13,9 +13,11 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.bind.Binding;
 import io.varve.query.sql.bind.BoundQuery;
 import io.varve.query.sql.bind.EditBinder;
+import io.varve.query.sql.bind.InsertBinder;
 import io.varve.query.sql.bind.QueryBinder;
 import io.varve.query.sql.bind.ReplaceBinder;
 import io.varve.query.sql.bind.TransformBinder;
+import io.varve.query.sql.bind.ViewBinder;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.Lexed;
@@ -32,9 +34,12 @@ import io.varve.query.sql.run.JobPlan;
 import io.varve.query.sql.run.PlanRunner;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.query.sql.run.Template;
+import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -142,7 +147,12 @@ public final class SqlPlanner {
 
   /** See {@link Executor#lastOf}. */
   public PlannedQuery resolve(Lexed query, Schemas schemas, PlanRunner runner) {
-    Plan plan = operators(query, schemas);
+    return resolve(operators(query, schemas), query, schemas, runner);
+  }
+
+  /** The same, given the query's {@link #operators}. */
+  public static PlannedQuery resolve(Plan plan, Lexed query, Schemas schemas, PlanRunner runner) {
+    plan.views().requireUnmoved(query);
     try {
       return new Executor(query, plan.use(), schemas, runner).lastOf(plan);
     } catch (VarveException failure) {
@@ -182,7 +192,12 @@ public final class SqlPlanner {
 
   /** Plans a REPLACE, a DELETE or an UPDATE, within {@code memory}. */
   public static ReplacePlan planReplace(SqlQuery query, Timeline timeline, QueryMemory memory) {
-    return planReplace(query, new TimelineTables(timeline, _ -> null)::schema, memory);
+    return planReplace(query, new TimelineTables(timeline, _ -> null), memory);
+  }
+
+  /** The same, with other views than the timeline's. */
+  public static ReplacePlan planReplace(SqlQuery query, TimelineTables tables, QueryMemory memory) {
+    return planReplace(query, tables::schema, tables, memory);
   }
 
   /** The same, where {@code tables} gives a schema, or null. */
@@ -194,6 +209,14 @@ public final class SqlPlanner {
               source instanceof Source.Table(String name) ? tables.apply(name) : null;
           return schema == null ? null : schema.columns();
         };
+    return planReplace(query, tables, schemas, memory);
+  }
+
+  private static ReplacePlan planReplace(
+      SqlQuery query,
+      Function<String, @Nullable TableSchema> tables,
+      Schemas schemas,
+      QueryMemory memory) {
     Lexed lexed = Lexed.ofJob(query).within(Limits.within(CHECKING_TIME).chargedTo(memory));
     QueryBinder queries = new QueryBinder(Binding.of(lexed, Coercion.Use.WRITE), schemas);
     return switch (Parser.parse(lexed)) {
@@ -203,6 +226,29 @@ public final class SqlPlanner {
           throw SqlErrors.invalid(
               "A task must be a REPLACE statement, a DELETE or an UPDATE: send queries to POST /v1/sql");
     };
+  }
+
+  /** See {@link ViewBinder#bind}. */
+  public static View planView(
+      String name, List<String> columns, SqlQuery query, Schemas schemas, QueryMemory memory) {
+    return new ViewBinder(schemas, Limits.within(CHECKING_TIME).chargedTo(memory))
+        .bind(name, columns, query);
+  }
+
+  /** See {@link InsertBinder#values}. */
+  public static RowBatch insertedValues(SqlQuery values, List<Column> targets, QueryMemory memory) {
+    return inserting(values, targets, memory).values();
+  }
+
+  /** See {@link InsertBinder#fitted}. */
+  public static RowBatch insertedRows(
+      SqlQuery query, List<Column> given, RowBatch rows, List<Column> targets, QueryMemory memory) {
+    return inserting(query, targets, memory).fitted(given, rows);
+  }
+
+  private static InsertBinder inserting(SqlQuery query, List<Column> targets, QueryMemory memory) {
+    Lexed lexed = Lexed.ofJob(query).within(Limits.within(CHECKING_TIME).chargedTo(memory));
+    return new InsertBinder(Binding.of(lexed, Coercion.Use.WRITE), targets);
   }
 
   /** See {@link TransformBinder#stepsOf}. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A request to rename, drop and widen columns, as users write it. */
 record ColumnChanges(@Nullable List<@Nullable Step> changes, @Nullable String requestId) {
   private static final int MAX_CHANGES = 1000;
-  private static final int MAX_ID_LENGTH = 255;
+  static final int MAX_ID_LENGTH = 255;
 
   record Step(
       @Nullable String rename,

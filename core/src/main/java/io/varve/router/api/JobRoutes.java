@@ -3,6 +3,7 @@ package io.varve.router.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
@@ -73,13 +74,25 @@ record JobRoutes(CatalogLink catalog) {
 
   /** A tenant sees its own exports, without the positions of the table's sources. */
   private CompletableFuture<HttpResponse> show(HttpRequest request) {
-    if (request.tenant() == null) {
+    Tenant tenant = request.tenant();
+    if (tenant == null) {
       return get(CatalogLink.idIn(request, "job"));
     }
     return catalog
         .latest()
         .thenApply(timeline ->
-            HttpResponse.json(JobView.of(ownExport(request, timeline), nodesOf(timeline), null)));
+            HttpResponse.json(
+                JobView.of(
+                    shownTo(tenant, ownExport(request, timeline)), nodesOf(timeline), null)));
+  }
+
+  /** The error of an export through a view may quote what that hides. */
+  private static Job shownTo(Tenant tenant, Job export) {
+    boolean granted =
+        tenant.tables().keySet().containsAll(Objects.requireNonNull(export.spec().sources()));
+    return granted || export.error() == null
+        ? export
+        : export.stopped(export.state(), "A tenant is not told why, since the query reads a view");
   }
 
   private static Job ownExport(HttpRequest request, Timeline timeline) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -80,15 +81,22 @@ record TableRoutes(CatalogLink catalog) {
           }
           return new Command.PutTable(CatalogLink.newRequest(), name, schema);
         };
+    return put(name, current -> keepsRows(current, schema), change)
+        .thenApply(commit -> changed(name, commit));
+  }
+
+  /** {@code keepsRows} tells whether streams may go on with the rows of a present definition. */
+  CompletableFuture<Long> put(
+      String name, Predicate<TableSchema> keepsRows, Function<Timeline, Command> change) {
     return catalog
         .latest()
         .thenCompose(timeline -> {
           var _ = change.apply(timeline); // A request that is refused should pause no stream.
           TableView meant = timeline.table(name);
-          return handOverUnless(meant == null || keepsRows(meant.schema(), schema), meant)
+          return handOverUnless(meant == null || keepsRows.test(meant.schema()), meant)
               .thenCompose(_ -> catalog.define(name, DefinitionChange.onlyOf(meant, change)));
         })
-        .thenCompose(commit -> changedForStreams(name, commit));
+        .thenCompose(commit -> awaitStreams(name, commit));
   }
 
   /** A definition from a user has no gaps. */
@@ -98,13 +106,17 @@ record TableRoutes(CatalogLink catalog) {
 
   private CompletableFuture<HttpResponse> alter(HttpRequest request) {
     String name = request.path("table");
-    ColumnChanges asked = request.json(ColumnChanges.class);
+    return alter(name, request.json(ColumnChanges.class))
+        .thenApply(commit -> changed(name, commit));
+  }
+
+  CompletableFuture<Long> alter(String name, ColumnChanges asked) {
     Function<Timeline, Command> change = timeline -> asked.commandFor(timeline.requireTable(name));
     return catalog
         .latest()
         .thenCompose(timeline -> defineOrHandOver(timeline.requireTable(name), change))
         .exceptionallyCompose(failure -> recall(asked, name, VarveException.of(failure)))
-        .thenCompose(commit -> changedForStreams(name, commit));
+        .thenCompose(commit -> awaitStreams(name, commit));
   }
 
   /** Streams pause only for a change that is waiting for nothing else. */
@@ -133,10 +145,10 @@ record TableRoutes(CatalogLink catalog) {
         });
   }
 
-  private CompletableFuture<HttpResponse> changedForStreams(String name, long commit) {
+  private CompletableFuture<Long> awaitStreams(String name, long commit) {
     return catalog
         .waitWhile(name, commit, TableRoutes::mayReadByOldDefinition)
-        .thenApply(_ -> changed(name, commit));
+        .thenApply(_ -> commit);
   }
 
   /** Has the tasks commit what they have shown, if nobody will read it that way again. */
@@ -171,7 +183,8 @@ record TableRoutes(CatalogLink catalog) {
   private CompletableFuture<HttpResponse> dropTombstones(String name) {
     return catalog
         .write(new Command.DropTombstones(CatalogLink.newRequest(), name))
-        .thenCompose(commit -> changedForStreams(name, commit));
+        .thenCompose(commit -> awaitStreams(name, commit))
+        .thenApply(commit -> changed(name, commit));
   }
 
   private static HttpResponse changed(String name, long commit) {

@@ -21,18 +21,23 @@ public final class IngestRoutes {
   private IngestRoutes() {}
 
   /**
-   * Serves them.
+   * Serves them, and gives the way in which they append.
    *
    * @param observe ends when this router's queries see a commit, so a client reads what it wrote
    * @param serving gives the timeline that those read
    */
-  public static void register(
+  public static Appends register(
       NodeContext node,
       MetaClient meta,
       LongFunction<CompletableFuture<Void>> observe,
       Supplier<@Nullable Timeline> serving) {
     HttpRoutes routes = node.routes();
     AppendForwarder appends = new AppendForwarder(node.rpc(), meta, meta.feed(), Clock.SYSTEM);
+    Appends visibly =
+        (append, abandoned) ->
+            appends
+                .forward(append, abandoned)
+                .thenCompose(ack -> observe.apply(ack.commit()).thenApply(_ -> ack));
     routes.addUpload(
         "POST",
         WriterApi.APPEND_PATH,
@@ -40,12 +45,11 @@ public final class IngestRoutes {
         head -> {
           appends.expect(head.path("table"), head.declaredBytes());
           return request ->
-              appends
-                  .forward(
+              visibly
+                  .send(
                       WriterApi.Append.of(request, node.identity().protocols().finalized()),
                       request.abandoned())
-                  .thenCompose(
-                      ack -> observe.apply(ack.commit()).thenApply(_ -> HttpResponse.json(ack)));
+                  .thenApply(HttpResponse::json);
         });
 
     StreamEndpoints streams =
@@ -69,5 +73,6 @@ public final class IngestRoutes {
         STREAM + "/rejected?limit&skip",
         Access.READ,
         new RejectedListing(meta, node.objects())::get);
+    return visibly;
   }
 }

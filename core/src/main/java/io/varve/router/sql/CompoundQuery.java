@@ -3,6 +3,7 @@ package io.varve.router.sql;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.relation.LocalStages;
 import io.varve.query.sql.relation.PlannedQuery;
@@ -57,8 +58,8 @@ final class CompoundQuery implements PlanRunner {
     this.limits = limits;
   }
 
-  SqlResult answer(SqlPlanner planner, Lexed query, long startNanos) {
-    PlannedQuery last = planner.resolve(query, schemasFor(query), this);
+  SqlResult answer(Plan plan, Schemas schemas, Lexed query, long startNanos) {
+    PlannedQuery last = SqlPlanner.resolve(plan, query, schemas, this);
     RowBatch rows = await(run(last, false));
     boolean partial = parts.stream().anyMatch(part -> part.answer().partial());
     SqlResult result =
@@ -72,14 +73,7 @@ final class CompoundQuery implements PlanRunner {
             parts.stream().map(part -> part.answer().age()).reduce(snapshot.age(), Age::and),
             parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum(),
             parts.stream().mapToLong(part -> part.answer().stats().fetched()).sum());
-    return last.explain()
-        ? Explanation.of(
-            planner.operators(query, schemasFor(query)), last, result, parts, query, startNanos)
-        : result;
-  }
-
-  private Schemas schemasFor(Lexed query) {
-    return SqlService.schemasOf(snapshot.timeline(), query.tenant());
+    return last.explain() ? Explanation.of(plan, last, result, parts, query, startNanos) : result;
   }
 
   /** A table that no stream feeds is looked up by its committed rows alone. */

@@ -88,12 +88,12 @@ final class ContextKeys {
     }
   }
 
-  static void checkWrite(Set<String> keys) {
+  static void check(Set<String> keys, Set<String> honoured) {
     for (String key : keys) {
-      if (!OF_WRITE.contains(key)) {
+      if (!honoured.contains(key)) {
         throw VarveException.badInput(
             "A write does not honour the context key '%s'. It takes %s"
-                .formatted(key, String.join(", ", new TreeSet<>(OF_WRITE))));
+                .formatted(key, String.join(", ", new TreeSet<>(honoured))));
       }
     }
   }

@@ -52,7 +52,7 @@ final class Explanation {
 
   /**
    * {@code parts} may include the scan of the {@code last} plan itself. A tenant is not told what
-   * stores read, as that depends on other tenants' rows.
+   * stores read, as that depends on other tenants' rows, nor any step of a query that reads a view.
    */
   static SqlResult of(
       Plan plan,
@@ -63,18 +63,19 @@ final class Explanation {
       long startNanos) {
     boolean withReads = query.tenant() == null;
     Millis millis = millis(parts, startNanos, System.nanoTime());
-    Map<String, Object> facts =
-        facts(
-            last,
-            parts.stream().filter(part -> part.plan.equals(last)).findAny().orElse(null),
-            withReads);
-    facts.put("operators", OperatorText.linesOf(plan, query));
+    boolean withSteps = withReads || plan.views().isEmpty();
+    Map<String, Object> facts = new LinkedHashMap<>();
+    if (withSteps) {
+      Part own = parts.stream().filter(part -> part.plan.equals(last)).findAny().orElse(null);
+      facts.putAll(facts(last, own, withReads));
+      facts.put("operators", OperatorText.linesOf(plan, query));
+    }
     facts.put("commit", result.commit());
     facts.put("resultRows", result.rows().rows());
     facts.put("millis", millis);
     List<Map<String, Object>> others = new ArrayList<>();
     for (Part part : parts) {
-      if (!part.plan.equals(last)) {
+      if (withSteps && !part.plan.equals(last)) {
         others.add(facts(part.plan, part, withReads));
         others.getLast().put("millis", millis(part.answeredNanos - part.sentNanos));
       }

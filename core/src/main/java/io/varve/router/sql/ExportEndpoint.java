@@ -8,6 +8,7 @@ import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.api.ExportRequest;
+import io.varve.cluster.api.JobNames;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Repeats;
 import io.varve.cluster.metadata.Session;
@@ -34,6 +35,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.transport.Protocols;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -54,12 +56,23 @@ record ExportEndpoint(
     Lake lake,
     ReaderExports readers,
     TenantCores cores,
-    MemoryPool memory) {
+    MemoryPool memory,
+    Protocols protocols) {
   private static final Set<String> CONTEXT_KEYS =
       Set.of("sqlTimeZone", "sqlCurrentTimestamp", "minCommit");
 
   /** Finds the URI in its job's statement. */
   static final Pattern STATEMENT = Pattern.compile("To (.*?): ");
+
+  private record Planned(Plan plan, Timeline timeline) {
+    List<TableView> tables() {
+      return plan.tables().stream().map(timeline::requireTable).toList();
+    }
+
+    @Nullable JobNames names() {
+      return JobNames.of(plan, timeline);
+    }
+  }
 
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest body = http.json(SqlRequest.class);
@@ -86,19 +99,19 @@ record ExportEndpoint(
                     .latest(feed)
                     .thenApplyAsync(
                         timeline ->
-                            tablesOf(request, admitting(http, body, timeline)).stream()
-                                .map(timeline::requireTable)
-                                .toList(),
+                            new Planned(planOf(request, admitting(http, body, timeline)), timeline),
                         cores.poolOf(http.tenant()))
                     .thenApplyAsync(
-                        tables ->
+                        planned ->
                             commandOf(
-                                    request,
-                                    tables.stream().map(TableView::name).toList(),
+                                    protocols.finalized() >= 6
+                                        ? request.with(planned.names())
+                                        : request,
+                                    planned.plan.tables(),
                                     requestId,
                                     contents,
                                     http)
-                                .meantFor(tables),
+                                .meantFor(planned.tables()),
                         Thread::startVirtualThread)
                     .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
                     .thenApply(Outcome.Done::commit))
@@ -141,7 +154,7 @@ record ExportEndpoint(
     return TaskEndpoint.reaching(body.queryContext().minCommit(), timeline);
   }
 
-  private List<String> tablesOf(ExportRequest request, Timeline timeline) {
+  private Plan planOf(ExportRequest request, Timeline timeline) {
     Plan plan;
     try (QueryMemory account = memory.open()) {
       Schemas tables = new TimelineTables(timeline, _ -> null);
@@ -151,7 +164,7 @@ record ExportEndpoint(
     if (plan.tables().isEmpty()) {
       throw VarveException.badInput("An export's query must read a table");
     }
-    return plan.tables();
+    return plan;
   }
 
   /** Spark and DuckDB take names in any case for the same. */

@@ -34,10 +34,12 @@ final class JdbcEndpoint {
 
   private final JdbcConnections connections = new JdbcConnections();
   private final SqlService service;
+  private final DdlService statements;
   private final QueryMetrics metrics;
   private final MemoryPool memory;
 
-  JdbcEndpoint(SqlService service, QueryMetrics metrics, MemoryPool memory) {
+  JdbcEndpoint(SqlService service, DdlService statements, QueryMetrics metrics, MemoryPool memory) {
+    this.statements = statements;
     this.service = service;
     this.metrics = metrics;
     this.memory = memory;
@@ -50,7 +52,8 @@ final class JdbcEndpoint {
   private HttpResponse respond(HttpRequest http, JdbcDialect dialect) {
     try (QueryMemory account = memory.open()) {
       JdbcMeta meta =
-          new JdbcMeta(connections.of(http.tenant()), dialect, service, metrics, http, account);
+          new JdbcMeta(
+              connections.of(http.tenant()), dialect, service, statements, metrics, http, account);
       return write(200, apply(new LocalService(meta), read(http.body())), account);
     } catch (RuntimeException failure) {
       return write(FAILED, error(failure), QueryMemory.UNCOUNTED);

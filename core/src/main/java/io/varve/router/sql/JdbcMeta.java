@@ -7,6 +7,8 @@ import io.varve.http.HttpRequest;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.function.Times;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.parse.Ddl;
+import io.varve.query.sql.parse.DdlParser;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.PlannedQuery;
@@ -40,6 +42,7 @@ final class JdbcMeta extends MetaImpl {
 
   private final JdbcConnections connections;
   private final SqlService service;
+  private final DdlService statements;
   private final QueryMetrics metrics;
   private final CompletableFuture<Void> abandoned;
   private final Grant grant;
@@ -50,6 +53,7 @@ final class JdbcMeta extends MetaImpl {
       JdbcConnections connections,
       JdbcDialect dialect,
       SqlService service,
+      DdlService statements,
       QueryMetrics metrics,
       HttpRequest http,
       QueryMemory memory) {
@@ -59,6 +63,7 @@ final class JdbcMeta extends MetaImpl {
     this.memory = memory;
     this.connections = connections;
     this.service = service;
+    this.statements = statements;
     this.metrics = metrics;
     this.abandoned = http.abandoned();
   }
@@ -88,8 +93,10 @@ final class JdbcMeta extends MetaImpl {
     connections.requireReady(handle.id);
     int parameters = Lexed.countParameters(sql);
     Signature signature =
-        JdbcTypes.signature(
-            sql, columnsOf(sql, parameters, connections.context(handle.id)), parameters);
+        DdlParser.takes(sql)
+            ? JdbcDdl.signature(sql, parameters)
+            : JdbcTypes.signature(
+                sql, columnsOf(sql, parameters, connections.context(handle.id)), parameters);
     int statement = connections.createStatement(handle.id);
     connections.hold(handle.id, statement, new Held(sql, null));
     return new StatementHandle(handle.id, statement, signature);
@@ -143,7 +150,21 @@ final class JdbcMeta extends MetaImpl {
   private ExecuteResult execute(
       StatementHandle statement, String sql, List<TypedValue> values, long maxRows) {
     connections.hold(statement.connectionId, statement.id, new Held(sql, null));
-    JdbcResult result = run(statement.connectionId, sql, values, maxRows);
+    if (DdlParser.takes(sql)) {
+      QueryContext context = connections.context(statement.connectionId);
+      DdlCall call = JdbcDdl.callOf(sql, parametersOf(values, context), context, grant, abandoned);
+      return switch (DdlParser.parse(call.query())) {
+        case Ddl.Show show ->
+            send(statement, sql, values, limited(statements.show(show, call), context, maxRows));
+        case Ddl.Change change ->
+            JdbcDdl.counted(statement, statements.change(change, JdbcDdl.identified(call)));
+      };
+    }
+    return send(statement, sql, values, run(statement.connectionId, sql, values, maxRows));
+  }
+
+  private ExecuteResult send(
+      StatementHandle statement, String sql, List<TypedValue> values, JdbcResult result) {
     Frame first = result.frame(0, memory);
     if (!first.done) {
       connections.hold(statement.connectionId, statement.id, new Held(sql, result));
@@ -161,19 +182,34 @@ final class JdbcMeta extends MetaImpl {
     QueryContext context = connections.context(connectionId);
     QueryMetrics.Sample sample = metrics.start();
     try {
-      ZoneId days = Times.zone(context.zone());
-      var clock = new WallClock(dialect.wireZone(days));
-      List<Value> parameters =
-          values.stream().map(value -> JdbcTypes.parameter(value, clock, days)).toList();
-      SqlResult result = answer(query(sql, parameters, context), context, sample);
+      SqlResult result =
+          answer(query(sql, parametersOf(values, context), context), context, sample);
       sample.answered(result);
-      int rows = result.rows().rows();
-      return new JdbcResult(
-          result, maxRows > 0 ? (int) Math.min(maxRows, rows) : rows, clock, grant.tenant());
+      return limited(result, context, maxRows);
     } catch (RuntimeException e) {
       sample.failed(VarveException.of(e));
       throw e;
     }
+  }
+
+  private List<Value> parametersOf(List<TypedValue> values, QueryContext context) {
+    ZoneId days = Times.zone(context.zone());
+    return values.stream()
+        .map(value -> JdbcTypes.parameter(value, clockOf(context), days))
+        .toList();
+  }
+
+  private WallClock clockOf(QueryContext context) {
+    return new WallClock(dialect.wireZone(Times.zone(context.zone())));
+  }
+
+  private JdbcResult limited(SqlResult result, QueryContext context, long maxRows) {
+    int rows = result.rows().rows();
+    return new JdbcResult(
+        result,
+        maxRows > 0 ? (int) Math.min(maxRows, rows) : rows,
+        clockOf(context),
+        grant.tenant());
   }
 
   /**
@@ -220,12 +256,7 @@ final class JdbcMeta extends MetaImpl {
   }
 
   private static SqlQuery query(String sql, List<Value> parameters, QueryContext context) {
-    return new SqlQuery(
-        JdbcTypes.requireWhole(sql),
-        parameters,
-        context.zone(),
-        context.now(System.currentTimeMillis()),
-        context.outerLimit());
+    return context.query(JdbcTypes.requireWhole(sql), parameters, System.currentTimeMillis());
   }
 
   /**
@@ -306,7 +337,7 @@ final class JdbcMeta extends MetaImpl {
     return MetaResultSet.create("", JdbcConnections.newStatementId(), true, signature, empty);
   }
 
-  /** Queries change nothing, so there is nothing to commit or roll back. */
+  /** Each change commits by itself, and the driver sends none while auto-commit is off. */
   @Override
   public void commit(ConnectionHandle handle) {}
 
@@ -325,7 +356,8 @@ final class JdbcMeta extends MetaImpl {
 
   private static VarveException noBatches() {
     return new VarveException(
-        ErrorCode.SQL_UNSUPPORTED, "JDBC is for queries, so batches are not supported");
+        ErrorCode.SQL_UNSUPPORTED,
+        "JDBC's batches are not supported: list an INSERT's rows in one VALUES");
   }
 
   @SuppressWarnings("deprecation") // Avatica no longer calls this, but still requires it.

@@ -3,9 +3,11 @@ package io.varve.router.sql;
 import io.varve.base.VarveException;
 import io.varve.http.Grant;
 import io.varve.query.function.Times;
+import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +36,16 @@ record QueryContext(Map<String, ? extends @Nullable Object> values) {
   long now(long wallMillis) {
     String fixed = text("sqlCurrentTimestamp");
     return fixed == null ? wallMillis : Times.parseOrFail(fixed, Times.zone(zone()));
+  }
+
+  SqlQuery query(String sql, List<Value> parameters, long wallMillis) {
+    return new SqlQuery(
+        sql,
+        parameters,
+        zone(),
+        now(wallMillis),
+        outerLimit(),
+        text("sqlCurrentTimestamp") != null);
   }
 
   @Nullable String queryId() {

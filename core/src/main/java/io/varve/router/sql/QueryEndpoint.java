@@ -8,6 +8,8 @@ import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.function.Times;
+import io.varve.query.sql.parse.Ddl;
+import io.varve.query.sql.parse.DdlParser;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
 import java.util.Arrays;
@@ -27,12 +29,19 @@ final class QueryEndpoint {
   static final String QUERY_ID_HEADER = "X-Druid-SQL-Query-Id";
 
   private final SqlService service;
+  private final DdlService statements;
   private final QueryMetrics metrics;
   private final TenantCores cores;
   private final HttpRoutes routes;
   private final RunningQueries running = new RunningQueries();
 
-  QueryEndpoint(SqlService service, QueryMetrics metrics, TenantCores cores, HttpRoutes routes) {
+  QueryEndpoint(
+      SqlService service,
+      DdlService statements,
+      QueryMetrics metrics,
+      TenantCores cores,
+      HttpRoutes routes) {
+    this.statements = statements;
     this.service = service;
     this.metrics = metrics;
     this.cores = cores;
@@ -93,9 +102,32 @@ final class QueryEndpoint {
             context.refusesMarked(http.grant()),
             new QueryLog.Caller(id, http.askedBy(), sample::reads),
             sample);
+    if (DdlParser.takes(call.query().sql())) {
+      return CompletableFuture.supplyAsync(
+          () -> define(http, request, call), Thread::startVirtualThread);
+    }
     return context.queryId() == null
         ? execute(call, context.options(http.abandoned()))
         : executeNamed(call, context, id, http.abandoned());
+  }
+
+  private HttpResponse define(HttpRequest http, SqlRequest request, Call call) {
+    var sent =
+        new DdlCall(
+            call.query(),
+            request.queryContext(),
+            request.givenRequestId(),
+            http.grant(),
+            http.abandoned());
+    SqlResult result =
+        switch (DdlParser.parse(call.query())) {
+          case Ddl.Show show -> statements.show(show, sent);
+          case Ddl.Change change -> {
+            request.checkAsWrite();
+            yield statements.change(change, sent).asResult();
+          }
+        };
+    return written(call, result, QueryMemory.UNCOUNTED);
   }
 
   /** Nobody can cancel by this id, so it need not be secret, and a secure one would take a lock. */
@@ -129,6 +161,10 @@ final class QueryEndpoint {
     if (call.refusesMarked()) {
       result.requireUnmarked();
     }
+    return written(call, result, memory);
+  }
+
+  private static HttpResponse written(Call call, SqlResult result, QueryMemory memory) {
     Map<String, String> headers = new HashMap<>();
     headers.put("X-Varve-Commit", Long.toString(result.commit()));
     headers.put("X-Varve-Age", result.age().spelled());

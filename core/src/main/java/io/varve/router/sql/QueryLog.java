@@ -7,6 +7,7 @@ import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.ViewsRead;
 import io.varve.timeline.Job;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
@@ -81,6 +82,9 @@ final class QueryLog {
     /** Those that it has scanned, in order and with commas between. */
     private volatile String tables = "";
 
+    /** For a tenant, a view that its statement names. It is shown in the place of all tables. */
+    private volatile @Nullable String view;
+
     private Entry(Caller caller, String tenant, String sql, Clock clock) {
       this.caller = caller;
       this.tenant = tenant;
@@ -99,7 +103,19 @@ final class QueryLog {
       return query;
     }
 
-    synchronized void reads(String table) {
+    void reads(ViewsRead views) {
+      if (!views.isEmpty() && !tenant.isEmpty()) {
+        view = views.views().getFirst().name();
+      }
+    }
+
+    /** Whether its failure may quote what a view hides from its tenant. */
+    boolean hidesValues() {
+      return view != null;
+    }
+
+    synchronized void reads(String scanned) {
+      String table = Objects.requireNonNullElse(view, scanned);
       tables =
           tables.isEmpty()
               ? table

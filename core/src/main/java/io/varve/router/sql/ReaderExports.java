@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
@@ -125,11 +126,14 @@ final class ReaderExports {
    */
   private static long rights(Grant grant, JobSpec export, @Nullable String directory) {
     Tenant tenant = grant.tenant();
+    List<String> sources = Objects.requireNonNull(export.sources());
+    // The record does not say through which of its views a tenant has read a table that it lacks.
     Stream<String> filters =
         tenant == null
             ? Stream.empty()
-            : Objects.requireNonNull(export.sources()).stream()
-                .map(it -> tenant.tables().getOrDefault(it, ""));
+            : tenant.tables().keySet().containsAll(sources)
+                ? sources.stream().map(tenant.tables()::get)
+                : Stream.of(new TreeMap<>(tenant.tables()).toString());
     return Digests.of(
             Stream.of(Stream.of(grant.digest()), filters, Stream.ofNullable(directory))
                 .flatMap(each -> each)

@@ -14,6 +14,7 @@ import io.varve.segment.column.Vector;
 import io.varve.values.CsvText;
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +44,9 @@ final class ResultWriter {
   private final byte[] rowEnd;
   private final byte[] betweenRows;
   private boolean empty = true;
+
+  /** Whether JSON values and arrays stand as themselves, and not in quotes. */
+  private boolean nests;
 
   private ResultWriter(
       List<Column> columns, int rows, ResultFormat format, ZoneId zone, QueryMemory memory) {
@@ -83,15 +87,26 @@ final class ResultWriter {
 
   static ByteBuf write(
       List<Column> columns, RowBatch rows, Layout layout, ZoneId zone, QueryMemory memory) {
-    ResultWriter writer = new ResultWriter(columns, rows.rows(), layout.format(), zone, memory);
-    writer.out.put(layout.format().start);
-    writer.header(layout);
+    return new ResultWriter(columns, rows.rows(), layout.format(), zone, memory).all(rows, layout);
+  }
+
+  /** As NDJSON that an append reads back as the same values. */
+  static ByteBuf asInput(List<Column> columns, RowBatch rows, QueryMemory memory) {
+    var layout = new Layout(ResultFormat.OBJECT_LINES, false, false, false);
+    var writer = new ResultWriter(columns, rows.rows(), layout.format(), ZoneOffset.UTC, memory);
+    writer.nests = true;
+    return writer.all(rows, layout);
+  }
+
+  private ByteBuf all(RowBatch rows, Layout layout) {
+    out.put(format.start);
+    header(layout);
     for (int i = 0; i < rows.rows(); i++) {
       int row = i;
-      writer.row(column -> writer.cell(rows.column(column), columns.get(column), row));
+      row(column -> cell(rows.column(column), columns.get(column), row));
     }
-    writer.out.put(layout.format().end);
-    return writer.out.finish();
+    out.put(format.end);
+    return out.finish();
   }
 
   private static byte[] beforeCell(String name, boolean first, ResultFormat format) {
@@ -155,6 +170,10 @@ final class ResultWriter {
       return;
     }
     long value = vector.values()[row];
+    if (nests && column.nested() != null) {
+      out.put(vector.dictionary().get((int) value).getBytes(UTF_8));
+      return;
+    }
     switch (column.type()) {
       case LONG -> exact(value, column.decimal());
       case BOOLEAN -> out.put(value != 0 ? "true" : "false");

@@ -107,6 +107,7 @@ record SqlRequest(
     }
   }
 
+  /** The request of a query, or of a {@link Ddl} statement. */
   static SqlRequest ofQuery(HttpRequest http) {
     SqlRequest request = of(http);
     ContextKeys.checkQuery(request.queryContext().values().keySet());
@@ -116,24 +117,37 @@ record SqlRequest(
 
   static SqlRequest ofWrite(HttpRequest http) {
     SqlRequest request = of(http);
-    ContextKeys.checkWrite(request.queryContext().values().keySet());
-    Set<String> strays = new TreeSet<>(request.others.keySet());
+    ContextKeys.check(request.queryContext().values().keySet(), ContextKeys.OF_WRITE);
+    request.checkAsWrite();
+    return request;
+  }
+
+  void checkAsWrite() {
+    Set<String> strays = new TreeSet<>(others.keySet());
 
     if (!strays.isEmpty()) {
       throw VarveException.badInput(
           "A write does not honour " + strays + ": its settings go in the body's \"context\"");
     }
-    if (request.parameters != null) {
-      for (Parameter given : request.parameters) {
+    if (parameters != null) {
+      for (Parameter given : parameters) {
         if (given != null && given.value instanceof Number) {
-          Value value = given.toValue(request.queryContext().zone());
+          Value value = given.toValue(queryContext().zone());
           if (value.type() == ColumnType.TIMESTAMP) {
             Slips.checkParameter(value.bits());
           }
         }
       }
     }
-    return request;
+  }
+
+  /** From the body or its context. */
+  @Nullable String givenRequestId() {
+    String inContext = queryContext().text("requestId");
+    if (inContext != null && requestId != null && !inContext.equals(requestId)) {
+      throw VarveException.badInput("The body and its context give different values of requestId");
+    }
+    return inContext != null ? inContext : requestId;
   }
 
   /** JSON, or the SQL by itself as plain text or as a form. */
@@ -184,7 +198,7 @@ record SqlRequest(
         values.add(parameter == null ? Value.nullOf(ColumnType.STRING) : parameter.toValue(zone));
       }
     }
-    return new SqlQuery(query, values, zone, settings.now(now), settings.outerLimit());
+    return settings.query(query, values, now);
   }
 
   ResultWriter.Layout layout() {

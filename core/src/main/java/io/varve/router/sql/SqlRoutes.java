@@ -14,6 +14,8 @@ import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.objects.Lake;
 import io.varve.query.exec.MemoryPool;
+import io.varve.router.api.TableStatements;
+import io.varve.router.ingest.Appends;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.Refusal;
 import java.time.Duration;
@@ -41,7 +43,8 @@ public final class SqlRoutes {
       TimelineFeed feed,
       Metadata metadata,
       Session session,
-      UnreadRecords unread) {
+      UnreadRecords unread,
+      Appends appends) {
     Executor pool = pool();
     TenantCores cores = new TenantCores(pool);
     MemoryPool memory = QueryLimits.pool(node, Budget.ROUTER_QUERIES);
@@ -59,7 +62,7 @@ public final class SqlRoutes {
     SqlService service = new SqlService(runner, cores, memory, log, peers);
     service.warmUp();
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
-    QueryEndpoint queries = new QueryEndpoint(service, metrics, cores, node.routes());
+
     TaskEndpoint tasks =
         new TaskEndpoint(
             metadata,
@@ -70,6 +73,14 @@ public final class SqlRoutes {
             memory,
             unread,
             node.identity().protocols());
+    var statements =
+        new DdlService(
+            runner,
+            new TableStatements(metadata, feed, runner),
+            tasks,
+            new Inserts(service, metadata, feed, appends, memory),
+            memory);
+    QueryEndpoint queries = new QueryEndpoint(service, statements, metrics, cores, node.routes());
     HttpRoutes routes = node.routes();
     routes.add("POST", "/v1/sql", Access.TENANT, http -> queries.query(http, ErrorStyle.VARVE));
     // Druid's console marks its first query so, and expects nothing of the mark.
@@ -89,9 +100,18 @@ public final class SqlRoutes {
         new ReaderExports(lake, node.tokens(), node.identity().protocols(), metadata, Clock.SYSTEM);
     feed.subscribe(readers::onTimeline);
     var exports =
-        new ExportEndpoint(metadata, feed, session, node.objects(), lake, readers, cores, memory);
+        new ExportEndpoint(
+            metadata,
+            feed,
+            session,
+            node.objects(),
+            lake,
+            readers,
+            cores,
+            memory,
+            node.identity().protocols());
     routes.add("POST", "/v1/exports", Access.TENANT, exports::submit);
-    JdbcEndpoint jdbc = new JdbcEndpoint(service, metrics, memory);
+    JdbcEndpoint jdbc = new JdbcEndpoint(service, statements, metrics, memory);
     for (JdbcDialect dialect : JdbcDialect.values()) {
       routes.add("POST", dialect.path, Access.TENANT, http -> jdbc.handle(http, dialect));
     }

@@ -18,6 +18,7 @@ import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.relation.TimelineTables;
+import io.varve.query.sql.relation.ViewsRead;
 import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
@@ -77,6 +78,11 @@ final class SqlService {
     return CompletableFuture.completedFuture(options.chargedTo(account))
         .thenCompose(charged ->
             execute(entry.shaped(Lexed.of(query, checked(tenant, options))), charged, entry))
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                entry.hidesValues()
+                    ? ViewsRead.withoutValues(VarveException.of(failure))
+                    : failure))
         .thenCompose(result -> {
           log.answered(entry, query, result);
           return use.apply(result, account);
@@ -110,9 +116,7 @@ final class SqlService {
     QueryOptions options = execution.options;
     Timeline serving = runner.serving();
     PlannedQuery known =
-        serving == null
-            ? null
-            : planner.cached(execution.query, schemasOf(serving, query.tenant()));
+        serving == null ? null : planner.cached(query, schemasOf(serving, execution));
     (known == null ? planMisses : planHits).increment();
     if (known != null && known.source() instanceof Source.Table && suffices(serving, options)) {
       return new TableQuery(execution, known).run();
@@ -137,11 +141,16 @@ final class SqlService {
             + " WHERE datasource = '' AND size >= 0 GROUP BY 1 ORDER BY 2 DESC LIMIT 1";
     Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
     Execution execution = Execution.of(query, QueryOptions.within(Duration.ofMinutes(1)));
-    Schemas schemas = schemasOf(Timeline.EMPTY, null);
+    Schemas schemas = schemasOf(Timeline.EMPTY, execution);
     cores
         .poolOf(null)
         .execute(
             () -> runLocally(execution, planner.plan(execution.query, schemas), Timeline.EMPTY));
+  }
+
+  /** See {@link QueryRunner#awaitVisible}. */
+  CompletableFuture<Void> awaitVisible(long commit) {
+    return runner.awaitVisible(commit);
   }
 
   /** Plans without running. */
@@ -193,7 +202,7 @@ final class SqlService {
   private CompletableFuture<Planned> plan(Execution execution, Timeline timeline) {
     Tenant tenant = execution.query.tenant();
     return CompletableFuture.supplyAsync(
-        () -> new Planned(planner.plan(execution.query, schemasOf(timeline, tenant)), timeline),
+        () -> new Planned(planner.plan(execution.query, schemasOf(timeline, execution)), timeline),
         cores.poolOf(tenant));
   }
 
@@ -215,6 +224,7 @@ final class SqlService {
   }
 
   private SqlResult runLocally(Execution execution, PlannedQuery plan, Timeline planned) {
+    execution.reads(plan.views());
     boolean past = execution.options.snapshot() != null;
     Age age = past ? Age.UNKNOWN : runner.age();
     boolean stale = runner.stale();
@@ -236,7 +246,7 @@ final class SqlService {
   }
 
   private Plan operatorsOf(Execution execution, Timeline timeline) {
-    return planner.operators(execution.query, schemasOf(timeline, execution.query.tenant()));
+    return planner.operators(execution.query, schemasOf(timeline, execution));
   }
 
   private CompletableFuture<SqlResult> runCompound(Execution execution) {
@@ -258,7 +268,14 @@ final class SqlService {
             table -> systemRows(table, snapshot.timeline(), execution),
             part -> reading(part, execution));
     return CompletableFuture.completedFuture(execution.query)
-        .thenApplyAsync(lexed -> query.answer(planner, lexed, execution.startNanos), share)
+        .thenApplyAsync(
+            lexed -> {
+              Schemas schemas = schemasOf(snapshot.timeline(), execution);
+              Plan plan = planner.operators(lexed, schemas);
+              execution.reads(plan.views());
+              return query.answer(plan, schemas, lexed, execution.startNanos);
+            },
+            share)
         .whenComplete((_, _) -> snapshot.close())
         .exceptionallyCompose(failure -> {
           CompletableFuture<PinnedSnapshot> younger = snapshot.successor();
@@ -286,8 +303,13 @@ final class SqlService {
     }
   }
 
-  static Schemas schemasOf(Timeline timeline, @Nullable Tenant tenant) {
-    return new TimelineTables(timeline, table -> SystemTables.columns(table, tenant));
+  /** The past is read through today's views, so that none shows what has since been hidden. */
+  private Schemas schemasOf(Timeline timeline, Execution execution) {
+    Timeline present = execution.options.readsThePast() ? runner.serving() : null;
+    return new TimelineTables(
+        timeline,
+        table -> SystemTables.columns(table, execution.query.tenant()),
+        (present == null ? timeline : present).views());
   }
 
   /** Every scan of a table that a query makes is made here. */
@@ -313,6 +335,12 @@ final class SqlService {
       Execution plain =
           new Execution(query, options, now, now + options.timeout().toNanos(), entry);
       return new Execution(query.within(plain.limits()), options, now, plain.deadlineNanos, entry);
+    }
+
+    void reads(ViewsRead views) {
+      if (entry != null) {
+        entry.reads(views);
+      }
     }
 
     Duration left() {
@@ -353,7 +381,17 @@ final class SqlService {
       this.plan = plan;
     }
 
+    /** The snapshot's own plan may have several parts, if a view has been replaced. */
     CompletableFuture<SqlResult> run() {
+      return scan()
+          .exceptionallyCompose(failure ->
+              plan.source() instanceof Source.Table
+                  ? CompletableFuture.failedFuture(failure)
+                  : runCompound(execution.afterWaiting()));
+    }
+
+    private CompletableFuture<SqlResult> scan() {
+      execution.reads(plan.views());
       if (execution.entry != null) {
         String table = ((Source.Table) plan.source()).name();
         execution.entry.reads(table);
@@ -373,9 +411,13 @@ final class SqlService {
 
     private TableScan scanAt(Timeline timeline) {
       read = timeline;
-      Schemas schemas = schemasOf(timeline, execution.query.tenant());
-      if (!plan.input().equals(schemas.columns(plan.source()))) {
+      Schemas schemas = schemasOf(timeline, execution);
+      if (!plan.fits(schemas)) {
         plan = planner.plan(execution.query, schemas);
+        execution.reads(plan.views());
+        if (!(plan.source() instanceof Source.Table)) {
+          throw new VarveException(ErrorCode.CONFLICT, "The query is no longer one scan");
+        }
       }
       return scanOf(plan);
     }

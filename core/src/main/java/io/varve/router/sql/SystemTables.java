@@ -59,7 +59,7 @@ final class SystemTables {
     return table == null ? RowBatch.of(1, List.of()) : table.rows(timeline, tenant);
   }
 
-  private record Listed(String schema, String name, List<Column> columns) {
+  private record Listed(String schema, String name, String type, List<Column> columns) {
     boolean isShownTo(Tenant tenant) {
       return stored()
           ? tenant.tables().containsKey(name)
@@ -78,12 +78,20 @@ final class SystemTables {
   }
 
   private static Stream<Listed> listed(Timeline timeline) {
-    return Stream.concat(
-        timeline.tables().stream()
-            .map(table ->
-                new Listed(Source.Table.SCHEMA, table.name(), table.schema().liveColumns())),
-        TABLES.values().stream()
-            .map(table -> new Listed(table.name().schema(), table.name().name(), table.columns())));
+    return Stream.of(
+            timeline.tables().stream()
+                .map(table ->
+                    new Listed(CATALOG, table.name(), "TABLE", table.schema().liveColumns())),
+            timeline.views().stream()
+                .map(view -> new Listed(CATALOG, view.name(), "VIEW", view.columns())),
+            TABLES.values().stream()
+                .map(table ->
+                    new Listed(
+                        table.name().schema(),
+                        table.name().name(),
+                        "SYSTEM_TABLE",
+                        table.columns())))
+        .flatMap(each -> each);
   }
 
   private static SystemTable<String> schemata() {
@@ -100,7 +108,7 @@ final class SystemTables {
         .text("TABLE_CATALOG", _ -> CATALOG)
         .text("TABLE_SCHEMA", Listed::schema)
         .text("TABLE_NAME", Listed::name)
-        .text("TABLE_TYPE", table -> table.stored() ? "TABLE" : "SYSTEM_TABLE");
+        .text("TABLE_TYPE", Listed::type);
   }
 
   private static Stream<ListedColumn> listedColumns(Timeline timeline) {
@@ -118,7 +126,10 @@ final class SystemTables {
         .text("COLUMN_NAME", it -> it.column().name())
         .number("ORDINAL_POSITION", it -> it.index() + 1)
         .text("COLUMN_DEFAULT", _ -> "")
-        .text("IS_NULLABLE", it -> it.column().equals(Column.TIME) ? "NO" : "YES")
+        .text(
+            "IS_NULLABLE",
+            it ->
+                it.column().equals(Column.TIME) && it.table().type().equals("TABLE") ? "NO" : "YES")
         .text("DATA_TYPE", it -> SqlTypes.name(it.column()))
         .number("JDBC_TYPE", it -> SqlTypes.jdbc(it.column()).getVendorTypeNumber());
   }

@@ -9,6 +9,7 @@ import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.RetentionGuard;
+import io.varve.cluster.api.JobNames;
 import io.varve.cluster.api.JobRequest;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Repeats;
@@ -23,6 +24,7 @@ import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.timeline.FileRef;
@@ -74,15 +76,13 @@ record TaskEndpoint(
     String queryId =
         Objects.requireNonNullElseGet(request.queryContext().queryId(), QueryEndpoint::newQueryId);
     SqlQuery query = request.toQuery(System.currentTimeMillis());
-    boolean acceptsLoss = request.queryContext().isOn("acceptLoss");
-    String requestId = requestIdOf(request);
+
+    String requestId = request.givenRequestId();
     long contents = contentsOf(request, requestId);
     return metadata
         .latest(feed)
-        .thenApplyAsync(timeline -> plan(query, reaching(minCommit, timeline)), pool)
         .thenCompose(
-            planned -> acceptsLoss ? CompletableFuture.completedFuture(planned) : guarded(planned))
-        .thenCompose(planned -> catchUp(planned, request.queryContext()).thenApply(_ -> planned))
+            timeline -> checked(query, request.queryContext(), reaching(minCommit, timeline)))
         .thenApplyAsync(
             planned ->
                 new Command.SubmitJob(
@@ -99,6 +99,46 @@ record TaskEndpoint(
                 ? CompletableFuture.failedFuture(failure)
                 : Repeats.recall(metadata, failure, new Command.RecallJob(contents)))
         .thenApply(job -> submitted(job, queryId));
+  }
+
+  private CompletableFuture<Planned> checked(
+      SqlQuery query, QueryContext context, Timeline timeline) {
+    boolean acceptsLoss = context.isOn("acceptLoss");
+    return CompletableFuture.supplyAsync(() -> plan(query, timeline), pool)
+        .thenCompose(
+            planned -> acceptsLoss ? CompletableFuture.completedFuture(planned) : guarded(planned))
+        .thenCompose(planned -> catchUp(planned, context).thenApply(_ -> planned));
+  }
+
+  /**
+   * Waits for the command that queues a REPLACE into a table, which its own commit is to create.
+   */
+  Command filling(
+      TableView created,
+      SqlQuery replace,
+      QueryContext context,
+      Timeline timeline,
+      String askedBy) {
+    var tables =
+        new Timeline(
+            timeline.commit(),
+            timeline.nextOrigin(),
+            timeline.tableIndex().with(created),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            timeline.views());
+    Planned planned = checked(replace, context, tables).join();
+    if (planned.plan().rows().plan().tables().contains(created.name())) {
+      throw SqlErrors.invalid("Table " + created.name() + " not found");
+    }
+    return new Command.SubmitJob(
+            ThreadLocalRandom.current().nextLong(),
+            job(planned, replace, context, null, askedBy),
+            0,
+            planned.reads())
+        .meantFor(planned.tables().stream().filter(table -> table.id() != created.id()).toList());
   }
 
   /** A part's rows may narrow another part's scan, so only the worker can judge a compound plan. */
@@ -142,16 +182,6 @@ record TaskEndpoint(
                   "No job was started. %s What it has yet to read could be missing from the result, or be added to it a second time. To go ahead, give \"caughtUp\": false in the context."
                       .formatted(behind.why()));
             }));
-  }
-
-  private static @Nullable String requestIdOf(SqlRequest request) {
-    String inContext = request.queryContext().text("requestId");
-    if (inContext != null
-        && request.requestId() != null
-        && !inContext.equals(request.requestId())) {
-      throw VarveException.badInput("The body and its context give different values of requestId");
-    }
-    return inContext != null ? inContext : request.requestId();
   }
 
   /** The same for each sending of a request, whenever it is made. */
@@ -213,7 +243,10 @@ record TaskEndpoint(
                 new JobRequest(
                     query,
                     context.isOn("acceptLoss"),
-                    mode == JobSpec.Mode.FINAL && protocols.finalized() >= 6)),
+                    mode == JobSpec.Mode.FINAL && protocols.finalized() >= 6,
+                    protocols.finalized() >= 6
+                        ? JobNames.of(plan.rows().plan(), planned.timeline())
+                        : null)),
             Texts.abbreviate(
                 erases ? Lexed.withoutValues(query) : query.sql(), JobSpec.MAX_STATEMENT_CHARS),
             askedBy,

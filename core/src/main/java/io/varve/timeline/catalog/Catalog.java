@@ -173,6 +173,9 @@ public final class Catalog {
       case Command.AlterColumns alter ->
           tables.define(() -> new ColumnRules(state, tables, rollups).alter(alter));
       case Command.DropTable drop -> tables.drop(drop.table());
+      case Command.PutView put -> new ViewRules(state).put(put.view());
+      case Command.DropView drop -> new ViewRules(state).drop(drop.view());
+      case Command.Once once -> repeats.once(once, this::decide);
       case Command.PutStream put ->
           tables.define(() -> streams.put(put.table(), put.stream(), put.spec()));
       case Command.DeleteStream delete -> streams.delete(delete.table(), delete.stream());

@@ -5,6 +5,7 @@ import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,33 @@ final class RequestIdRules {
             .with(submit.contents(), table, state.done())
             .with(key, table, state.done());
     return null;
+  }
+
+  Outcome once(Command.Once statement, Function<Command, Outcome> decide) {
+    boolean named = statement.id() != 0;
+    Memory.Memo first = named ? state.requestIds.find(statement.contents()) : null;
+    if (first != null) {
+      return first.outcome();
+    }
+    if (named && state.requestIds.find(statement.id()) != null) {
+      throw Refusal.conflict("Another statement had this requestId: use a new one");
+    }
+    if (statement.changes().isEmpty()) {
+      throw Refusal.notFound("That request is new");
+    }
+    for (Command change : statement.changes()) {
+      if (decide.apply(change) instanceof Outcome.Refused refused) {
+        throw new Refusal(refused.reason(), refused.message());
+      }
+    }
+    if (named) {
+      state.requestIds =
+          state
+              .requestIds
+              .with(statement.contents(), 0, state.done())
+              .with(statement.id(), 0, state.done());
+    }
+    return state.done();
   }
 
   Outcome recall(long contents) {

@@ -8,6 +8,7 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
+import io.varve.timeline.View;
 import io.varve.timeline.command.Outcome;
 import java.util.Collection;
 import java.util.List;
@@ -73,5 +74,17 @@ final class Sizes {
 
   private static long ofTexts(Collection<String> texts) {
     return texts.stream().mapToLong(Sizes::of).sum();
+  }
+
+  static long of(View view) {
+    long fields =
+        view.inputs().stream()
+            .flatMap(input -> input.fields().stream())
+            .mapToLong(field -> 64 + of(field.name()))
+            .sum();
+    return of(view.name())
+        + of(view.sql())
+        + fields
+        + view.columnNames().stream().mapToLong(name -> 64 + of(name)).sum();
   }
 }

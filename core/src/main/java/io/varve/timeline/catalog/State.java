@@ -10,6 +10,7 @@ import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
@@ -68,6 +69,7 @@ final class State {
   long ticks;
 
   Index<String, TableView> tables = Index.empty(TableView.ORDER);
+  Index<String, View> views = Index.empty(View.ORDER);
   Index<Long, Node> nodes = Index.empty(Node.ORDER);
   Index<Long, Job> jobs = Index.empty(Job.ORDER);
   Index<Long, ReplaceLock> locks = Index.empty(ReplaceLock.ORDER);
@@ -144,6 +146,7 @@ final class State {
     now = other.now;
     ticks = other.ticks;
     tables = other.tables;
+    views = other.views;
     nodes = other.nodes;
     lost = other.lost;
     probations = other.probations;
@@ -212,7 +215,7 @@ final class State {
   }
 
   Timeline timeline() {
-    return new Timeline(commit, nextId, tables, nodes, jobs, locks, placement);
+    return new Timeline(commit, nextId, tables, nodes, jobs, locks, placement, views);
   }
 
   TableView table(String name) {

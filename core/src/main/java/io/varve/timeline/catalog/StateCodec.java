@@ -12,6 +12,7 @@ import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.PackedCodec;
 import java.io.IOException;
@@ -133,6 +134,7 @@ final class StateCodec {
     }
     if (state.rules.since(Rules.V6)) {
       state.takenFiles = channel.index(state.takenFiles, TakenFiles.class);
+      state.views = channel.index(state.views, View.class);
     }
     return state;
   }

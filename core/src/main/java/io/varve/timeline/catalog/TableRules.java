@@ -8,6 +8,7 @@ import io.varve.timeline.Change;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
@@ -56,10 +57,12 @@ final class TableRules {
     Memory.Memo latest = state.definitions.find(key);
     TableView table = state.tables.find(command.table());
     TableBook book = state.tableBooks.find(command.table());
+    View view = state.views.find(command.table());
     Outcome outcome = change.get();
     if (latest != null
         && latest.seq() > command.seen()
         && !(Objects.equals(table, state.tables.find(command.table()))
+            && Objects.equals(view, state.views.find(command.table()))
             && Objects.equals(book, state.tableBooks.find(command.table())))) {
       throw new Refusal(
           Outcome.Reason.FENCED, "Table " + command.table() + " was changed meanwhile: try again");
@@ -105,6 +108,7 @@ final class TableRules {
     Definitions.requireValid(wanted);
     TableView old = state.tables.find(name);
     if (old == null) {
+      new ViewRules(state).requireNoneNamed(name);
       Refusal.limit(state.tables.size() + 1, MAX_TABLES, "tables");
       state.put(new TableView(state.commit, name, wanted, List.of()));
       state.put(TableBook.empty(name));
@@ -182,6 +186,7 @@ final class TableRules {
 
   Outcome drop(String name) {
     TableView table = state.table(name);
+    new ViewRules(state).requireUnread(table);
     streams.tableDropped(name);
     jobs.tableDropped(name);
     rollups.dropAll(name);

@@ -23,6 +23,7 @@ import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
 import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Tombstones;
+import io.varve.timeline.View;
 import io.varve.timeline.Width;
 import java.time.Duration;
 import java.util.List;
@@ -897,4 +898,22 @@ public sealed interface Command {
       @Nullable String requestId,
       long contents)
       implements Identified {}
+
+  /** Creates or replaces a view. Send it in a {@link Define}. {@link Outcome.Done}. */
+  @Since(6)
+  record PutView(long request, View view) implements Identified {}
+
+  /** Send it in a {@link Define}. {@link Outcome.Done}. */
+  @Since(6)
+  record DropView(long request, String view) implements Identified {}
+
+  /**
+   * Makes all of a statement's changes or none, unless an earlier sending has. Without changes, it
+   * only recalls that sending, or is {@code NOT_FOUND}. {@link Outcome.Done}.
+   *
+   * @param id a digest of its {@code requestId}, or 0 if it has none
+   * @param contents as in {@link RecallJob}
+   */
+  @Since(6)
+  record Once(long id, long contents, List<Command> changes) implements Command {}
 }

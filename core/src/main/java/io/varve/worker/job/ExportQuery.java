@@ -1,6 +1,7 @@
 package io.varve.worker.job;
 
 import io.varve.cluster.api.ExportRequest;
+import io.varve.cluster.api.JobNames;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.Provenance;
 import io.varve.query.exec.CompiledSelect;
@@ -57,7 +58,10 @@ final class ExportQuery {
       ExportRequest request, ExportFolder folder, String mark, JobScans runner) {
     JobPlan plan =
         SqlPlanner.planExport(
-            request.query(), request.tenant(), runner.schemas(), QueryMemory.UNCOUNTED);
+            request.query(),
+            request.tenant(),
+            JobNames.tablesOf(request.names(), runner.tables()),
+            QueryMemory.UNCOUNTED);
     Supplier<ExportQuery> resolved =
         () -> new ExportQuery(runner, folder, mark, plan.resolve(runner.schemas(), runner));
     return plan.plan().compound()

@@ -10,6 +10,7 @@ import io.varve.cluster.FileCheck;
 import io.varve.cluster.RetentionGuard;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.ExportRequest;
+import io.varve.cluster.api.JobNames;
 import io.varve.cluster.api.JobRequest;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.Provenance;
@@ -328,7 +329,11 @@ final class JobWork {
         tables -> {
           JobRequest request = JobRequest.fromJson(requestText());
           leavesTombstones = request.leavesTombstones();
-          ReplacePlan plan = SqlPlanner.planReplace(request.query(), tables, QueryMemory.UNCOUNTED);
+          ReplacePlan plan =
+              SqlPlanner.planReplace(
+                  request.query(),
+                  JobNames.tablesOf(request.names(), tables),
+                  QueryMemory.UNCOUNTED);
           var runner = new JobScans(context, tables, () -> cancelled, retention::check);
           CompletableFuture<?> guarded =
               request.acceptsLoss()

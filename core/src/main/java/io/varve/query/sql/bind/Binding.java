@@ -2,20 +2,25 @@ package io.varve.query.sql.bind;
 
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.ExprSize;
 import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.relation.ViewsRead;
 import io.varve.query.sql.run.JobPlan;
 
 /** What all the binders of one statement share. */
-public record Binding(Lexed statement, Literals literals, Coercion coercion, ExprSize size) {
+public record Binding(
+    Lexed statement, Literals literals, Coercion coercion, ExprSize size, Views views) {
   public static Binding of(Lexed statement, Coercion.Use use) {
     Literals literals = new Literals(statement);
     return new Binding(
         statement,
         literals,
         new Coercion(statement.query.zone(), literals, use),
-        new ExprSize(statement.limits().memory()));
+        new ExprSize(statement.limits().memory()),
+        new Views());
   }
 
   /** Fails if the query is cancelled or out of time. */
@@ -25,13 +30,18 @@ public record Binding(Lexed statement, Literals literals, Coercion coercion, Exp
 
   /** Every plan is made here, so each of its tables gets the tenant's filter. */
   public Plan plan(BoundQuery query, boolean explain) {
+    ViewsRead read = views.read();
+    read.requireUnmoved(statement);
     return Plan.of(
-        query.last(),
-        query.names(),
-        new RowFilters(this)::of,
-        coercion.use(),
-        explain,
-        statement.limits().memory());
+            read.isEmpty()
+                ? query.last()
+                : (Operator.Stage) Operators.mapAllExprs(query.last(), literals::inlined),
+            query.names(),
+            new RowFilters(this)::of,
+            coercion.use(),
+            explain,
+            statement.limits().memory())
+        .through(read);
   }
 
   public JobPlan jobPlan(BoundQuery query) {

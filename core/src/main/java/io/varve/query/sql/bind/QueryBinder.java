@@ -16,7 +16,6 @@ import io.varve.query.sql.operator.Operator.Unnest;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
-import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import java.util.HashMap;
 import java.util.List;
@@ -240,6 +239,10 @@ public record QueryBinder(
    */
   Relation lookupTable(String name) {
     Relation table = relation(new Source.Table(name), List.of(name));
+    if (binding.views().isView(name, schemas)) {
+      throw SqlErrors.invalid(
+          "A lookup must be a table, and " + name + " is a view: join it instead");
+    }
     Scope columns = table.scope();
     boolean named = columns.names().containsAll(LOOKUP_COLUMNS);
     if (columns.names().size() < 3) {
@@ -302,13 +305,8 @@ public record QueryBinder(
         name.isSimple() ? List.of(Source.Table.SCHEMA, name.getSimple()) : name.names);
   }
 
-  /** A hidden table is refused at once, since later errors would tell of its columns. */
   private Relation relation(Source source, List<String> qualifier) {
-    List<Column> columns = new RowFilters(binding).hides(source) ? null : schemas.columns(source);
-    if (columns == null) {
-      throw RowFilters.notFound(source);
-    }
-    return Relation.of(new Scan(source, columns), Scope.of(qualifier, columns));
+    return binding.views().relation(binding, schemas, source, qualifier);
   }
 
   /** JDBC tools may put the catalog, which is also called druid, before the schema. */

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -59,16 +60,21 @@ record RowFilters(Binding query) {
   /** What a table's rows must meet before anything else reads them, or null for all rows. */
   @Nullable Expr of(Scan scan) {
     Source source = scan.source();
-    if (hides(source)) {
+    if (hides(source) && !query.views().readThrough(source)) {
       throw notFound(source);
     }
+    return of(source, () -> scopeOf(scan.definition()));
+  }
+
+  /** The same for a table or a view that has some columns. */
+  @Nullable Expr of(Source source, Supplier<Scope> columns) {
     Lexed filter =
         source instanceof Source.Table(String name) ? query.statement().filters.get(name) : null;
     if (filter == null) {
       return null;
     }
     try {
-      Expr condition = bind(filter, scopeOf(scan.definition()), query.literals());
+      Expr condition = bind(filter, columns.get(), query.literals());
       return condition.equals(Exprs.TRUE) ? null : condition;
     } catch (VarveException misfit) {
       if (misfit.code() == ErrorCode.TIMEOUT || misfit.code() == ErrorCode.CANCELLED) {
@@ -108,7 +114,8 @@ record RowFilters(Binding query) {
             query.statement(),
             literals,
             new Coercion(SqlQuery.DEFAULT_ZONE, literals, Coercion.Use.QUERY),
-            new ExprSize());
+            new ExprSize(),
+            query.views());
     SqlNode parsed = PARSED.get(filter.shape.text(), _ -> Parser.condition(filter));
     Expr condition =
         TimePredicates.simplify(ExprBinder.ofRows(own, "a filter", columns).condition(parsed));

@@ -9,7 +9,6 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare;
 import io.varve.query.plan.TimeBuckets;
 import io.varve.query.plan.Value;
-import io.varve.query.sql.expr.Constants;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.TimePredicates;
@@ -187,7 +186,8 @@ record TimeBinder(ExprBinder exprs) {
                 argument instanceof Expr.Literal
                     ? argument
                     : argument.type() == STRING ? Exprs.of("") : Exprs.of(0));
-    Value _ = Constants.compile(trial).apply(exprs.binding().literals().computation());
+    Value _ =
+        exprs.binding().literals().recipeOf(trial).apply(exprs.binding().literals().computation());
     return call;
   }
 

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
@@ -30,12 +31,17 @@ public final class Literals {
   private final Lexed lexed;
   private final Computation computation;
   private boolean readsNow;
+
+  /** The statement's slots, and then those of the views that it reads. */
+  private List<Value> slots;
+
+  private String kinds;
   private final Map<Integer, Value> pinned = new TreeMap<>();
   private final Map<Integer, Integer> twins = new LinkedHashMap<>();
   private final Map<Spelling, Integer> firstShared = new HashMap<>();
   private final List<Nullness> nullness = new ArrayList<>();
 
-  private record Spelling(Value value, char kind) {}
+  private record Spelling(Value value, char kind, boolean ofView) {}
 
   private record Nullness(Constants.Recipe constant, boolean missing, boolean quick) {}
 
@@ -79,6 +85,39 @@ public final class Literals {
   public Literals(Lexed lexed) {
     this.lexed = lexed;
     this.computation = new Computation(lexed);
+    this.slots = lexed.slots;
+    this.kinds = lexed.shape.kinds();
+  }
+
+  /** Lexes a view's query. Its values are bound as slots, and then {@link #inlined}. */
+  public Lexed ofView(String sql) {
+    Lexed view = Lexed.ofView(sql, slots.size()).within(lexed.limits());
+    slots = Stream.concat(slots.stream(), view.slots.stream()).toList();
+    kinds += ' ' + view.shape.kinds(); // The last slot of each text is its current time.
+    return view;
+  }
+
+  private boolean isOfView(int slot) {
+    return slot >= lexed.slots.size();
+  }
+
+  /** With views' values in the place of their slots, which no later query fills. */
+  public Expr inlined(Expr expr) {
+    if (slots.size() == lexed.slots.size()) {
+      return expr;
+    }
+    return switch (expr) {
+      case Expr.Param param when isOfView(param.index()) ->
+          new Expr.Literal(slots.get(param.index()));
+      case Typed(Expr text, SqlType.Quoted(List<Expr> quotes)) ->
+          Typed.quoted(inlined(text), Exprs.map(quotes, this::inlined));
+      default -> Exprs.mapChildren(expr, this::inlined);
+    };
+  }
+
+  /** How to compute a constant from a statement's slots. */
+  public Constants.Recipe recipeOf(Expr constant) {
+    return Constants.compile(Typed.stripped(inlined(constant)));
   }
 
   /** The slot that a literal of the shape stands for, or a negative number for any other node. */
@@ -96,7 +135,7 @@ public final class Literals {
 
   public boolean isWrittenInteger(SqlNode node) {
     int slot = slotOf(node);
-    return slot >= 0 && lexed.shape.kinds().charAt(slot) == Lexer.WRITTEN_INTEGER;
+    return slot >= 0 && kinds.charAt(slot) == Lexer.WRITTEN_INTEGER;
   }
 
   Decimals decimals() {
@@ -115,7 +154,7 @@ public final class Literals {
 
   /** A slot by itself. Its type, and whether it is null, are part of the shape. */
   public Expr separate(int slot) {
-    Value value = lexed.slots.get(slot);
+    Value value = slots.get(slot);
     if (value.missing()) {
       return value.type() == ColumnType.DOUBLE ? Exprs.nullOf(value.type()) : Exprs.NULL;
     }
@@ -128,7 +167,6 @@ public final class Literals {
 
   /** A slot's kind if that changes what its value means, and otherwise 0. */
   private char numberKind(int slot) {
-    String kinds = lexed.shape.kinds();
     char kind = slot < kinds.length() ? kinds.charAt(slot) : 0;
     return kind >= Lexer.FIRST_DECIMAL ? kind : 0;
   }
@@ -137,8 +175,8 @@ public final class Literals {
   public Expr shared(int slot) {
     int first =
         firstShared.computeIfAbsent(
-            new Spelling(lexed.slots.get(slot), numberKind(slot)), _ -> slot);
-    if (first != slot) {
+            new Spelling(slots.get(slot), numberKind(slot), isOfView(slot)), _ -> slot);
+    if (first != slot && !isOfView(slot)) {
       twins.put(slot, first);
     }
     return separate(first);
@@ -147,7 +185,7 @@ public final class Literals {
   /** The value of a constant expression that the plan's structure depends on. */
   public Value pin(Expr constant) {
     pinSlotsOf(constant);
-    return Constants.compile(Typed.stripped(constant)).apply(computation());
+    return recipeOf(constant).apply(computation());
   }
 
   /**
@@ -155,7 +193,7 @@ public final class Literals {
    * that cannot be computed is not null, and raises its error only if a row reaches it.
    */
   boolean isNull(Expr constant) {
-    Constants.Recipe recipe = Constants.compile(Typed.stripped(constant));
+    Constants.Recipe recipe = recipeOf(constant);
     return assumeNullness(
         constant,
         run -> {
@@ -175,7 +213,7 @@ public final class Literals {
     if (!Exprs.isConstant(expr)) {
       expr.children().forEach(this::requireComputable);
     } else if (!expr.children().isEmpty()) {
-      assumeNullness(expr, Constants.compile(Typed.stripped(expr)));
+      assumeNullness(expr, recipeOf(expr));
     }
   }
 
@@ -191,7 +229,7 @@ public final class Literals {
   }
 
   private void pinSlotsOf(Expr expr) {
-    if (expr instanceof Expr.Param param) {
+    if (expr instanceof Expr.Param param && !isOfView(param.index())) {
       pinned.put(param.index(), lexed.slots.get(param.index()));
     }
     expr.children().forEach(this::pinSlotsOf);

@@ -116,6 +116,11 @@ public final class Operators {
         : inner;
   }
 
+  /** Rewrites each expression of a tree and of its subqueries. */
+  public static Operator mapAllExprs(Operator root, UnaryOperator<Expr> f) {
+    return mapExprs(mapParts(root, part -> mapAllExprs(part, f)), f);
+  }
+
   /** Rewrites both its inputs and its subqueries. */
   static Operator mapParts(Operator operator, UnaryOperator<Operator> f) {
     return mapSubqueries(mapInputs(operator, f), f);

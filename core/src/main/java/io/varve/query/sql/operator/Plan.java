@@ -19,8 +19,10 @@ import io.varve.query.sql.operator.Operator.Windowed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.ViewsRead;
 import io.varve.schema.Column;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -49,7 +51,9 @@ public record Plan(
     List<Scan> scans,
     boolean compound,
     Coercion.Use use,
-    boolean explain) {
+    boolean explain,
+    ViewsRead views) {
+
   /** The bound on a statement's scans, joins and subqueries. */
   public static final int MAX_PARTS = 128;
 
@@ -78,7 +82,12 @@ public record Plan(
       root = new Narrowing(memory).of(root);
     }
     boolean compound = census.compound && new Census(root).compound;
-    return new Plan((Stage) root, names, List.copyOf(census.scans), compound, use, explain);
+    return new Plan(
+        (Stage) root, names, List.copyOf(census.scans), compound, use, explain, ViewsRead.NONE);
+  }
+
+  public Plan through(ViewsRead read) {
+    return new Plan(root, names, scans, compound, use, explain, read);
   }
 
   private static Operator restricted(Operator operator, Map<Scan, Expr> filters) {
@@ -121,7 +130,24 @@ public record Plan(
         return false;
       }
     }
-    return true;
+    return views.fit(schemas);
+  }
+
+  /** The ids of the columns that it reads of a table. */
+  public BitSet columnsRead(String table) {
+    BitSet read = new BitSet();
+    for (Operator operator : operators()) {
+      for (Operator input : Operators.inputsOf(operator)) {
+        if (input instanceof Scan scan && scan.source().equals(new Source.Table(table))) {
+          switch (operator) {
+            case Stage stage -> read.or(Stages.columnsRead(stage.select()));
+            case Sets sets -> read.or(Stages.columnsRead(sets.groups()));
+            default -> read.set(0, scan.definition().size());
+          }
+        }
+      }
+    }
+    return read;
   }
 
   /** Every operator, those of subqueries included. */

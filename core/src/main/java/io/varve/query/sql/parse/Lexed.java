@@ -119,6 +119,11 @@ public final class Lexed {
     }
   }
 
+  /** A view's query, whose slots follow so many others. */
+  public static Lexed ofView(String sql, int slotsBefore) {
+    return new Lexer(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0), slotsBefore).lex();
+  }
+
   /** Planning keeps to this deadline and this memory, which is now charged for the tokens. */
   public Lexed within(Limits given) {
     given.memory().hold((long) BYTES_A_TOKEN * tokens);

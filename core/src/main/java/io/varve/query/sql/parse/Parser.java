@@ -72,7 +72,11 @@ public final class Parser {
   private Statement statement() {
     Matcher other = OTHER_STATEMENT.matcher(text);
     if (other.lookingAt()) {
-      throw SqlErrors.unsupported("The statement " + other.group().toUpperCase(Locale.ROOT));
+      String word = other.group().toUpperCase(Locale.ROOT);
+      throw DdlParser.takes(word)
+          ? SqlErrors.invalid(
+              "The statement " + word + " is neither a query nor a job: send it to POST /v1/sql")
+          : SqlErrors.unsupported("The statement " + word);
     }
     if (text.regionMatches(true, 0, "REPLACE ", 0, "REPLACE ".length())) {
       return replace();

@@ -1,7 +1,9 @@
 package io.varve.query.sql.parse;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Mappers;
+import io.varve.base.Since;
 import io.varve.query.plan.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,17 +15,29 @@ import org.jspecify.annotations.Nullable;
  * @param zone the time zone of literals, results and time functions
  * @param now the value of {@code CURRENT_TIMESTAMP}
  * @param outerLimit the most rows to give, whatever the statement says
+ * @param setsClock whether the caller chose {@code now}. Only its router needs to know
  */
 public record SqlQuery(
     String sql,
     List<Value> parameters,
     String zone,
     long now,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long outerLimit) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long outerLimit,
+    @Since(6) @JsonIgnore boolean setsClock) {
   public static final String DEFAULT_ZONE = "UTC";
 
   public SqlQuery(String sql, List<Value> parameters, String zone, long now) {
     this(sql, parameters, zone, now, null);
+  }
+
+  public SqlQuery(
+      String sql, List<Value> parameters, String zone, long now, @Nullable Long outerLimit) {
+    this(sql, parameters, zone, now, outerLimit, false);
+  }
+
+  /** Another statement with the same parameters and settings. */
+  public SqlQuery withSql(String other) {
+    return new SqlQuery(other, parameters, zone, now, outerLimit, setsClock);
   }
 
   public static SqlQuery fromJson(String json) {

@@ -30,7 +30,31 @@ public record PlannedQuery(
     Map<Integer, List<Window>> windows,
     Params params,
     List<Column> columns,
-    boolean explain) {
+    boolean explain,
+    ViewsRead views) {
+
+  public PlannedQuery(
+      Source source,
+      List<Column> input,
+      List<Select> stages,
+      Map<Integer, List<Window>> windows,
+      Params params,
+      List<Column> columns,
+      boolean explain) {
+    this(source, input, stages, windows, params, columns, explain, ViewsRead.NONE);
+  }
+
+  public PlannedQuery through(ViewsRead read) {
+    return read.isEmpty()
+        ? this
+        : new PlannedQuery(source, input, stages, windows, params, columns, explain, read);
+  }
+
+  /** Whether its source and its views are still what it was planned for. */
+  public boolean fits(Schemas schemas) {
+    return input.equals(schemas.columns(source)) && views.fit(schemas);
+  }
+
   /** The first stage, compiled for the source. */
   public CompiledSelect first() {
     return CompiledSelect.compile(

@@ -7,6 +7,8 @@ import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
+import io.varve.timeline.index.Index;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +16,33 @@ import org.jspecify.annotations.Nullable;
  * The tables of one snapshot.
  *
  * @param others any tables beside them
+ * @param views those that a statement may name. A past snapshot has none of its own
  */
-public record TimelineTables(Timeline timeline, Schemas others) implements Schemas {
+public record TimelineTables(Timeline timeline, Schemas others, Index<String, View> views)
+    implements Schemas {
   /** No result holds that many rows, so there is no need to count on. */
   private static final long ENOUGH_ROWS = 10L * Limits.DEFAULT_MAX_ROWS;
+
+  public TimelineTables(Timeline timeline, Schemas others) {
+    this(timeline, others, timeline.views());
+  }
+
+  @Override
+  public @Nullable View view(String name) {
+    return views.find(name);
+  }
+
+  @Override
+  public long idOf(String name) {
+    TableView table = timeline.table(name);
+    return table == null ? 0 : table.id();
+  }
+
+  @Override
+  public @Nullable String nameOf(long id) {
+    TableView table = timeline.tableWithId(id);
+    return table == null ? null : table.name();
+  }
 
   public @Nullable TableSchema schema(String name) {
     TableView table = timeline.table(name);

@@ -68,12 +68,13 @@ public final class Template {
    * For a compound plan, the result has only columns, and {@link Source.Compound} as its source.
    */
   public PlannedQuery fill(Lexed query) {
+    plan.views().requireUnmoved(query);
     return fill(new Computation(query));
   }
 
   public PlannedQuery fill(Computation run) {
     return pipeline != null
-        ? pipeline.fill(run, columns, plan.explain())
+        ? pipeline.fill(run, columns, plan.explain()).through(plan.views())
         : new PlannedQuery(
             new Source.Compound(),
             List.of(),
@@ -81,6 +82,7 @@ public final class Template {
             Map.of(),
             Params.NONE,
             columns,
-            plan.explain());
+            plan.explain(),
+            plan.views());
   }
 }

@@ -1,0 +1,102 @@
+package io.varve.query.sql.bind;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.AssignmentCast;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.parse.Parser;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.parse.Statement;
+import io.varve.query.sql.relation.LocalStages;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.RowBatchBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+
+/** Fits the rows of an INSERT to the columns that take them, as a REPLACE's are fitted. */
+public record InsertBinder(Binding binding, List<Column> targets) {
+
+  /** The rows of a statement that is a VALUES. */
+  public RowBatch values() {
+    SqlNode list = ((Statement.Query) Parser.parse(binding.statement())).query();
+    if (list.getKind() != SqlKind.VALUES) {
+      throw SqlErrors.invalid("VALUES must end an INSERT");
+    }
+    var rows = new RowBatchBuilder(targets.stream().map(Column::type).toList());
+    for (SqlNode row : ((SqlCall) list).getOperandList()) {
+      List<SqlNode> cells = ((SqlCall) row).getOperandList();
+      requireWidth(cells.size());
+      for (int column = 0; column < cells.size(); column++) {
+        put(valueOf(cells.get(column), targets.get(column)), column, rows);
+      }
+      rows.endRow();
+    }
+    return rows.build();
+  }
+
+  private Value valueOf(SqlNode cell, Column target) {
+    Expr given = ExprBinder.ofRows(binding, "VALUES", Scope.EMPTY).bind(cell);
+    if (!Exprs.isConstant(given)) {
+      throw SqlErrors.invalid("VALUES takes only constants: use INSERT with a SELECT");
+    }
+    return binding
+        .literals()
+        .recipeOf(assigned(given, target))
+        .apply(binding.literals().computation());
+  }
+
+  private static void put(Value value, int column, RowBatchBuilder rows) {
+    if (value.missing()) {
+      rows.putNull(column);
+      return;
+    }
+    switch (value.type()) {
+      case STRING -> rows.putString(column, Objects.requireNonNull(value.text()));
+      case DOUBLE -> rows.putDouble(column, value.asDouble());
+      case BOOLEAN -> rows.putBoolean(column, value.bits() != 0);
+      case LONG, TIMESTAMP -> rows.putLong(column, value.bits());
+    }
+  }
+
+  /** The rows that a query gave. A column of nulls fits any other. */
+  public RowBatch fitted(List<Column> given, RowBatch rows) {
+    requireWidth(given.size());
+    List<Expr> outputs = new ArrayList<>();
+    for (Column column : given) {
+      int place = outputs.size();
+      boolean empty = IntStream.range(0, rows.rows()).allMatch(rows.column(place)::isNull);
+      outputs.add(
+          assigned(empty ? Exprs.NULL : Typed.reference(place, column), targets.get(place)));
+    }
+    var query =
+        new BoundQuery(
+            Stage.projecting(Scan.of(rows), null, outputs),
+            targets.stream().map(Column::name).toList());
+    return LocalStages.runAll(binding.jobPlan(query).query(), binding.statement().limits());
+  }
+
+  private Expr assigned(Expr given, Column target) {
+    boolean spellsTime = target.type() == ColumnType.TIMESTAMP && Typed.isText(given);
+    Expr value = spellsTime ? binding.coercion().cast(given, ColumnType.TIMESTAMP) : given;
+    return AssignmentCast.of(value, _ -> -1, target, binding.coercion());
+  }
+
+  private void requireWidth(int values) {
+    if (values != targets.size()) {
+      throw SqlErrors.invalid(
+          "The INSERT gives %d values for the columns %s"
+              .formatted(values, targets.stream().map(Column::name).toList()));
+    }
+  }
+}

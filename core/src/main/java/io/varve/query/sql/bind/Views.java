@@ -1,0 +1,162 @@
+package io.varve.query.sql.bind;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.parse.Parser;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.parse.Statement;
+import io.varve.query.sql.relation.Schemas;
+import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.ViewsRead;
+import io.varve.schema.Column;
+import io.varve.timeline.View;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves one statement's names of tables, and puts the query of each view in its place. */
+public final class Views {
+  private final Map<View, NamedQuery> bound = new LinkedHashMap<>();
+  private final Map<String, Long> tables = new HashMap<>();
+  private final Set<Source> named = new LinkedHashSet<>();
+
+  /** The view whose text is being bound. */
+  private @Nullable View within;
+
+  Views() {}
+
+  ViewsRead read() {
+    return bound.isEmpty()
+        ? ViewsRead.NONE
+        : new ViewsRead(List.copyOf(bound.keySet()), Map.copyOf(tables));
+  }
+
+  /** The tables and the views that the statement's own text names. */
+  Set<Source> named() {
+    return named;
+  }
+
+  boolean readThrough(Source table) {
+    return table instanceof Source.Table(String name) && tables.containsKey(name);
+  }
+
+  boolean isView(String written, Schemas schemas) {
+    return within == null
+        ? schemas.view(written) != null
+        : within.input(written) instanceof View.Input input && input.isView();
+  }
+
+  /** A hidden table is refused at once, since later errors would tell of its columns. */
+  Relation relation(Binding binding, Schemas schemas, Source source, List<String> qualifier) {
+    if (within != null) {
+      return inputOf(within, binding, schemas, source, qualifier);
+    }
+    if (new RowFilters(binding).hides(source)) {
+      throw RowFilters.notFound(source);
+    }
+    named.add(source);
+    View view = source instanceof Source.Table(String name) ? schemas.view(name) : null;
+    if (view != null) {
+      return expanded(view, binding, schemas, qualifier);
+    }
+    List<Column> columns = schemas.columns(source);
+    if (columns == null) {
+      throw RowFilters.notFound(source);
+    }
+    return Relation.of(new Scan(source, columns), Scope.of(qualifier, columns));
+  }
+
+  /** A table or a view as another view's text knows it. */
+  private Relation inputOf(
+      View outer, Binding binding, Schemas schemas, Source written, List<String> qualifier) {
+    View.Input input = outer.input(written.toString());
+    if (input == null) {
+      throw RowFilters.notFound(written);
+    }
+    List<String> names = input.fields().stream().map(View.Field::name).toList();
+    if (input.isView()) {
+      View inner = schemas.view(input.name());
+      if (inner == null) {
+        throw RowFilters.notFound(written);
+      }
+      Relation all = expanded(inner, binding, schemas, qualifier);
+      Scope known = new Scope(qualifier, names, names.stream().map(all.scope()::require).toList());
+      return new Relation(all.rows(), all.filter(), known, all.order());
+    }
+    String name = schemas.nameOf(input.table());
+    if (name == null) {
+      throw SqlErrors.invalid("The table that it calls " + written + " is not among those read");
+    }
+    tables.put(name, input.table());
+    Source table = new Source.Table(name);
+    List<Column> columns = Objects.requireNonNull(schemas.columns(table));
+    List<Expr> values = input.fields().stream().map(field -> valueOf(field, columns)).toList();
+    return Relation.of(new Scan(table, columns), new Scope(qualifier, names, values));
+  }
+
+  private static Expr valueOf(View.Field field, List<Column> columns) {
+    int id = field.id();
+    if (id >= 0 && id < columns.size() && !columns.get(id).dropped()) {
+      return Typed.reference(id, columns.get(id));
+    }
+    if (field.needed()) {
+      throw SqlErrors.invalid("Its table lacks the column that it calls " + field.name());
+    }
+    return Exprs.NULL;
+  }
+
+  /** A tenant's filter on it comes before all that may fail. */
+  private Relation expanded(View view, Binding binding, Schemas schemas, List<String> qualifier) {
+    NamedQuery query =
+        bound.computeIfAbsent(
+            view, _ -> new NamedQuery(() -> definition(view, binding, schemas), binding.size()));
+    Relation all = query.use().asRelation(qualifier);
+    List<Expr> values = all.scope().exprs();
+    Expr granted =
+        new RowFilters(binding)
+            .of(
+                new Source.Table(view.name()),
+                () -> new Scope(List.of(), view.columnNames(), Exprs.references(values)));
+    if (granted == null) {
+      return all;
+    }
+    Expr own = TimePredicates.simplify(Exprs.substitute(granted, values::get));
+    List<Expr> terms = new ArrayList<>(Exprs.termsOf(all.filter()));
+    terms.add(Exprs.mayFail(own) ? terms.size() : 0, binding.size().checked(own));
+    return new Relation(all.rows(), Exprs.and(terms), all.scope(), all.order());
+  }
+
+  private BoundQuery definition(View view, Binding binding, Schemas schemas) {
+    View around = within;
+    within = view;
+    try {
+      var text = (Statement.Query) Parser.parse(binding.literals().ofView(view.sql()));
+      BoundQuery query =
+          new QueryBinder(binding, schemas, Map.of(), true, List.of(), false).bind(text.query());
+      return new BoundQuery(query.last(), view.columnNames());
+    } catch (VarveException failure) {
+      if (failure.code().httpStatus() != ErrorCode.SQL_INVALID.httpStatus()) {
+        throw failure;
+      }
+      String why =
+          binding.statement().tenant() == null
+              ? failure.getMessage()
+              : "it does not fit the tables that the query reads";
+      throw new VarveException(failure.code(), "View " + view.name() + " cannot be read: " + why);
+    } finally {
+      within = around;
+    }
+  }
+}

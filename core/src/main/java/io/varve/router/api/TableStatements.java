@@ -1,0 +1,192 @@
+package io.varve.router.api;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.Metadata;
+import io.varve.cluster.metadata.Repeats;
+import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.parse.Ddl;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.router.scatter.QueryRunner;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
+import io.varve.timeline.command.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out the statements that change definitions, by the steps of their HTTP forms. Each method
+ * waits, and gives a commit at which this router's queries see the change.
+ */
+public final class TableStatements {
+  private final CatalogLink catalog;
+  private final TableRoutes routes;
+
+  public TableStatements(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
+    catalog = new CatalogLink(metadata, feed, queries);
+    routes = new TableRoutes(catalog);
+  }
+
+  /** Thrown by a statement whose {@code IF} says that there is nothing to do. */
+  private static final class Needless extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    final long commit;
+
+    Needless(Timeline timeline) {
+      super(null, null, false, false);
+      commit = timeline.commit();
+    }
+  }
+
+  /** A change seldom fits what it has made, so a repeat is looked for before it and after it. */
+  private long once(Sending sending, Supplier<CompletableFuture<Long>> change) {
+    OptionalLong commit = sending.recalled(catalog.metadata());
+    try {
+      if (commit.isEmpty()) {
+        return change.get().join();
+      }
+    } catch (CompletionException failure) {
+      commit = Repeats.invitesARetry(failure) ? commit : sending.recalled(catalog.metadata());
+      if (commit.isEmpty() && failure.getCause() instanceof Needless needless) {
+        commit = OptionalLong.of(needless.commit);
+      }
+      if (commit.isEmpty()) {
+        throw failure;
+      }
+    }
+    return catalog.observe(commit.orElseThrow()).join();
+  }
+
+  private long define(String name, Sending sending, Function<Timeline, Command> change) {
+    return once(sending, () -> catalog.define(name, change.andThen(sending::once)));
+  }
+
+  /**
+   * Creates a table, in one commit with what else it needs.
+   *
+   * @param columns gives those that the table is to have
+   * @param filling gives the command that queues its first job, or null
+   */
+  public long create(
+      Ddl.CreateTable table,
+      Sending sending,
+      Function<Timeline, List<Ddl.Field>> columns,
+      @Nullable BiFunction<TableView, Timeline, Command> filling) {
+    Function<Timeline, Command> change =
+        timeline -> {
+          requireFree(table.name(), table.ifTaken(), timeline);
+          TableSchema schema = DefinitionText.created(table, columns.apply(timeline));
+          SqlPlanner.checkTransform(schema).accept(null);
+          Command put = new Command.PutTable(CatalogLink.newRequest(), table.name(), schema);
+          return filling == null
+              ? sending.once(put)
+              : sending.once(
+                  put, filling.apply(new TableView(0, table.name(), schema, List.of()), timeline));
+        };
+    return once(sending, () -> catalog.define(table.name(), change));
+  }
+
+  public long create(Ddl.CreateView view, Sending sending, Function<Timeline, View> binder) {
+    return define(
+        view.name(),
+        sending,
+        timeline -> {
+          requireFree(view.name(), view.ifTaken(), timeline);
+          return new Command.PutView(CatalogLink.newRequest(), binder.apply(timeline));
+        });
+  }
+
+  private static void requireFree(String name, Ddl.IfTaken ifTaken, Timeline timeline) {
+    boolean table = timeline.table(name) != null;
+    if (table || (timeline.views().has(name) && ifTaken != Ddl.IfTaken.REPLACE)) {
+      throw ifTaken == Ddl.IfTaken.KEEP
+          ? new Needless(timeline)
+          : new VarveException(
+              ErrorCode.CONFLICT,
+              "There is a %s named %s already".formatted(table ? "table" : "view", name));
+    }
+  }
+
+  public long drop(Ddl.Drop drop, Sending sending) {
+    String name = drop.name();
+    return define(
+        name,
+        sending,
+        timeline -> {
+          boolean view = timeline.views().has(name);
+          if (!view && timeline.table(name) == null) {
+            if (drop.ifExists()) {
+              throw new Needless(timeline);
+            }
+          } else if (view != drop.view()) {
+            throw new VarveException(
+                ErrorCode.CONFLICT,
+                name + (view ? " is a view: use DROP VIEW" : " is a table: use DROP TABLE"));
+          }
+          return drop.view()
+              ? new Command.DropView(CatalogLink.newRequest(), name)
+              : new Command.DropTable(CatalogLink.newRequest(), name);
+        });
+  }
+
+  /** Drops a table whose first job has failed, unless somebody has begun to use it. */
+  public void dropUnused(String name, long id) {
+    long _ =
+        define(
+            name,
+            new Sending(null, 0),
+            timeline -> {
+              TableView table = timeline.table(name);
+              if (table == null
+                  || table.id() != id
+                  || !table.buckets().isEmpty()
+                  || !table.streams().isEmpty()) {
+                throw new Needless(timeline);
+              }
+              return new Command.DropTable(CatalogLink.newRequest(), name);
+            });
+  }
+
+  public long add(Ddl.AddColumns add, Sending sending) {
+    Function<Timeline, Command> change =
+        timeline -> {
+          TableSchema current = timeline.requireTable(add.table()).schema();
+          List<Ddl.Field> absent =
+              add.columns().stream().filter(column -> current.indexOf(column.name()) < 0).toList();
+          if (absent.size() < add.columns().size() && !add.ifAbsent()) {
+            throw new VarveException(
+                ErrorCode.CONFLICT, "Table " + add.table() + " has a column of that name already");
+          }
+          if (absent.isEmpty()) {
+            throw new Needless(timeline);
+          }
+          TableSchema schema = DefinitionText.extended(current, absent);
+          SqlPlanner.checkTransform(schema).accept(current);
+          return sending.once(new Command.PutTable(CatalogLink.newRequest(), add.table(), schema));
+        };
+    return once(sending, () -> routes.put(add.table(), _ -> false, change));
+  }
+
+  public long alter(Ddl.AlterColumns alter, Sending sending) {
+    List<ColumnChanges.@Nullable Step> steps = new ArrayList<>();
+    alter
+        .steps()
+        .forEach(
+            it -> steps.add(new ColumnChanges.Step(it.rename(), it.drop(), it.widen(), it.to())));
+    return routes.alter(alter.table(), new ColumnChanges(steps, sending.requestId())).join();
+  }
+
+  public long rename(Ddl.Rename rename, Sending sending) {
+    throw SqlErrors.unsupported("Renaming a table");
+  }
+}

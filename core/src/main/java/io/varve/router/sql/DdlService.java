@@ -1,0 +1,209 @@
+package io.varve.router.sql;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.http.Access;
+import io.varve.query.exec.MemoryPool;
+import io.varve.query.exec.QueryMemory;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.parse.Ddl;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.Schemas;
+import io.varve.query.sql.relation.TimelineTables;
+import io.varve.router.api.Sending;
+import io.varve.router.api.TableStatements;
+import io.varve.router.freshness.Age;
+import io.varve.router.scatter.QueryOptions;
+import io.varve.router.scatter.QueryRunner;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import io.varve.segment.column.RowBatchBuilder;
+import io.varve.timeline.Job;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks who may send a {@link Ddl} statement, and carries it out. Its methods wait. */
+record DdlService(
+    QueryRunner runner,
+    TableStatements tables,
+    TaskEndpoint tasks,
+    Inserts inserts,
+    MemoryPool memory) {
+
+  /** The one row that a change answers with. */
+  static final List<Column> CHANGED =
+      List.of(new Column("rows", ColumnType.LONG), new Column("commit", ColumnType.LONG));
+
+  /** The settings that every change takes. Those of queries bear only on an INSERT's. */
+  private static final Set<String> KEYS =
+      Set.of(
+          "sqlTimeZone",
+          "sqlCurrentTimestamp",
+          "sqlQueryId",
+          "minCommit",
+          "requestId",
+          "timeout",
+          "live",
+          "fastPaths",
+          "maxAgeMillis",
+          "refuseMarked",
+          JdbcMeta.REFUSE_STALE);
+
+  /** {@code rows} is null for the repeat of an INSERT. */
+  record Changed(@Nullable Long rows, long commit) {
+    SqlResult asResult() {
+      var row = new RowBatchBuilder(CHANGED.stream().map(Column::type).toList());
+      if (rows == null) {
+        row.putNull(0);
+      } else {
+        row.putLong(0, rows);
+      }
+      row.putLong(1, commit);
+      row.endRow();
+      return new SqlResult(CHANGED, List.of(), row.build(), commit, false, Age.UNKNOWN);
+    }
+  }
+
+  SqlResult show(Ddl.Show statement, DdlCall call) {
+    QueryOptions options = call.options();
+    Timeline present = runner.served(options).join();
+    if (options.snapshot() == null) {
+      SqlResult result =
+          new Listings(present, present.views(), call.grant())
+              .of(statement, runner.stale(), runner.age());
+      if (call.context().refusesMarked(call.grant())) {
+        result.requireUnmarked();
+      }
+      return result;
+    }
+    return new Listings(runner.named(options.snapshot()).join(), present.views(), call.grant())
+        .of(statement, false, Age.UNKNOWN);
+  }
+
+  Changed change(Ddl.Change statement, DdlCall call) {
+    Access needed = statement instanceof Ddl.Insert ? Access.WRITE : Access.ADMIN;
+    if (!call.grant().access().includes(needed)) {
+      throw new VarveException(
+          ErrorCode.FORBIDDEN,
+          "This needs " + needed + " access, and the token grants " + call.grant().access());
+    }
+    ContextKeys.check(call.context().values().keySet(), keysOf(statement));
+    if (tasks.protocols().finalized() < 6) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "This statement is new in this release, and stays off until `varve finalize-upgrade`");
+    }
+    Sending sending = call.sending();
+    return switch (statement) {
+      case Ddl.Insert insert -> inserts.insert(insert, call);
+      case Ddl.CreateTable table when table.query() != null -> createAs(table, table.query(), call);
+      case Ddl.CreateTable table ->
+          defined(tables.create(table, sending, _ -> table.columns(), null));
+      case Ddl.CreateView view ->
+          defined(tables.create(view, sending, now -> bound(view, call, now)));
+      case Ddl.Drop drop -> defined(tables.drop(drop, sending));
+      case Ddl.AddColumns add -> defined(tables.add(add, sending));
+      case Ddl.AlterColumns alter -> defined(tables.alter(alter, sending));
+      case Ddl.Rename rename -> defined(tables.rename(rename, sending));
+    };
+  }
+
+  private static Set<String> keysOf(Ddl.Change statement) {
+    Set<String> keys = new HashSet<>(KEYS);
+    if (statement instanceof Ddl.Insert insert && !insert.values()) {
+      keys.add("snapshot");
+    } else if (statement instanceof Ddl.CreateTable table && table.query() != null) {
+      keys.addAll(List.of("acceptLoss", "caughtUp"));
+    }
+    return keys;
+  }
+
+  private static Changed defined(long commit) {
+    return new Changed(0L, commit);
+  }
+
+  private View bound(Ddl.CreateView view, DdlCall call, Timeline timeline) {
+    try (QueryMemory account = memory.open()) {
+      Schemas schemas = new TimelineTables(timeline, table -> SystemTables.columns(table, null));
+      return SqlPlanner.planView(
+          view.name(), view.columns(), call.query().withSql(view.query()), schemas, account);
+    }
+  }
+
+  /** The table and the job that fills it come in one commit, whose number is the id of both. */
+  private Changed createAs(Ddl.CreateTable table, String query, DdlCall call) {
+    long deadline = System.nanoTime() + call.options().timeout().toNanos();
+    SqlQuery replace =
+        call.query()
+            .withSql(
+                "REPLACE INTO \"%s\" OVERWRITE ALL %s"
+                    .formatted(table.name().replace("\"", "\"\""), query));
+    long id =
+        tables.create(
+            table,
+            call.sending(),
+            timeline -> fieldsOf(call.query().withSql(query), timeline),
+            (created, timeline) ->
+                tasks.filling(created, replace, call.context(), timeline, call.grant().name()));
+    Job job = awaitJob(id, deadline, call);
+    if (job == null) {
+      return defined(id);
+    }
+    if (job.state() == Job.State.FAILED) {
+      tables.dropUnused(table.name(), id);
+      throw VarveException.badInput("Job " + id + " could not fill the table: " + job.error());
+    }
+    runner.awaitVisible(job.commit()).join();
+    return new Changed(Objects.requireNonNull(job.figures()).after().rows(), job.commit());
+  }
+
+  /** Null if the commit queued no job, or that has long ended. */
+  private @Nullable Job awaitJob(long id, long deadline, DdlCall call) {
+    Timeline timeline = tasks.metadata().latest(tasks.feed()).join();
+    Job job = timeline.job(id);
+    while (job != null && !job.finished()) {
+      long left = deadline - System.nanoTime();
+      if (left <= 0 || call.abandoned().isDone()) {
+        throw new VarveException(
+            ErrorCode.TIMEOUT,
+            "The table exists, and job %d is still filling it. To wait longer, repeat this with its requestId, or see /v1/jobs/%1$d"
+                .formatted(id));
+      }
+      Timeline last = timeline;
+      timeline =
+          tasks
+              .feed()
+              .await(last.commit() + 1, Duration.ofNanos(left))
+              .exceptionally(_ -> last)
+              .join();
+      job = timeline.job(id);
+    }
+    return job;
+  }
+
+  /** A computed decimal gets all the digits that a column can have. */
+  private List<Ddl.Field> fieldsOf(SqlQuery query, Timeline timeline) {
+    try (QueryMemory account = memory.open()) {
+      return SqlPlanner.planExport(query, null, new TimelineTables(timeline, _ -> null), account)
+          .plan()
+          .columns()
+          .stream()
+          .map(column -> {
+            Decimal digits = column.decimal();
+            String type =
+                digits == null || digits.precision() <= Decimal.MAX_PRECISION
+                    ? column.spelledType()
+                    : new Decimal(Decimal.MAX_PRECISION, digits.scale()).toString();
+            return new Ddl.Field(column.name(), type, false);
+          })
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.varve.router.sql;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.api.WriterApi;
+import io.varve.cluster.metadata.Metadata;
+import io.varve.cluster.metadata.Repeats;
+import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.input.InputFormat;
+import io.varve.input.RowKind;
+import io.varve.query.exec.MemoryPool;
+import io.varve.query.exec.QueryMemory;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.parse.Ddl;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.router.ingest.Appends;
+import io.varve.schema.Column;
+import io.varve.schema.TableSchema;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Carries out an INSERT as one append of stored rows, whose producer stands for the request. */
+record Inserts(
+    SqlService queries, Metadata metadata, TimelineFeed feed, Appends appends, MemoryPool memory) {
+
+  /** As much as the body of an append may have. */
+  private static final int MAX_BYTES = 64 << 20;
+
+  /** Waits until this router's queries see the rows. */
+  DdlService.Changed insert(Ddl.Insert insert, DdlCall call) {
+    String producer =
+        call.requestId() == null ? null : "insert-" + Long.toHexString(call.sending().contents());
+
+    try (QueryMemory account = memory.open()) {
+      Timeline latest = metadata.latest(feed).join();
+      List<Column> targets = targetsOf(insert, latest);
+      RowBatch rows = rowsOf(insert, call, targets, latest, account);
+      if (rows.rows() == 0) {
+        return new DdlService.Changed(0L, latest.commit());
+      }
+      var append =
+          new WriterApi.Append(
+              insert.table(),
+              producer,
+              0,
+              ThreadLocalRandom.current().nextLong(),
+              InputFormat.NDJSON,
+              spelled(targets, rows, account),
+              0,
+              RowKind.STORED);
+      WriterApi.Appended ack = appends.send(append, call.abandoned()).join();
+      return new DdlService.Changed(ack.duplicate() ? null : ack.rows(), ack.commit());
+    } catch (CompletionException | VarveException failure) {
+      if (producer == null || Repeats.invitesARetry(failure) || !hasSent(insert, producer)) {
+        throw failure;
+      }
+      long commit = metadata.latestCommit().join();
+      queries.awaitVisible(commit).join();
+      return new DdlService.Changed(null, commit);
+    }
+  }
+
+  /** An earlier sending may have given other rows, or have met other columns. */
+  private boolean hasSent(Ddl.Insert insert, String producer) {
+    Outcome known = metadata.submit(new Command.RecallBatch(insert.table(), producer, 0, 0)).join();
+    return !(known instanceof Outcome.Refused no) || no.reason() == Outcome.Reason.CONFLICT;
+  }
+
+  private static List<Column> targetsOf(Ddl.Insert insert, Timeline timeline) {
+    if (timeline.views().has(insert.table())) {
+      throw SqlErrors.invalid(insert.table() + " is a view, which takes no rows");
+    }
+    TableSchema schema = timeline.requireTable(insert.table()).schema();
+    List<String> names = insert.columns();
+    if (names.isEmpty()) {
+      return schema.liveColumns();
+    }
+    for (String name : names) {
+      if (schema.indexOf(name) < 0 || schema.isDropped(schema.indexOf(name))) {
+        throw SqlErrors.invalid("Column " + name + " not found in " + insert.table());
+      }
+      if (names.indexOf(name) != names.lastIndexOf(name)) {
+        throw SqlErrors.invalid("The INSERT names the column " + name + " twice");
+      }
+    }
+    for (Column column : schema.liveColumns()) {
+      boolean derived =
+          schema.transform() != null && schema.transform().sqlOf(column.name()) != null;
+      if ((derived || column.equals(Column.TIME)) && !names.contains(column.name())) {
+        throw SqlErrors.invalid(
+            "The INSERT must give the column "
+                + column.name()
+                + (derived ? ", whose 'expr' applies only to events" : ""));
+      }
+    }
+    return names.stream().map(name -> schema.columns().get(schema.indexOf(name))).toList();
+  }
+
+  /** Rows that are stored for good must not come from a marked answer. */
+  private RowBatch rowsOf(
+      Ddl.Insert insert, DdlCall call, List<Column> targets, Timeline latest, QueryMemory account) {
+    SqlQuery text = call.query().withSql(insert.rows());
+    if (insert.values()) {
+      return SqlPlanner.insertedValues(text, targets, account);
+    }
+    queries.awaitVisible(latest.commit()).join();
+    SqlResult result =
+        queries
+            .execute(
+                text,
+                null,
+                call.options(),
+                new QueryLog.Caller(QueryEndpoint.newQueryId(), call.grant().name()),
+                (whole, _) -> CompletableFuture.completedFuture(whole))
+            .join();
+    account.hold(result.rows().heapBytes());
+    if (call.context().text("refuseMarked") == null || call.context().isOn("refuseMarked")) {
+      result.requireUnmarked();
+    }
+    return SqlPlanner.insertedRows(text, result.columns(), result.rows(), targets, account);
+  }
+
+  private static byte[] spelled(List<Column> columns, RowBatch rows, QueryMemory account) {
+    ByteBuf text = ResultWriter.asInput(columns, rows, account);
+    try {
+      if (text.readableBytes() > MAX_BYTES) {
+        throw new VarveException(
+            ErrorCode.TOO_LARGE,
+            "An INSERT's rows may take 64 MiB as JSON. For more, use REPLACE or CREATE TABLE AS");
+      }
+      account.hold(text.readableBytes());
+      return ByteBufUtil.getBytes(text);
+    } finally {
+      text.release();
+    }
+  }
+}

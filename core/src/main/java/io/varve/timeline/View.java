@@ -1,0 +1,58 @@
+package io.varve.timeline;
+
+import io.varve.base.Since;
+import io.varve.schema.Column;
+import io.varve.timeline.index.Order;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named query. Its text never changes, and its names go on meaning the tables and the columns
+ * that they meant when it was made. So no rename breaks it, and it shows no later column.
+ *
+ * @param columns what it gives, with the types that those had then
+ * @param inputs the tables and the views that its text names
+ * @param zone the one that it was made in, if another could change its rows
+ * @param readsClock whether the current time could
+ */
+@Since(6)
+public record View(
+    String name,
+    String sql,
+    List<Column> columns,
+    List<Input> inputs,
+    @Nullable String zone,
+    boolean readsClock) {
+  public static final Order<String, View> ORDER = Order.by(View::name);
+
+  /**
+   * A table or a view, under the name that the text has for it.
+   *
+   * @param table its id, or 0 for a view
+   */
+  public record Input(String name, long table, List<Field> fields) {
+    public boolean isView() {
+      return table == 0;
+    }
+  }
+
+  /**
+   * A column, under the name that the text has for it.
+   *
+   * @param id in its table, or -1 if that has no such column or is a view
+   * @param needed whether the view's rows depend on it
+   */
+  public record Field(String name, int id, boolean needed) {}
+
+  public @Nullable Input input(String written) {
+    return inputs.stream().filter(input -> input.name().equals(written)).findAny().orElse(null);
+  }
+
+  public List<String> columnNames() {
+    return columns.stream().map(Column::name).toList();
+  }
+
+  public View withInputs(List<Input> others) {
+    return new View(name, sql, columns, others, zone, readsClock);
+  }
+}

@@ -1,0 +1,133 @@
+package io.varve.timeline.catalog;
+
+import io.varve.schema.TableSchema;
+import io.varve.timeline.TableView;
+import io.varve.timeline.View;
+import io.varve.timeline.command.Outcome;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** Keeps views whole: nothing that one needs can go, and none reads itself. */
+record ViewRules(State state) {
+  private static final int MAX_VIEWS = 10_000;
+  private static final long MAX_BYTES = 32 << 20;
+
+  Outcome put(View view) {
+    Definitions.requireName("view", view.name());
+    if (state.tables.has(view.name())) {
+      throw Refusal.conflict("There is a table named " + view.name() + " already");
+    }
+    view.inputs().forEach(this::requireCurrent);
+    requireNoCycle(view);
+    for (View reader : readersOf(view.name())) {
+      for (View.Field field : Objects.requireNonNull(reader.input(view.name())).fields()) {
+        if (!view.columnNames().contains(field.name())) {
+          throw Refusal.conflict(
+              "View %s must keep its column %s, since view %s reads it"
+                  .formatted(view.name(), field.name(), reader.name()));
+        }
+      }
+    }
+    state.views = state.views.with(view);
+    Refusal.limit(state.views.size(), MAX_VIEWS, "views");
+    Refusal.limit(state.views.stream().mapToLong(Sizes::of).sum(), MAX_BYTES, "bytes in all views");
+    return state.done();
+  }
+
+  /** A router bound the view at an earlier commit. */
+  private void requireCurrent(View.Input input) {
+    View inner = state.views.find(input.name());
+    TableView table = state.tables.find(input.name());
+    boolean current =
+        input.isView()
+            ? inner != null
+                && input.fields().stream()
+                    .allMatch(each -> inner.columnNames().contains(each.name()))
+            : table != null && table.id() == input.table() && lost(input, table.schema()).isEmpty();
+    if (!current) {
+      throw new Refusal(Outcome.Reason.FENCED, input.name() + " was changed meanwhile: try again");
+    }
+  }
+
+  private void requireNoCycle(View view) {
+    Set<String> reached = new HashSet<>();
+    Deque<View> pending = new ArrayDeque<>(List.of(view));
+    while (!pending.isEmpty()) {
+      for (View.Input input : pending.pop().inputs()) {
+        if (input.isView() && reached.add(input.name())) {
+          pending.push(Objects.requireNonNull(state.views.find(input.name())));
+        }
+      }
+    }
+    if (reached.contains(view.name())) {
+      throw Refusal.conflict("View " + view.name() + " would read itself");
+    }
+  }
+
+  Outcome drop(String name) {
+    if (!state.views.has(name)) {
+      throw Refusal.notFound("There is no view named " + name);
+    }
+    for (View reader : readersOf(name)) {
+      throw needed("View " + name, reader);
+    }
+    state.views = state.views.without(name);
+    return state.done();
+  }
+
+  void requireNoneNamed(String name) {
+    if (state.views.has(name)) {
+      throw Refusal.conflict("There is a view named " + name + " already");
+    }
+  }
+
+  void requireUnread(TableView table) {
+    forEachInput(
+        table,
+        (view, _) -> {
+          throw needed("Table " + table.name(), view);
+        });
+  }
+
+  void requireColumnsKept(TableView table, TableSchema altered) {
+    forEachInput(
+        table,
+        (view, input) ->
+            lost(input, altered)
+                .ifPresent(field -> {
+                  throw needed("Column " + table.schema().columns().get(field.id()).name(), view);
+                }));
+  }
+
+  private static Optional<View.Field> lost(View.Input input, TableSchema schema) {
+    return input.fields().stream()
+        .filter(field -> field.needed() && schema.isDropped(field.id()))
+        .findFirst();
+  }
+
+  private void forEachInput(TableView table, BiConsumer<View, View.Input> visitor) {
+    for (View view : state.views) {
+      view.inputs().stream()
+          .filter(input -> input.table() == table.id())
+          .forEach(input -> visitor.accept(view, input));
+    }
+  }
+
+  private List<View> readersOf(String name) {
+    return state.views.stream()
+        .filter(view -> view.input(name) instanceof View.Input input && input.isView())
+        .toList();
+  }
+
+  private static Refusal needed(String what, View reader) {
+    return Refusal.conflict(
+        "%s cannot be dropped, since view %s needs it: replace or drop that first"
+            .formatted(what, reader.name()));
+  }
+}
