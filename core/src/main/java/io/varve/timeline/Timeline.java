@@ -59,6 +59,16 @@ public record Timeline(
     return new Timeline(commit, nextOrigin, tables, List.of(), List.of(), List.of(), List.of());
   }
 
+  /** With a named snapshot's tables beside its own, under names such as {@code clicks@invoices}. */
+  public Timeline withTablesAt(String snapshot, Timeline past) {
+    Index<String, TableView> all = tableIndex();
+    for (TableView table : past.tables) {
+      String name = table.name() + NamedSnapshot.AT + snapshot;
+      all = all.with(new TableView(table.id(), name, table.schema(), table.buckets()).withWidth(table.width()));
+    }
+    return new Timeline(commit, nextOrigin, all, nodes, jobs, locks, placement, defined);
+  }
+
   /** Its tables alone, but for one. */
   public Timeline without(String table) {
     return ofTables(commit, nextOrigin, Index.of(TableView.ORDER, tables).without(table));
@@ -69,9 +79,14 @@ public record Timeline(
   }
 
   /** It takes time in proportion to the number of tables. */
-  public @Nullable TableView tableWithId(long id) {
-    return tables.stream().filter(table -> table.id() == id).findAny().orElse(null);
-  }
+public @Nullable TableView tableWithId(long id) {
+  return tableWithId(id, null);
+}
+
+/** The same among those that {@link #withTablesAt} has added for a snapshot, if one is given. */
+public @Nullable TableView tableWithId(long id, @Nullable String snapshot) {
+  return tables.stream().filter(table -> table.id() == id).filter(table -> snapshot == null ? !table.name().contains(NamedSnapshot.AT) : table.name().endsWith(NamedSnapshot.AT + snapshot)).findAny().orElse(null);
+}
 
   public Index<String, View> views() {
     return defined == null ? Index.empty(View.ORDER) : Index.of(View.ORDER, defined);

@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.varve.base.Since;
 import io.varve.schema.Column;
 import io.varve.timeline.index.Order;
@@ -31,7 +32,8 @@ public record View(
    * @param table its id, or 0 for a view
    */
   public record Input(String name, long table, List<Field> fields) {
-    public boolean isView() {
+    @JsonIgnore
+public boolean isView() {
       return table == 0;
     }
   }

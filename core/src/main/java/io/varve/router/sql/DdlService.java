@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import io.varve.cluster.SnapshotTables;
+import io.varve.query.sql.parse.Lexed;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.http.Access;
@@ -190,8 +192,8 @@ record DdlService(
 
   /** A computed decimal gets all the digits that a column can have. */
   private List<Ddl.Field> fieldsOf(SqlQuery query, Timeline timeline) {
-    try (QueryMemory account = memory.open()) {
-      return SqlPlanner.planExport(query, null, new TimelineTables(timeline, _ -> null), account)
+    Timeline all = SnapshotTables.load(tasks.metadata(), timeline, Lexed.of(query).snapshots).join().all();
+try (QueryMemory account = memory.open()) { return SqlPlanner.planExport(query, null, new TimelineTables(all, _ -> null), account)
           .plan()
           .columns()
           .stream()

@@ -54,7 +54,7 @@ record Inserts(
               0,
               ThreadLocalRandom.current().nextLong(),
               InputFormat.NDJSON,
-              spelled(targets, rows, account),
+              spelled(targets, rows, latest.requireTable(insert.table()).schema(), account),
               0,
               RowKind.STORED);
       WriterApi.Appended ack = appends.send(append, call.abandoned()).join();
@@ -129,8 +129,7 @@ record Inserts(
     return SqlPlanner.insertedRows(text, result.columns(), result.rows(), targets, account);
   }
 
-  private static byte[] spelled(List<Column> columns, RowBatch rows, QueryMemory account) {
-    ByteBuf text = ResultWriter.asInput(columns, rows, account);
+  private static byte[] spelled(List<Column> columns, RowBatch rows, TableSchema table, QueryMemory account) { ByteBuf text = ResultWriter.asInput(columns, rows, table.time().format(), account);
     try {
       if (text.readableBytes() > MAX_BYTES) {
         throw new VarveException(

@@ -2,6 +2,9 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.schema.ColumnType;
+import java.time.Duration;
+import io.varve.schema.TimeSpec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.varve.query.exec.QueryMemory;
@@ -45,8 +48,8 @@ final class ResultWriter {
   private final byte[] betweenRows;
   private boolean empty = true;
 
-  /** Whether JSON values and arrays stand as themselves, and not in quotes. */
-  private boolean nests;
+  /** Set if it writes an append's input, to the format of that table's times. */
+private TimeSpec.@Nullable Format input;
 
   private ResultWriter(
       List<Column> columns, int rows, ResultFormat format, ZoneId zone, QueryMemory memory) {
@@ -91,10 +94,10 @@ final class ResultWriter {
   }
 
   /** As NDJSON that an append reads back as the same values. */
-  static ByteBuf asInput(List<Column> columns, RowBatch rows, QueryMemory memory) {
+  static ByteBuf asInput(List<Column> columns, RowBatch rows, TimeSpec.Format times, QueryMemory memory) {
     var layout = new Layout(ResultFormat.OBJECT_LINES, false, false, false);
     var writer = new ResultWriter(columns, rows.rows(), layout.format(), ZoneOffset.UTC, memory);
-    writer.nests = true;
+    writer.input = times;
     return writer.all(rows, layout);
   }
 
@@ -170,7 +173,11 @@ final class ResultWriter {
       return;
     }
     long value = vector.values()[row];
-    if (nests && column.nested() != null) {
+    if (input != null && column.type() == ColumnType.TIMESTAMP && !column.name().equals(Column.TIME.name()) && count(value, input) instanceof BigDecimal count) {
+  out.put(count.toPlainString());
+  return;
+}
+if (input != null && column.nested() != null) {
       out.put(vector.dictionary().get((int) value).getBytes(UTF_8));
       return;
     }
@@ -187,7 +194,19 @@ final class ResultWriter {
     }
   }
 
-  private void exact(long value, @Nullable Decimal decimal) {
+  /** Null where input takes ISO's text. A count of January 1970 could be one in a coarser unit. */
+private static @Nullable BigDecimal count(long millis, TimeSpec.Format unit) {
+  BigDecimal count = BigDecimal.valueOf(millis);
+  return millis >= 0 && millis < Duration.ofDays(31).toMillis() ? null : switch (unit) {
+    case SECONDS -> count.movePointLeft(3);
+    case MILLIS -> count;
+    case MICROS -> count.movePointRight(3);
+    case NANOS -> count.movePointRight(6);
+    case ISO -> null;
+  };
+}
+
+private void exact(long value, @Nullable Decimal decimal) {
     if (decimal == null) {
       out.putLong(value);
     } else {

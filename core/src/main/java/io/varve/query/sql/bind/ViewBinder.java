@@ -31,6 +31,9 @@ public record ViewBinder(Schemas schemas, Limits limits) {
       throw SqlErrors.invalid("A view's query can have no parameters");
     }
     Binding binding = bindingOf(query);
+if (!binding.statement().snapshots.isEmpty()) {
+  throw SqlErrors.invalid("A view's query cannot name a snapshot: put AT SNAPSHOT after the view's name where you read it");
+}
     Plan plan = planOf(binding);
 
     boolean readsZone =

@@ -28,19 +28,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves one statement's names of tables, and puts the query of each view in its place. */
 public final class Views {
-  private final Map<View, NamedQuery> bound = new LinkedHashMap<>();
+  private final Map<Reading, NamedQuery> bound = new LinkedHashMap<>();
   private final Map<String, Long> tables = new HashMap<>();
   private final Set<Source> named = new LinkedHashSet<>();
 
   /** The view whose text is being bound. */
-  private @Nullable View within;
+  private @Nullable Reading within;
+
+/** {@code snapshot} is the one at which its tables are read, if the statement names one. */
+private record Reading(View view, @Nullable String snapshot) {}
 
   Views() {}
 
   ViewsRead read() {
     return bound.isEmpty()
         ? ViewsRead.NONE
-        : new ViewsRead(List.copyOf(bound.keySet()), Map.copyOf(tables));
+        : new ViewsRead(bound.keySet().stream().map(Reading::view).distinct().toList(), Map.copyOf(tables));
   }
 
   /** The tables and the views that the statement's own text names. */
@@ -55,7 +58,7 @@ public final class Views {
   boolean isView(String written, Schemas schemas) {
     return within == null
         ? schemas.view(written) != null
-        : within.input(written) instanceof View.Input input && input.isView();
+        : within.view.input(written) instanceof View.Input input && input.isView();
   }
 
   /** A hidden table is refused at once, since later errors would tell of its columns. */
@@ -67,10 +70,9 @@ public final class Views {
       throw RowFilters.notFound(source);
     }
     named.add(source);
-    View view = source instanceof Source.Table(String name) ? schemas.view(name) : null;
-    if (view != null) {
-      return expanded(view, binding, schemas, qualifier);
-    }
+    if (source instanceof Source.Table table && schemas.view(table.table()) instanceof View view) {
+  return expanded(new Reading(view, table.snapshot()), binding, schemas, qualifier);
+}
     List<Column> columns = schemas.columns(source);
     if (columns == null) {
       throw RowFilters.notFound(source);
@@ -80,8 +82,8 @@ public final class Views {
 
   /** A table or a view as another view's text knows it. */
   private Relation inputOf(
-      View outer, Binding binding, Schemas schemas, Source written, List<String> qualifier) {
-    View.Input input = outer.input(written.toString());
+      Reading outer, Binding binding, Schemas schemas, Source written, List<String> qualifier) {
+    View.Input input = outer.view.input(written.toString());
     if (input == null) {
       throw RowFilters.notFound(written);
     }
@@ -91,11 +93,11 @@ public final class Views {
       if (inner == null) {
         throw RowFilters.notFound(written);
       }
-      Relation all = expanded(inner, binding, schemas, qualifier);
+      Relation all = expanded(new Reading(inner, outer.snapshot), binding, schemas, qualifier);
       Scope known = new Scope(qualifier, names, names.stream().map(all.scope()::require).toList());
       return new Relation(all.rows(), all.filter(), known, all.order());
     }
-    String name = schemas.nameOf(input.table());
+    String name = schemas.nameOf(input.table(), outer.snapshot);
     if (name == null) {
       throw SqlErrors.invalid("The table that it calls " + written + " is not among those read");
     }
@@ -118,10 +120,11 @@ public final class Views {
   }
 
   /** A tenant's filter on it comes before all that may fail. */
-  private Relation expanded(View view, Binding binding, Schemas schemas, List<String> qualifier) {
+  private Relation expanded(Reading reading, Binding binding, Schemas schemas, List<String> qualifier) {
+View view = reading.view;
     NamedQuery query =
         bound.computeIfAbsent(
-            view, _ -> new NamedQuery(() -> definition(view, binding, schemas), binding.size()));
+            reading, _ -> new NamedQuery(() -> definition(reading, binding, schemas), binding.size()));
     Relation all = query.use().asRelation(qualifier);
     List<Expr> values = all.scope().exprs();
     Expr granted =
@@ -138,9 +141,7 @@ public final class Views {
     return new Relation(all.rows(), Exprs.and(terms), all.scope(), all.order());
   }
 
-  private BoundQuery definition(View view, Binding binding, Schemas schemas) {
-    View around = within;
-    within = view;
+  private BoundQuery definition(Reading reading, Binding binding, Schemas schemas) { View view = reading.view; Reading around = within; within = reading;
     try {
       var text = (Statement.Query) Parser.parse(binding.literals().ofView(view.sql()));
       BoundQuery query =

@@ -19,8 +19,8 @@ public interface Schemas {
     return 0;
   }
 
-  /** The name of the table with an id, if there is one. */
-  default @Nullable String nameOf(long table) {
+  /** The name of the table with an id, now or {@code AT SNAPSHOT}, if there is one. */
+default @Nullable String nameOf(long table, @Nullable String snapshot) {
     return null;
   }
 
