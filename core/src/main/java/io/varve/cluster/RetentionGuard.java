@@ -1,5 +1,6 @@
 package io.varve.cluster;
 
+import java.util.function.Function;
 import io.varve.base.ErrorCode;
 import io.varve.base.Futures;
 import io.varve.base.Interval;
@@ -32,13 +33,13 @@ public final class RetentionGuard {
   private final Map<String, Long> retainedFrom = new ConcurrentHashMap<>();
 
   /** Asks metadata about the tables in a job's plan, other than its own. Until then, all passes. */
-  public CompletableFuture<?> learn(Metadata metadata, ReplacePlan plan, SnapshotTables tables) {
+  public CompletableFuture<?> learn(Function<String, CompletableFuture<Long>> metadata, ReplacePlan plan, SnapshotTables tables) {
  retainedFrom.putAll(tables.retainedFrom());
     return Futures.allOf(
         plan.rows().plan().tables().stream()
             .filter(name -> !name.equals(plan.target()))
             .map(name ->
-                metadata.retainedFrom(name).thenAccept(from -> retainedFrom.put(name, from)))
+                metadata.apply(name).thenAccept(from -> retainedFrom.put(name, from)))
             .toList());
   }
 

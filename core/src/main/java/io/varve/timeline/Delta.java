@@ -42,7 +42,7 @@ public record Delta(
         Patch.between(
             before.tableIndex(),
             after.tableIndex(),
-            (older, newer) -> TablePatch.between(older, newer, before)),
+            (_, newer) -> TablePatch.between(newer, before)),
         Patch.between(before.nodeIndex(), after.nodeIndex()),
         Patch.between(before.jobIndex(), after.jobIndex()),
         Patch.between(
@@ -113,9 +113,10 @@ public record Delta(
       cuts = Objects.requireNonNullElseGet(cuts, () -> new Patch<>(List.of(), List.of()));
     }
 
-    static @Nullable TablePatch between(@Nullable TableView older, TableView newer, Timeline base) {
-      boolean known = older != null && older.id() == newer.id();
-      TableView from = startingPoint(older, newer.id(), newer.name(), newer.schema());
+    static @Nullable TablePatch between(TableView newer, Timeline base) {
+TableView older = base.tableOnceNamed(newer.name(), newer.id());
+boolean known = older != null;
+TableView from = older != null ? older : new TableView(newer.id(), newer.name(), newer.schema(), List.of());
       Patch<Long, TaskOffsets> committed =
           Patch.between(from.committedIndex(), newer.committedIndex());
       TablePatch patch =
@@ -134,7 +135,7 @@ public record Delta(
               from.arrivals().equals(newer.arrivals()) ? null : newer.arrivals(),
               committed.changesNothing() ? null : committed,
               from.tombstones().equals(newer.tombstones()) ? null : newer.tombstones());
-      return patch.changesNothing() ? null : patch;
+      return patch.changesNothing() && from.name().equals(newer.name()) ? null : patch;
     }
 
     private boolean changesNothing() {
@@ -153,8 +154,9 @@ public record Delta(
     }
 
     TableView applyTo(Timeline base) {
-      TableSchema current = schema != null ? schema : base.requireTable(name).schema();
-      TableView from = startingPoint(base.table(name), id, name, current);
+      TableView older = base.tableOnceNamed(name, id);
+TableSchema current = schema != null ? schema : Objects.requireNonNull(older).schema();
+TableView from = older != null ? older : new TableView(id, name, current, List.of());
       return new TableView(
           id,
           name,
@@ -172,19 +174,16 @@ public record Delta(
           Objects.requireNonNullElse(tombstones, from.tombstones()));
     }
 
-    private static TableView startingPoint(
-        @Nullable TableView older, long id, String name, TableSchema schema) {
-      return older != null && older.id() == id ? older : new TableView(id, name, schema, List.of());
-    }
+    
   }
 
   /**
-   * The grant, without its staged output, is null if the lock was already held, and has not gone
-   * idle since.
+   * The grant, without its staged output, is null if the lock was already held, and has neither gone
+ * idle nor had its table renamed since.
    */
   record LockPatch(long id, @Nullable ReplaceLock grant, Patch<Long, BucketPatch> staged) {
     static LockPatch between(@Nullable ReplaceLock older, ReplaceLock newer, Timeline base) {
-      ReplaceLock held = older != null && older.idle() == newer.idle() ? older : null;
+      ReplaceLock held = older != null && older.idle() == newer.idle() && older.table().equals(newer.table()) ? older : null;
       ReplaceLock from = held != null ? held : newer.withStaged(List.of());
       return new LockPatch(
           newer.id(),

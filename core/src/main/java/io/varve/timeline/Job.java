@@ -200,7 +200,13 @@ public record Job(
     return copy.toJob();
   }
 
-  public Job skipping(int files) {
+  public Job with(JobSpec other) {
+  Copy copy = new Copy(this);
+  copy.spec = other;
+  return copy.toJob();
+}
+
+public Job skipping(int files) {
     Copy copy = new Copy(this);
     copy.skippedFiles = files;
     return copy.toJob();

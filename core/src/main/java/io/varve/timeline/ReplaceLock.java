@@ -71,7 +71,11 @@ public record ReplaceLock(
     return new ReplaceLock(id, table, schema, interval, cut, job, others, idle, keepsUnmatched);
   }
 
-  public ReplaceLock idled() {
+  public ReplaceLock of(String renamed) {
+  return new ReplaceLock(id, renamed, schema, interval, cut, job, staged, idle, keepsUnmatched);
+}
+
+public ReplaceLock idled() {
     return new ReplaceLock(id, table, schema, interval, cut, job, List.of(), true, keepsUnmatched);
   }
 

@@ -140,7 +140,11 @@ public record TableView(
         || (cuts.size() < tasks.size() && mayHaveLiveRows());
   }
 
-  public TableView withSchema(TableSchema other) {
+  public TableView named(String other) {
+  return other.equals(name) ? this : new TableView(id, other, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced, committed, erased);
+}
+
+public TableView withSchema(TableSchema other) {
     return new TableView(
         id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
         committed, erased);

@@ -1,5 +1,7 @@
 package io.varve.timeline;
 
+import java.util.function.Function;
+import java.util.Comparator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
@@ -69,7 +71,14 @@ public record Timeline(
     return new Timeline(commit, nextOrigin, all, nodes, jobs, locks, placement, defined);
   }
 
-  /** Its tables alone, but for one. */
+  /** Its tables alone, under other names. One that gets none is left out. */
+public Timeline renamed(Function<String, @Nullable String> names) {
+  List<TableView> all = tables.stream().flatMap(table -> Stream.ofNullable(names.apply(table.name())).map(table::named))
+     .sorted(Comparator.comparing(TableView::name)).toList();
+  return ofTables(commit, nextOrigin, all);
+}
+
+/** Its tables alone, but for one. */
   public Timeline without(String table) {
     return ofTables(commit, nextOrigin, Index.of(TableView.ORDER, tables).without(table));
   }
@@ -78,7 +87,13 @@ public record Timeline(
     return tableIndex().find(name);
   }
 
-  /** It takes time in proportion to the number of tables. */
+  /** The table with an id, which is found quickly unless it has been renamed. */
+public @Nullable TableView tableOnceNamed(String name, long id) {
+  TableView table = table(name);
+  return table != null && table.id() == id ? table : tableWithId(id);
+}
+
+/** It takes time in proportion to the number of tables. */
 public @Nullable TableView tableWithId(long id) {
   return tableWithId(id, null);
 }

@@ -1,5 +1,8 @@
 package io.varve.router.api;
 
+import java.time.Duration;
+import io.varve.cluster.metadata.DefinitionChange;
+import io.varve.timeline.command.Outcome;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Metadata;
@@ -29,7 +32,9 @@ import org.jspecify.annotations.Nullable;
  * waits, and gives a commit at which this router's queries see the change.
  */
 public final class TableStatements {
-  private final CatalogLink catalog;
+  private static final Duration SEAL_PATIENCE = Duration.ofSeconds(5);
+
+private final CatalogLink catalog;
   private final TableRoutes routes;
 
   public TableStatements(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
@@ -187,6 +192,20 @@ public final class TableStatements {
   }
 
   public long rename(Ddl.Rename rename, Sending sending) {
-    throw SqlErrors.unsupported("Renaming a table");
+    if (rename.swap() && sending.requestId() == null) {
+  throw VarveException.badInput("A SWAP needs a \"requestId\", since a repeat would swap the tables back");
+}
+Function<Timeline, Command> change = timeline -> {
+  var command = new Command.RenameTable(CatalogLink.newRequest(), rename.table(), rename.to(), rename.swap());
+  return new Command.Define(CatalogLink.newRequest(), rename.to(), timeline.commit(), sending.once(command));
+};
+return once(sending, () -> whenReady(rename.table(), change, System.nanoTime() + SEAL_PATIENCE.toNanos()));
+}
+
+/** A unique table is ready between one seal and its next batch. */
+private CompletableFuture<Long> whenReady(String name, Function<Timeline, Command> change, long deadline) {
+return new DefinitionChange(catalog.metadata(), catalog.feed(), name).attempt(change)
+  .thenCompose(outcome -> outcome instanceof Outcome.Refused no && no.reason() == Outcome.Reason.NOT_READY && System.nanoTime() - deadline < 0
+     ? whenReady(name, change, deadline) : catalog.observe(outcome.expect(Outcome.Done.class).commit()));
   }
 }

@@ -52,8 +52,8 @@ record Snapshot(
     Map<Long, BucketArray<Long>> advanced = new HashMap<>();
     Map<Long, LiveRows> live = new HashMap<>();
     for (TableView table : next.tables()) {
-      TableView earlier = timeline.table(table.name());
-      if (earlier == null || earlier.id() != table.id()) {
+      TableView earlier = timeline.tableOnceNamed(table.name(), table.id());
+if (earlier == null) {
         earlier = table.withBuckets(List.of());
       }
       SortedMap<Long, Optional<Long>> changes = new TreeMap<>();

@@ -150,7 +150,7 @@ record TaskEndpoint(
     return plan.compound()
         ? CompletableFuture.completedFuture(planned)
         : guard
-            .learn(metadata, plan, planned.read())
+            .learn(metadata::retainedFrom, plan, planned.read())
             .thenRunAsync(() -> guard.checkLast(plan.query(), target, plan.interval()), pool)
             .thenApply(_ -> planned);
   }

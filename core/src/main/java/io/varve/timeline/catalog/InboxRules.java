@@ -360,8 +360,8 @@ record InboxRules(State state, FileRules files) {
         && at > request.pushedAt()) {
       return new Receipt(at, memo.seq());
     }
-    TableView table = state.tables.find(request.table());
-    if (table == null || table.id() != request.tableId()) {
+    TableView table = state.timeline().tableOnceNamed(request.table(), request.tableId());
+if (table == null) {
       return expired("Table " + request.table() + " was dropped during the append");
     }
     List<Inbox.Append> waiting = table.inbox().waiting();

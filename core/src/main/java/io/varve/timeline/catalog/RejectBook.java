@@ -63,7 +63,11 @@ record RejectBook(
         : book;
   }
 
-  boolean holds(RejectFile file) {
+  RejectBook of(String renamed) {
+  return new RejectBook(renamed, stream, files, bytes, recent, refills, sources);
+}
+
+boolean holds(RejectFile file) {
     return file.equals(Index.of(FILES, files).find(file.commit()));
   }
 

@@ -140,10 +140,8 @@ final class SnapshotRules {
     return state.snapshots.stream()
         .filter(snapshot -> {
           Timeline timeline = state.named.find(snapshot.commit());
-          TableView then = timeline == null ? null : timeline.table(table);
-          return snapshot.commit() < before
-              && then != null
-              && (state.rules.since(Rules.V3) || !then.buckets().isEmpty());
+          return snapshot.commit() < before && timeline != null && RenameRules.namesOf(state, table).map(timeline::table)
+.anyMatch(then -> then != null && (state.rules.since(Rules.V3) || !then.buckets().isEmpty()));
         })
         .map(NamedSnapshot::name)
         .toList();

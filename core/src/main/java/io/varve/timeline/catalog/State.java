@@ -71,6 +71,7 @@ final class State {
 
   Index<String, TableView> tables = Index.empty(TableView.ORDER);
   Index<String, View> views = Index.empty(View.ORDER);
+Index<String, RenameRules.FormerNames> formerNames = Index.empty(Order.by(RenameRules.FormerNames::table));
   Index<Long, Node> nodes = Index.empty(Node.ORDER);
   Index<Long, Job> jobs = Index.empty(Job.ORDER);
   Index<Long, ReplaceLock> locks = Index.empty(ReplaceLock.ORDER);
@@ -151,6 +152,7 @@ final class State {
     ticks = other.ticks;
     tables = other.tables;
     views = other.views;
+formerNames = other.formerNames;
     nodes = other.nodes;
     lost = other.lost;
     probations = other.probations;

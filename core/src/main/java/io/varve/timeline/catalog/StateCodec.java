@@ -138,6 +138,7 @@ final class StateCodec {
  state.permits = channel.index(state.permits, ClosingRules.Permit.class);
  state.reopenings = channel.index(state.reopenings, Reopening.class);
       state.views = channel.index(state.views, View.class);
+state.formerNames = channel.index(state.formerNames, RenameRules.FormerNames.class);
     }
     return state;
   }

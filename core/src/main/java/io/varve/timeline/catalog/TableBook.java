@@ -244,7 +244,11 @@ record TableBook(
     return new TableBook(name, List.of(), List.of(), List.of(), List.of(), List.of(), null);
   }
 
-  @Nullable Offset offset(String topicId, int partition) {
+  TableBook named(String other) {
+  return new TableBook(other, offsets, producers, replaced, rejects, leftTopics, expired);
+}
+
+@Nullable Offset offset(String topicId, int partition) {
     return Index.of(OFFSETS, offsets).find(new Partition(topicId, partition));
   }
 

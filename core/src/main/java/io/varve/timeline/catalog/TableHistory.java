@@ -114,7 +114,11 @@ record TableHistory(
     return new TableHistory(table, name, revisions, segments + remains.size(), remains);
   }
 
-  /** The history of a dropped table that is back under another id. */
+  TableHistory named(String other) {
+  return new TableHistory(table, other, revisions, segments, dropped);
+}
+
+/** The history of a dropped table that is back under another id. */
   TableHistory revivedAs(long id) {
     return new TableHistory(
         id, name, revisions, segments - (dropped == null ? 0 : dropped.size()), null);

@@ -52,7 +52,11 @@ record TaskBook(
     return new TaskBook(id, table, List.of(), Answer.NONE, Answer.NONE, null);
   }
 
-  TaskBook withAllocations(List<Allocation> others) {
+  TaskBook of(String renamed) {
+  return new TaskBook(id, renamed, allocations, allocate, commit, epochs);
+}
+
+TaskBook withAllocations(List<Allocation> others) {
     return new TaskBook(id, table, others, allocate, commit, epochs);
   }
 

@@ -971,4 +971,14 @@ public sealed interface Command {
    */
   @Since(6)
   record Once(long id, long contents, List<Command> changes) implements Command {}
+
+
+/**
+ * Gives a table another name. Send it in a {@link Define} for each of the two. {@link
+ * Outcome.Done}.
+ *
+ * @param swap whether a table has that name, and takes this one's
+ */
+@Since(6)
+record RenameTable(long request, String table, String to, boolean swap) implements Identified {}
 }

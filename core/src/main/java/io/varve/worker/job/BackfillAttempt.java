@@ -65,7 +65,7 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
     return work.hidden()
         .thenComposeAsync(
             hidden -> {
-              TableView table = hidden.tables().requireTable(job.spec().table());
+              TableView table = hidden.tables().requireTable(job.spec().asSubmitted().table());
               files.request().requireConsent(table, job.spec().interval());
               return read(peers, helpers)
                   .thenComposeAsync(

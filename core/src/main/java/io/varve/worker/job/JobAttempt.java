@@ -180,7 +180,7 @@ final class JobAttempt {
     return switch (spec.kind()) {
       case COMPACT, REPLACE, BACKFILL ->
           work.hidden()
-              .thenApply(hidden -> hidden.tables().requireTable(spec.table()))
+              .thenApply(hidden -> hidden.tables().requireTable(spec.asSubmitted().table()))
               .thenCompose(
                   table -> carries.addAll(context, JobSource.committedIn(table, spec.interval())));
       default -> CompletableFuture.completedFuture(null);

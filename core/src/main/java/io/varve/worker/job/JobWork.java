@@ -62,7 +62,10 @@ final class JobWork {
   private final Team team;
   private final Suspects.Work watched;
   private final long lock;
-  private final JobSpec spec;
+  /** With the names that its request has for its tables, as in all that it reads. */
+private final JobSpec spec;
+
+private final JobSpec present;
   private final CompletableFuture<SnapshotTables> read;
  private final CompletableFuture<Timeline> pinned;
   private @Nullable CompletableFuture<JobSource> source;
@@ -85,8 +88,9 @@ final class JobWork {
     this.lock = lock;
     this.team = team;
     this.context = context;
-    this.spec = spec;
-    read = context.metadata().input(lock).thenCompose(own -> SnapshotTables.load(context.metadata(), own, spec.snapshotsRead()));
+    this.present = spec;
+this.spec = spec.asSubmitted();
+    read = context.metadata().input(lock).thenCompose(own -> SnapshotTables.load(context.metadata(), spec.asSubmitted(own), spec.snapshotsRead()));
  pinned = read.thenApply(SnapshotTables::all);
   }
 
@@ -161,7 +165,7 @@ final class JobWork {
 
   /** Runs queries on the rows that the job will hide, which are those of any lock that it fills. */
   CompletableFuture<JobScans> hidden() {
-    return (spec.replace() == 0 ? pinned : context.metadata().input(spec.replace()))
+    return (spec.replace() == 0 ? pinned : context.metadata().input(spec.replace()).thenApply(present::asSubmitted))
         .thenApply(this::runnerOn);
   }
 
@@ -345,7 +349,7 @@ final class JobWork {
           CompletableFuture<?> guarded =
               request.acceptsLoss()
                   ? CompletableFuture.allOf()
-                  : retention.learn(context.metadata(), plan, read.resultNow());
+                  : retention.learn(name -> context.metadata().retainedFrom(present.presentName(name)), plan, read.resultNow());
           return guarded
               .thenComposeAsync(_ -> requireNoValueLost(plan, runner), context.jobs().executor())
               .thenCompose(_ ->

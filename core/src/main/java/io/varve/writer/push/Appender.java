@@ -73,8 +73,11 @@ public final class Appender {
   private final Elsewhere elsewhere;
   private final int scatteredBuckets;
   private final Timer ackTime;
-  private final Map<Long, PushQueue> queues = new HashMap<>();
-  private final Map<Long, SharedPushQueue> sharedQueues = new HashMap<>();
+  /** A queue's commands name its table, so a renamed one gets another. */
+private record Target(long id, String name) {}
+
+private final Map<Target, PushQueue> queues = new HashMap<>();
+  private final Map<Target, SharedPushQueue> sharedQueues = new HashMap<>();
 
   /**
    * Makes an appender.
@@ -260,13 +263,13 @@ public final class Appender {
   private SharedPushQueue sharedQueueOf(TableView table) {
     sharedQueues.values().removeIf(SharedPushQueue::isIdle);
     return sharedQueues.computeIfAbsent(
-        table.id(), _ -> new SharedPushQueue(loop, env, memory, recent, random, table));
+        new Target(table.id(), table.name()), _ -> new SharedPushQueue(loop, env, memory, recent, random, table));
   }
 
   private PushQueue queueOf(TableView table) {
     queues.values().removeIf(PushQueue::isIdle);
     return queues.computeIfAbsent(
-        table.id(), id -> new PushQueue(loop, env, recent, random, table.name(), id));
+        new Target(table.id(), table.name()), to -> new PushQueue(loop, env, recent, random, to.name, to.id));
   }
 
   private Appended acknowledge(ParsedBatch batch, TableView table, Outcome outcome) {

@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import java.util.function.UnaryOperator;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -108,7 +109,7 @@ final class RejectRewriter {
       }
     }
     var _ =
-        swap(requests.getAsLong(), table, stream, inputs, recordsOf(loaded), List.of(), null, 0);
+        swap(requests.getAsLong(), table, UnaryOperator.identity(), stream, inputs, recordsOf(loaded), List.of(), null, 0);
     return true;
   }
 
@@ -217,7 +218,7 @@ final class RejectRewriter {
                 BucketedRows.of(rows, schema.segmentGranularity()),
                 HeapBudget.unlimited()));
     long request = requests.getAsLong();
-    long commit = swap(request, table.name(), stream, inputs, left, segments, refills, filtered);
+    long commit = swap(request, table.name(), command -> command.meantFor(table), stream, inputs, left, segments, refills, filtered);
     if (schema.hasIdentity() && !segments.isEmpty()) {
       var asked = new Receipt.Request(table.name(), table.id(), commit, commit, request);
       commit = new Receipts(Clock.SYSTEM, env.metadata()).await(asked).join().commit();
@@ -284,11 +285,7 @@ final class RejectRewriter {
   }
 
   private long swap(
-      long request,
-      String table,
-      String stream,
-      List<RejectFile> inputs,
-      List<RejectedRecord> left,
+      long request, String table, UnaryOperator<Command> guard, String stream, List<RejectFile> inputs, List<RejectedRecord> left,
       List<StoredSegment> segments,
       @Nullable List<Refill> heeded,
       long filtered) {
@@ -296,6 +293,6 @@ final class RejectRewriter {
     var command =
         new Command.RewriteRejects(
             request, table, stream, inputs, output, left.size(), segments, heeded, filtered);
-    return env.metadata().submit(command, Outcome.Done.class).join().commit();
+    return env.metadata().submit(guard.apply(command), Outcome.Done.class).join().commit();
   }
 }

@@ -1,0 +1,160 @@
+package io.varve.timeline.catalog;
+import java.util.stream.Stream;
+import io.varve.timeline.Job;
+import java.util.TreeMap;
+import java.util.List;
+import io.varve.timeline.JobSpec;
+import java.util.Map;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Outcome;
+import io.varve.timeline.ReplaceLock;
+import java.util.function.UnaryOperator;
+import io.varve.timeline.command.Command;
+
+/**
+ * Renaming and swapping tables. Either one exchanges two names in all that the catalog files by
+ * name, so whatever held of a table before holds of it afterwards. Its id, its rows, its streams
+ * and its history stay with it.
+ */
+record RenameRules(State state, LockRules locks, RollupRules rollups) {
+
+  /** The names under which named snapshots may hold a table's rows, beside its own. */
+  record FormerNames(String table, List<String> names) {}
+
+  static Stream<String> namesOf(State state, String table) {
+    return Stream.concat(
+        Stream.of(table),
+        Stream.ofNullable(state.formerNames.find(table)).flatMap(former -> former.names.stream()));
+  }
+
+  Outcome rename(Command.RenameTable command) {
+    String from = command.table();
+    String to = command.to();
+    Definitions.requireName("table", to);
+    new ViewRules(state).requireNoneNamed(to);
+    if (from.equals(to) || (!command.swap() && state.tables.has(to))) {
+      throw Refusal.conflict("There is a table named " + to + " already");
+    }
+    List<String> moved = command.swap() ? List.of(from, to) : List.of(from);
+    moved.forEach(name -> quiet(state.table(name)));
+    if (command.swap()) {
+      leaveToNames(state.table(from), state.table(to));
+    }
+    UnaryOperator<String> names = name -> name.equals(from) ? to : name.equals(to) ? from : name;
+    noteFormerNames(moved, names);
+    moveTables(moved, names);
+    moveJobs(moved, names);
+    return state.done();
+  }
+
+  /** Starts again the work that knows a table by its name. A job keeps its place and its cut. */
+  private void quiet(TableView table) {
+    for (ReplaceLock lock : state.locks) {
+      Job job = state.jobs.find(lock.job());
+      if (job == null && lock.table().equals(table.name())) {
+        throw Refusal.conflict(
+            "Replace %d holds a lock on table %s from outside: repeat this once it has ended"
+                .formatted(lock.id(), table.name()));
+      }
+      if (job != null && job.spec().mayRead(table.name())) {
+        locks.restart(lock.id(), "table " + table.name() + " was renamed");
+      }
+    }
+    rollups.tableRenamed(table.name());
+  }
+
+  /** Views and producers go on using a name, whichever table has it. */
+  private void leaveToNames(TableView one, TableView other) {
+    for (TableView table : List.of(one, other)) {
+      new ClosingRules(state).requireDroppable(table);
+      // Taking such a batch back would have to rewind its producer.
+      if (table.inbox().appends().stream()
+          .anyMatch(append -> append.sent() != null && append.sent().producer() != null)) {
+        throw new Refusal(
+            Outcome.Reason.NOT_READY,
+            "Batches of table " + table.name() + " are being checked for repeats: try again");
+      }
+    }
+    new ViewRules(state).swap(one, other);
+    TableBook first = state.book(one.name());
+    TableBook second = state.book(other.name());
+    state.put(first.withProducers(second.producers()));
+    state.put(second.withProducers(first.producers()));
+  }
+
+  /** An erasure must wait for the snapshots that have the table under an earlier name. */
+  private void noteFormerNames(List<String> moved, UnaryOperator<String> names) {
+    List<FormerNames> noted =
+        moved.stream()
+            .map(table ->
+                new FormerNames(
+                    names.apply(table),
+                    namesOf(state, table)
+                        .distinct()
+                        .filter(name -> state.named.stream().anyMatch(then -> then.table(name) != null))
+                        .toList()))
+            .toList();
+    moved.forEach(table -> state.formerNames = state.formerNames.without(table));
+    noted.stream()
+        .filter(former -> !former.names.isEmpty())
+        .forEach(former -> state.formerNames = state.formerNames.with(former));
+  }
+
+  private void moveTables(List<String> moved, UnaryOperator<String> names) {
+    List<TableView> tables = moved.stream().map(state::table).toList();
+    List<TableBook> books = moved.stream().map(state::book).toList();
+    List<RejectBook> rejects =
+        state.rejectBooks.stream().filter(book -> moved.contains(book.table())).toList();
+    for (String name : moved) {
+      state.tables = state.tables.without(name);
+      state.tableBooks = state.tableBooks.without(name);
+    }
+    for (RejectBook book : rejects) {
+      state.rejectBooks = state.rejectBooks.without(RejectBook.key(book.table(), book.stream()));
+    }
+    for (TableView table : tables) {
+      String name = names.apply(table.name());
+      state.put(table.named(name));
+      if (state.histories.find(table.id()) instanceof TableHistory history) {
+        state.histories = state.histories.with(history.named(name));
+      }
+    }
+    books.forEach(book -> state.put(book.named(names.apply(book.name()))));
+    for (RejectBook book : rejects) {
+      state.rejectBooks = state.rejectBooks.with(book.of(names.apply(book.table())));
+    }
+    for (TaskBook book : state.taskBooks) {
+      if (moved.contains(book.table())) {
+        state.taskBooks = state.taskBooks.with(book.of(names.apply(book.table())));
+      }
+    }
+  }
+
+  private void moveJobs(List<String> moved, UnaryOperator<String> names) {
+    for (Job job : state.jobs) {
+      JobSpec spec = job.spec();
+      if (!job.finished() && spec.sources() == null && spec.kind().hasStatement()) {
+        throw Refusal.conflict("Job " + job.id() + " does not say which tables it reads: repeat this once it has ended");
+      }
+      if (moved.stream().anyMatch(name -> spec.mayRead(name) || (!job.finished() && spec.mayRead(names.apply(name))))) {
+        state.jobs = state.jobs.with(job.with(spec.renamed(names)));
+      }
+    }
+    for (ReplaceLock lock : state.locks) {
+      if (moved.contains(lock.table())) {
+        state.locks = state.locks.with(lock.of(names.apply(lock.table())));
+      }
+    }
+    for (Timeline pinned : state.pinned) {
+      state.pinned = state.pinned.with(pinned.renamed(names::apply));
+    }
+    for (LockPositions positions : state.lockPositions) {
+      if (positions.retainedFrom() != null) {
+        Map<String, Long> retained = new TreeMap<>();
+        positions.retainedFrom().forEach((name, from) -> retained.put(names.apply(name), from));
+        state.lockPositions = state.lockPositions.with(positions.reading(retained));
+      }
+    }
+  }
+}
