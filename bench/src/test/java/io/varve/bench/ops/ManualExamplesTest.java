@@ -92,6 +92,7 @@ class ManualExamplesTest {
         "append-and-replace",
         "cli",
         "columns",
+"ddl",
         "events",
         "ingestion",
         "lake",

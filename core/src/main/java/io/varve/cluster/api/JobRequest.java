@@ -12,29 +12,30 @@ import tools.jackson.databind.node.ObjectNode;
  * is set.
  *
  * @param acceptsLoss whether it may read where retention has dropped rows
- * @param leavesTombstones true of a final erasure from version 6 on
+ * @param usesTombstones true from version 6 on: a final job leaves some, and any notes what it
+ *     restates
  */
 public record JobRequest(
     SqlQuery query,
     boolean acceptsLoss,
-    @Since(6) boolean leavesTombstones,
+    @Since(6) boolean usesTombstones,
     @Since(6) @Nullable JobNames names) {
   private static final String NAMES = "names";
   private static final String ACCEPTS_LOSS = "acceptsLoss";
-  private static final String LEAVES_TOMBSTONES = "leavesTombstones";
+  private static final String USES_TOMBSTONES = "usesTombstones";
 
   public JobRequest(SqlQuery query, boolean acceptsLoss) {
     this(query, acceptsLoss, false);
   }
 
-  public JobRequest(SqlQuery query, boolean acceptsLoss, boolean leavesTombstones) {
-    this(query, acceptsLoss, leavesTombstones, null);
+  public JobRequest(SqlQuery query, boolean acceptsLoss, boolean usesTombstones) {
+    this(query, acceptsLoss, usesTombstones, null);
   }
 
   public static JobRequest fromJson(String json) {
     ObjectNode fields = Mappers.JSON.readValue(json, ObjectNode.class);
     boolean loss = fields.remove(ACCEPTS_LOSS) != null;
-    boolean tombstones = fields.remove(LEAVES_TOMBSTONES) != null;
+    boolean tombstones = fields.remove(USES_TOMBSTONES) != null;
     JsonNode names = fields.remove(NAMES);
     SqlQuery query =
         loss || tombstones || names != null
@@ -48,15 +49,15 @@ public record JobRequest(
   }
 
   public String toJson() {
-    if (!acceptsLoss && !leavesTombstones && names == null) {
+    if (!acceptsLoss && !usesTombstones && names == null) {
       return query.toJson();
     }
     ObjectNode fields = Mappers.JSON.valueToTree(query);
     if (acceptsLoss) {
       fields.put(ACCEPTS_LOSS, true);
     }
-    if (leavesTombstones) {
-      fields.put(LEAVES_TOMBSTONES, true);
+    if (usesTombstones) {
+      fields.put(USES_TOMBSTONES, true);
     }
     if (names != null) {
       fields.set(NAMES, Mappers.JSON.valueToTree(names));

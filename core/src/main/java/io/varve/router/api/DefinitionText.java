@@ -29,7 +29,7 @@ final class DefinitionText {
       throw badInput("A table needs one column named __time, of the type TIMESTAMP");
     }
     ObjectNode body = Mappers.JSON.createObjectNode();
-    ObjectNode time = body.putObject("time").put("field", TIME).put("format", "iso");
+    ObjectNode time = body.putObject("time").put("field", Objects.requireNonNullElse(times.getFirst().field(), TIME)).put("format", "iso");
     body.putArray("columns");
     columns.stream().filter(column -> !times.contains(column)).forEach(column -> add(column, body));
     body.put("segmentGranularity", table.granularity());
@@ -39,7 +39,7 @@ final class DefinitionText {
         .options()
         .forEach((key, value) -> {
           switch (key) {
-            case "timeField" -> time.put("field", value);
+            
             case "timeFormat" -> time.put("format", value);
             case "projections" ->
                 body.set(
@@ -70,7 +70,7 @@ final class DefinitionText {
         .addObject()
         .put("name", column.name())
         .put("type", column.type())
-        .put("required", column.required());
+        .put("field", column.field()).put("required", column.required());
   }
 
   private static TableSchema schemaOf(ObjectNode body) {

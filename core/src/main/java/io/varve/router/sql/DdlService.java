@@ -203,7 +203,7 @@ try (QueryMemory account = memory.open()) { return SqlPlanner.planExport(query, 
                 digits == null || digits.precision() <= Decimal.MAX_PRECISION
                     ? column.spelledType()
                     : new Decimal(Decimal.MAX_PRECISION, digits.scale()).toString();
-            return new Ddl.Field(column.name(), type, false);
+            return new Ddl.Field(column.name(), type, false, null);
           })
           .toList();
     }

@@ -244,7 +244,7 @@ record TaskEndpoint(
                 new JobRequest(
                     query,
                     context.isOn("acceptLoss"),
-                    mode == JobSpec.Mode.FINAL && protocols.finalized() >= 6,
+                    protocols.finalized() >= 6,
                     protocols.finalized() >= 6
                         ? JobNames.of(plan.rows().plan(), planned.timeline())
                         : null)),

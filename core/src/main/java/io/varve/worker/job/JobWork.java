@@ -40,7 +40,6 @@ import io.varve.worker.lake.FileReader;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Packer;
 import io.varve.worker.rewrite.Passes;
-import io.varve.worker.rewrite.ReplaceWriter;
 import io.varve.worker.rewrite.Rewriter;
 import io.varve.worker.rewrite.RowWriter;
 import java.util.ArrayList;
@@ -79,6 +78,7 @@ private final JobSpec present;
   private volatile boolean cancelled;
   private volatile boolean ranParts;
   private volatile boolean leavesTombstones;
+  private volatile List<Integer> restated = List.of();
 
   /** {@code watched} counts what the context's threads for jobs allocate. */
   JobWork(
@@ -197,9 +197,14 @@ this.spec = spec.asSubmitted();
   }
 
   private Function<Packer, RowWriter> writers(Timeline tables) {
-    TableSchema target = tables.requireTable(spec.table()).schema();
+    TableView target = tables.requireTable(spec.table());
     return packer ->
-        new ReplaceWriter(target, spec.interval(), context.capacity().heldBytes(), packer);
+        new SiftingWriter(target, spec.interval(), context.capacity().heldBytes(), packer);
+  }
+
+  /** For the commit: the columns that its statement gives other values, or null if it has none. */
+  @Nullable List<Integer> restated() {
+    return restated.isEmpty() ? null : restated;
   }
 
   private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
@@ -339,13 +344,12 @@ this.spec = spec.asSubmitted();
     return pinned.thenComposeAsync(
         tables -> {
           JobRequest request = JobRequest.fromJson(requestText());
-          leavesTombstones = request.leavesTombstones();
-          ReplacePlan plan =
-              SqlPlanner.planReplace(
-                  request.query(),
-                  JobNames.tablesOf(request.names(), tables),
-                  QueryMemory.UNCOUNTED);
-          var runner = new JobScans(context, tables, () -> cancelled, this::checkPart);
+ReplacePlan plan = SqlPlanner.planReplace(request.query(), JobNames.tablesOf(request.names(), tables), QueryMemory.UNCOUNTED);
+          if (request.usesTombstones()) {
+            leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
+            restated = plan.restated();
+          }
+ var runner = new JobScans(context, tables, () -> cancelled, this::checkPart);
           CompletableFuture<?> guarded =
               request.acceptsLoss()
                   ? CompletableFuture.allOf()

@@ -2,6 +2,8 @@ package io.varve.query.sql.bind;
 
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.Slips;
+import io.varve.query.sql.operator.HiddenSlips;
 import io.varve.query.sql.operator.Operator;
 import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.operator.Plan;
@@ -30,19 +32,16 @@ public record Binding(
 
   /** Every plan is made here, so each of its tables gets the tenant's filter. */
   public Plan plan(BoundQuery query, boolean explain) {
-    ViewsRead read = views.read();
-    read.requireUnmoved(statement);
-    return Plan.of(
-            read.isEmpty()
-                ? query.last()
-                : (Operator.Stage) Operators.mapAllExprs(query.last(), literals::inlined),
+ViewsRead read = views.read();
+read.requireUnmoved(statement);
+Plan plan = Plan.of(read.isEmpty() ? query.last() : (Operator.Stage) Operators.mapAllExprs(query.last(), literals::inlined),
             query.names(),
             new RowFilters(this)::of,
             coercion.use(),
             explain,
-            statement.limits().memory())
-        .through(read);
-  }
+            statement.limits().memory());
+    new HiddenSlips(new Slips(coercion)).check(query.last());
+    return plan.through(read); }
 
   public JobPlan jobPlan(BoundQuery query) {
     return JobPlan.of(plan(query, false), statement, literals);

@@ -20,8 +20,8 @@ public sealed interface Ddl {
     REPLACE
   }
 
-  /** {@code type} is spelled as in a table's definition. */
-  record Field(String name, String type, boolean required) {}
+  /** Each part is as in a table's definition. */
+record Field(String name, String type, boolean required, @Nullable String field) {}
 
   /**
    * It has either columns or a query.

@@ -161,10 +161,7 @@ public final class DdlParser {
     do {
       String key = name();
       require("=");
-      if (!peek().startsWith("'")) {
-        throw expected("a value in single quotes");
-      }
-      if (options.put(key, Objects.requireNonNull(value().text())) != null) {
+      if (options.put(key, text()) != null) {
         throw SqlErrors.invalid("WITH gives " + key + " twice");
       }
     } while (take(","));
@@ -231,7 +228,7 @@ public final class DdlParser {
   }
 
   private Ddl.Field field() {
-    return new Ddl.Field(name(), type(), take("NOT", "NULL"));
+    return new Ddl.Field(name(), type(), take("NOT", "NULL"), take("FIELD") ? text() : null);
   }
 
   private String type() {
@@ -267,7 +264,14 @@ public final class DdlParser {
     return Long.toString(value().bits());
   }
 
-  private Value value() {
+  private String text() {
+  if (!peek().startsWith("'")) {
+    throw expected("a value in single quotes");
+  }
+  return Objects.requireNonNull(value().text());
+}
+
+private Value value() {
     String slot = tokens.get(next++).group().replace("'", "");
     return lexed.slots.get(Integer.parseInt(slot) - Lexer.FIRST_SLOT);
   }
