@@ -108,7 +108,8 @@ public record Backfill(
       Lock lock =
           held != null
               ? held
-              : Lock.takeForFiles(api, table, interval, LEASE, !consent.ignoreStreams(), consent.reopen());
+              : Lock.takeForFiles(
+                  api, table, interval, LEASE, !consent.ignoreStreams(), consent.reopen());
       // A lock is right only for the files, and the wait for streams, that it was taken for.
       String unread = lock + " unread " + Disk.digestOf(files, checked, consent.ignoreStreams());
       if (held == null) {

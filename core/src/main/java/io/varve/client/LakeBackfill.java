@@ -41,19 +41,21 @@ public record LakeBackfill(
   }
 
   public void over(Interval interval, Backfill.Consent consent) {
- Map<String, Object> target = new HashMap<>(Map.of(
-            "interval",
-            interval.toString(),
-            "overwrite",
-            consent.overwrite(),
-            "again",
-            consent.again(),
-            "caughtUp",
-            !consent.ignoreStreams()));
- if (consent.reopen()) {
- target.put("reopen", true);
- }
- run(target);
+    Map<String, Object> target =
+        new HashMap<>(
+            Map.of(
+                "interval",
+                interval.toString(),
+                "overwrite",
+                consent.overwrite(),
+                "again",
+                consent.again(),
+                "caughtUp",
+                !consent.ignoreStreams()));
+    if (consent.reopen()) {
+      target.put("reopen", true);
+    }
+    run(target);
   }
 
   private void run(Map<String, ?> target) {

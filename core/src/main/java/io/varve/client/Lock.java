@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 public record Lock(long id, String table, Interval interval) {
   static final String NOT_CAUGHT_UP = "\"caughtUp\": false";
   private static final String REOPEN = "\"reopen\": true";
- private static final Duration RENEW_EVERY = Duration.ofMinutes(1);
+  private static final Duration RENEW_EVERY = Duration.ofMinutes(1);
 
   /** For an export, which takes its rows from the lock. */
-  static Lock take(Api api, String table, Interval interval, Duration lease, boolean reopen) { return take(api, table, interval, lease, reopen, Map.of("caughtUp", false));
+  static Lock take(Api api, String table, Interval interval, Duration lease, boolean reopen) {
+    return take(api, table, interval, lease, reopen, Map.of("caughtUp", false));
   }
 
   /**
@@ -35,15 +36,27 @@ public record Lock(long id, String table, Interval interval) {
    * caughtUp}, the table's streams first commit all that Kafka holds.
    */
   static Lock takeForFiles(
-      Api api, String table, Interval interval, Duration lease, boolean caughtUp, boolean reopen) { return take(api, table, interval, lease, reopen,
+      Api api, String table, Interval interval, Duration lease, boolean caughtUp, boolean reopen) {
+    return take(
+        api,
+        table,
+        interval,
+        lease,
+        reopen,
         Map.of("caughtUp", caughtUp, "backfillId", UUID.randomUUID().toString()));
   }
 
   private static Lock take(
-      Api api, String table, Interval interval, Duration lease, boolean reopen, Map<String, ?> options) { Map<String, Object> request = new TreeMap<>(options);
- if (reopen) {
- request.put("reopen", true);
- }
+      Api api,
+      String table,
+      Interval interval,
+      Duration lease,
+      boolean reopen,
+      Map<String, ?> options) {
+    Map<String, Object> request = new TreeMap<>(options);
+    if (reopen) {
+      request.put("reopen", true);
+    }
     request.put("interval", interval.toString());
     request.put("leaseSeconds", lease.toSeconds());
     try {
@@ -56,9 +69,9 @@ public record Lock(long id, String table, Interval interval) {
           interval);
     } catch (VarveException refusal) {
       if (refusal.getMessage().contains(REOPEN)) {
- throw new VarveException(refusal.code(), refusal.getMessage().replace(REOPEN, "--reopen"));
- }
- if (refusal.getMessage().contains(NOT_CAUGHT_UP)) {
+        throw new VarveException(refusal.code(), refusal.getMessage().replace(REOPEN, "--reopen"));
+      }
+      if (refusal.getMessage().contains(NOT_CAUGHT_UP)) {
         throw new VarveException(
             refusal.code(), refusal.getMessage().replace(NOT_CAUGHT_UP, "--ignore-streams"));
       }

@@ -1,11 +1,9 @@
 package io.varve.cluster;
 
-import java.util.function.Function;
 import io.varve.base.ErrorCode;
 import io.varve.base.Futures;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
-import io.varve.cluster.metadata.Metadata;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Stages;
@@ -18,6 +16,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +32,13 @@ public final class RetentionGuard {
   private final Map<String, Long> retainedFrom = new ConcurrentHashMap<>();
 
   /** Asks metadata about the tables in a job's plan, other than its own. Until then, all passes. */
-  public CompletableFuture<?> learn(Function<String, CompletableFuture<Long>> metadata, ReplacePlan plan, SnapshotTables tables) {
- retainedFrom.putAll(tables.retainedFrom());
+  public CompletableFuture<?> learn(
+      Function<String, CompletableFuture<Long>> metadata, ReplacePlan plan, SnapshotTables tables) {
+    retainedFrom.putAll(tables.retainedFrom());
     return Futures.allOf(
         plan.rows().plan().tables().stream()
             .filter(name -> !name.equals(plan.target()))
-            .map(name ->
-                metadata.apply(name).thenAccept(from -> retainedFrom.put(name, from)))
+            .map(name -> metadata.apply(name).thenAccept(from -> retainedFrom.put(name, from)))
             .toList());
   }
 

@@ -16,12 +16,17 @@ import java.util.concurrent.CompletableFuture;
  * that it names. The catalog keeps those snapshots until the job has finished.
  */
 public record SnapshotTables(Timeline all, Map<String, NamedSnapshot> snapshots) {
-  public static CompletableFuture<SnapshotTables> load(Metadata metadata, Timeline own, List<String> names) {
+  public static CompletableFuture<SnapshotTables> load(
+      Metadata metadata, Timeline own, List<String> names) {
     var tables = CompletableFuture.completedFuture(new SnapshotTables(own, Map.of()));
     for (String name : names) {
-      tables = tables.thenCompose(known -> metadata.snapshots()
-          .thenApply(listed -> listed.require(name))
-          .thenCompose(named -> metadata.input(named.commit()).thenApply(past -> known.with(named, past))));
+      tables =
+          tables.thenCompose(known ->
+              metadata
+                  .snapshots()
+                  .thenApply(listed -> listed.require(name))
+                  .thenCompose(named ->
+                      metadata.input(named.commit()).thenApply(past -> known.with(named, past))));
     }
     return tables;
   }
@@ -35,7 +40,8 @@ public record SnapshotTables(Timeline all, Map<String, NamedSnapshot> snapshots)
   /** Refuses a part of a statement that reaches outside its snapshot's interval. */
   public void check(PlannedQuery part) {
     if (part.source() instanceof Source.Table table && table.snapshot() != null) {
-      Objects.requireNonNull(snapshots.get(table.snapshot())).requireCovers(table.table(), part.timeRange());
+      Objects.requireNonNull(snapshots.get(table.snapshot()))
+          .requireCovers(table.table(), part.timeRange());
     }
   }
 
@@ -43,8 +49,11 @@ public record SnapshotTables(Timeline all, Map<String, NamedSnapshot> snapshots)
   Map<String, Long> retainedFrom() {
     Map<String, Long> ends = new HashMap<>();
     snapshots.forEach((name, snapshot) ->
-        snapshot.originsByTable().forEach((table, origins) ->
-            ends.computeIfAbsent(table + NamedSnapshot.AT + name, _ -> origins.retainedFrom())));
+        snapshot
+            .originsByTable()
+            .forEach((table, origins) ->
+                ends.computeIfAbsent(
+                    table + NamedSnapshot.AT + name, _ -> origins.retainedFrom())));
     return ends;
   }
 }

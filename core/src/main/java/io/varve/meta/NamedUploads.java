@@ -43,7 +43,10 @@ record NamedUploads(ObjectStore objects) {
           case Command.CommitAppend append -> append.rejectedFile();
           case Command.RewriteRejects rewrite -> rewrite.output();
           case Command.SubmitJob job -> job.spec().request();
-case Command.Define(_, _, _, Command.Once once) when once.changes().size() > 1 && once.changes().getLast().bare() instanceof Command.SubmitJob job -> job.spec().request();
+          case Command.Define(_, _, _, Command.Once once)
+              when once.changes().size() > 1
+                  && once.changes().getLast().bare() instanceof Command.SubmitJob job ->
+              job.spec().request();
           default -> null;
         };
     return Stream.concat(segmentsOf(command).map(StoredSegment::file), Stream.ofNullable(other));

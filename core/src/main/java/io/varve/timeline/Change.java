@@ -1,11 +1,11 @@
 package io.varve.timeline;
 
-import org.jspecify.annotations.Nullable;
-import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
+import io.varve.base.Since;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A commit that hid rows of a table, and can be undone.
@@ -30,5 +30,8 @@ public record Change(long commit, Kind kind, long job, Interval interval, long m
    * @param reopenings newest first, or null if there are none
    */
   public record History(
-      List<Change> changes, Map<Long, Long> blockers, Map<Long, String> obstacles, @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reopening> reopenings) {}
+      List<Change> changes,
+      Map<Long, Long> blockers,
+      Map<Long, String> obstacles,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reopening> reopenings) {}
 }

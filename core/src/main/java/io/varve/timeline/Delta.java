@@ -114,9 +114,12 @@ public record Delta(
     }
 
     static @Nullable TablePatch between(TableView newer, Timeline base) {
-TableView older = base.tableOnceNamed(newer.name(), newer.id());
-boolean known = older != null;
-TableView from = older != null ? older : new TableView(newer.id(), newer.name(), newer.schema(), List.of());
+      TableView older = base.tableOnceNamed(newer.name(), newer.id());
+      boolean known = older != null;
+      TableView from =
+          older != null
+              ? older
+              : new TableView(newer.id(), newer.name(), newer.schema(), List.of());
       Patch<Long, TaskOffsets> committed =
           Patch.between(from.committedIndex(), newer.committedIndex());
       TablePatch patch =
@@ -155,8 +158,8 @@ TableView from = older != null ? older : new TableView(newer.id(), newer.name(),
 
     TableView applyTo(Timeline base) {
       TableView older = base.tableOnceNamed(name, id);
-TableSchema current = schema != null ? schema : Objects.requireNonNull(older).schema();
-TableView from = older != null ? older : new TableView(id, name, current, List.of());
+      TableSchema current = schema != null ? schema : Objects.requireNonNull(older).schema();
+      TableView from = older != null ? older : new TableView(id, name, current, List.of());
       return new TableView(
           id,
           name,
@@ -173,17 +176,18 @@ TableView from = older != null ? older : new TableView(id, name, current, List.o
           committed == null ? from.committed() : committed.applyTo(from.committedIndex()),
           Objects.requireNonNullElse(tombstones, from.tombstones()));
     }
-
-    
   }
 
   /**
-   * The grant, without its staged output, is null if the lock was already held, and has neither gone
- * idle nor had its table renamed since.
+   * The grant, without its staged output, is null if the lock was already held, and has neither
+   * gone idle nor had its table renamed since.
    */
   record LockPatch(long id, @Nullable ReplaceLock grant, Patch<Long, BucketPatch> staged) {
     static LockPatch between(@Nullable ReplaceLock older, ReplaceLock newer, Timeline base) {
-      ReplaceLock held = older != null && older.idle() == newer.idle() && older.table().equals(newer.table()) ? older : null;
+      ReplaceLock held =
+          older != null && older.idle() == newer.idle() && older.table().equals(newer.table())
+              ? older
+              : null;
       ReplaceLock from = held != null ? held : newer.withStaged(List.of());
       return new LockPatch(
           newer.id(),

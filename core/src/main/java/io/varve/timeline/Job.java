@@ -201,12 +201,12 @@ public record Job(
   }
 
   public Job with(JobSpec other) {
-  Copy copy = new Copy(this);
-  copy.spec = other;
-  return copy.toJob();
-}
+    Copy copy = new Copy(this);
+    copy.spec = other;
+    return copy.toJob();
+  }
 
-public Job skipping(int files) {
+  public Job skipping(int files) {
     Copy copy = new Copy(this);
     copy.skippedFiles = files;
     return copy.toJob();

@@ -1,15 +1,15 @@
 package io.varve.timeline;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.base.Since;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +44,11 @@ public record JobSpec(
     @Nullable Footprint footprint,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long replace,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsStreams,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readerRights,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> snapshots,
-@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> submittedAs) {
- public static final int MAX_STATEMENT_CHARS = 4_096;
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readerRights,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> snapshots,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Map<String, String> submittedAs) {
+  public static final int MAX_STATEMENT_CHARS = 4_096;
 
   /** The most unfinished jobs of a token that may not write. */
   public static final int MAX_OF_A_READER = 2;
@@ -243,7 +245,10 @@ public record JobSpec(
         sources,
         footprint,
         replace,
-        awaits, readerRights, snapshots, submittedAs);
+        awaits,
+        readerRights,
+        snapshots,
+        submittedAs);
   }
 
   public JobSpec byAReaderWith(long rights) {
@@ -258,47 +263,86 @@ public record JobSpec(
         statement,
         askedBy,
         sources,
-        footprint, replace, awaitsStreams, rights, snapshots, submittedAs);
+        footprint,
+        replace,
+        awaitsStreams,
+        rights,
+        snapshots,
+        submittedAs);
   }
 
   public JobSpec reading(List<String> names) {
-    return new JobSpec(table, interval, sql, requestId, kind, mode, request, statement, askedBy, sources, footprint, replace, awaitsStreams, readerRights, names.isEmpty() ? null : names, submittedAs);
+    return new JobSpec(
+        table,
+        interval,
+        sql,
+        requestId,
+        kind,
+        mode,
+        request,
+        statement,
+        askedBy,
+        sources,
+        footprint,
+        replace,
+        awaitsStreams,
+        readerRights,
+        names.isEmpty() ? null : names,
+        submittedAs);
   }
 
   /** The same job, after some tables have got other names. */
-public JobSpec renamed(UnaryOperator<String> names) {
-  Map<String, String> first = new TreeMap<>();
-  Stream.concat(Stream.of(table), Stream.ofNullable(sources).flatMap(List::stream))
-      .forEach(name -> first.put(names.apply(name), submittedName(name)));
-  return naming(names, first);
-}
+  public JobSpec renamed(UnaryOperator<String> names) {
+    Map<String, String> first = new TreeMap<>();
+    Stream.concat(Stream.of(table), Stream.ofNullable(sources).flatMap(List::stream))
+        .forEach(name -> first.put(names.apply(name), submittedName(name)));
+    return naming(names, first);
+  }
 
-/** With the names that its request has for its tables. */
-public JobSpec asSubmitted() {
-  return naming(this::submittedName, null);
-}
+  /** With the names that its request has for its tables. */
+  public JobSpec asSubmitted() {
+    return naming(this::submittedName, null);
+  }
 
-private String submittedName(String name) {
-  return submittedAs == null ? name : submittedAs.getOrDefault(name, name);
-}
+  private String submittedName(String name) {
+    return submittedAs == null ? name : submittedAs.getOrDefault(name, name);
+  }
 
-private JobSpec naming(UnaryOperator<String> names, @Nullable Map<String, String> first) {
-  return new JobSpec(names.apply(table), interval, sql, requestId, kind, mode, request, statement, askedBy,
-    sources == null ? null : sources.stream().map(names).toList(), footprint, replace, awaitsStreams, readerRights, snapshots, first);
-}
+  private JobSpec naming(UnaryOperator<String> names, @Nullable Map<String, String> first) {
+    return new JobSpec(
+        names.apply(table),
+        interval,
+        sql,
+        requestId,
+        kind,
+        mode,
+        request,
+        statement,
+        askedBy,
+        sources == null ? null : sources.stream().map(names).toList(),
+        footprint,
+        replace,
+        awaitsStreams,
+        readerRights,
+        snapshots,
+        first);
+  }
 
-/** Its tables among some, under the names of {@link #asSubmitted}. */
-public Timeline asSubmitted(Timeline now) {
-  return submittedAs == null ? now : now.renamed(submittedAs::get);
-}
+  /** Its tables among some, under the names of {@link #asSubmitted}. */
+  public Timeline asSubmitted(Timeline now) {
+    return submittedAs == null ? now : now.renamed(submittedAs::get);
+  }
 
-/** Today's name of a table that its request names. */
-public String presentName(String submitted) {
-  return Objects.requireNonNullElse(submittedAs, Map.<String, String>of()).entrySet().stream()
-     .filter(names -> names.getValue().equals(submitted)).map(Map.Entry::getKey).findAny().orElse(submitted);
-}
+  /** Today's name of a table that its request names. */
+  public String presentName(String submitted) {
+    return Objects.requireNonNullElse(submittedAs, Map.<String, String>of()).entrySet().stream()
+        .filter(names -> names.getValue().equals(submitted))
+        .map(Map.Entry::getKey)
+        .findAny()
+        .orElse(submitted);
+  }
 
-public List<String> snapshotsRead() {
+  public List<String> snapshotsRead() {
     return Objects.requireNonNullElse(snapshots, List.of());
   }
 
@@ -320,7 +364,10 @@ public List<String> snapshotsRead() {
         sources,
         footprint,
         replace,
-        awaitsStreams, readerRights, snapshots, submittedAs);
+        awaitsStreams,
+        readerRights,
+        snapshots,
+        submittedAs);
   }
 
   JobSpec withoutRequest(@Nullable String record) {
@@ -334,6 +381,12 @@ public List<String> snapshotsRead() {
         null,
         record,
         askedBy,
-        sources, null, replace, awaitsStreams, readerRights, snapshots, null);
+        sources,
+        null,
+        replace,
+        awaitsStreams,
+        readerRights,
+        snapshots,
+        null);
   }
 }

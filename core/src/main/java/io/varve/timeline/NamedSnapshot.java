@@ -19,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param interval the times that it keeps, or null for all
  * @param origins by table, for those that had a stream or had lost rows to retention
  */
-public record NamedSnapshot(String name, long commit, long millis, @Nullable List<String> tables,
-    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval interval,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Completeness complete,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Origins> origins) {
+public record NamedSnapshot(
+    String name,
+    long commit,
+    long millis,
+    @Nullable List<String> tables,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval interval,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Completeness complete,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Origins> origins) {
   public static final Order<String, NamedSnapshot> ORDER = Order.by(NamedSnapshot::name);
 
   /** Joins a table's name to that of a snapshot. Neither can hold it. */
@@ -46,7 +52,8 @@ public record NamedSnapshot(String name, long commit, long millis, @Nullable Lis
       return snapshots.stream()
           .filter(each -> each.name.equals(name))
           .findFirst()
-          .orElseThrow(() -> new VarveException(ErrorCode.NOT_FOUND, "There is no snapshot named " + name));
+          .orElseThrow(
+              () -> new VarveException(ErrorCode.NOT_FOUND, "There is no snapshot named " + name));
     }
   }
 

@@ -12,7 +12,15 @@ import io.varve.base.Since;
  * @param millis the metadata leader's calendar time
  */
 @Since(6)
-public record Reopening(long commit, long tableId, String table, Kind kind, long job, Interval interval, long millis, String askedBy) {
+public record Reopening(
+    long commit,
+    long tableId,
+    String table,
+    Kind kind,
+    long job,
+    Interval interval,
+    long millis,
+    String askedBy) {
   /** What it did. */
   public enum Kind {
     REPLACE,

@@ -72,10 +72,10 @@ public record ReplaceLock(
   }
 
   public ReplaceLock of(String renamed) {
-  return new ReplaceLock(id, renamed, schema, interval, cut, job, staged, idle, keepsUnmatched);
-}
+    return new ReplaceLock(id, renamed, schema, interval, cut, job, staged, idle, keepsUnmatched);
+  }
 
-public ReplaceLock idled() {
+  public ReplaceLock idled() {
     return new ReplaceLock(id, table, schema, interval, cut, job, List.of(), true, keepsUnmatched);
   }
 

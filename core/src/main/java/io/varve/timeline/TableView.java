@@ -141,10 +141,14 @@ public record TableView(
   }
 
   public TableView named(String other) {
-  return other.equals(name) ? this : new TableView(id, other, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced, committed, erased);
-}
+    return other.equals(name)
+        ? this
+        : new TableView(
+            id, other, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox,
+            announced, committed, erased);
+  }
 
-public TableView withSchema(TableSchema other) {
+  public TableView withSchema(TableSchema other) {
     return new TableView(
         id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
         committed, erased);

@@ -1,15 +1,15 @@
 package io.varve.timeline;
 
-import java.util.function.Function;
-import java.util.Comparator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.Since;
 import io.varve.base.VarveException;
 import io.varve.timeline.index.Index;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,19 +66,25 @@ public record Timeline(
     Index<String, TableView> all = tableIndex();
     for (TableView table : past.tables) {
       String name = table.name() + NamedSnapshot.AT + snapshot;
-      all = all.with(new TableView(table.id(), name, table.schema(), table.buckets()).withWidth(table.width()));
+      all =
+          all.with(
+              new TableView(table.id(), name, table.schema(), table.buckets())
+                  .withWidth(table.width()));
     }
     return new Timeline(commit, nextOrigin, all, nodes, jobs, locks, placement, defined);
   }
 
   /** Its tables alone, under other names. One that gets none is left out. */
-public Timeline renamed(Function<String, @Nullable String> names) {
-  List<TableView> all = tables.stream().flatMap(table -> Stream.ofNullable(names.apply(table.name())).map(table::named))
-     .sorted(Comparator.comparing(TableView::name)).toList();
-  return ofTables(commit, nextOrigin, all);
-}
+  public Timeline renamed(Function<String, @Nullable String> names) {
+    List<TableView> all =
+        tables.stream()
+            .flatMap(table -> Stream.ofNullable(names.apply(table.name())).map(table::named))
+            .sorted(Comparator.comparing(TableView::name))
+            .toList();
+    return ofTables(commit, nextOrigin, all);
+  }
 
-/** Its tables alone, but for one. */
+  /** Its tables alone, but for one. */
   public Timeline without(String table) {
     return ofTables(commit, nextOrigin, Index.of(TableView.ORDER, tables).without(table));
   }
@@ -88,20 +94,27 @@ public Timeline renamed(Function<String, @Nullable String> names) {
   }
 
   /** The table with an id, which is found quickly unless it has been renamed. */
-public @Nullable TableView tableOnceNamed(String name, long id) {
-  TableView table = table(name);
-  return table != null && table.id() == id ? table : tableWithId(id);
-}
+  public @Nullable TableView tableOnceNamed(String name, long id) {
+    TableView table = table(name);
+    return table != null && table.id() == id ? table : tableWithId(id);
+  }
 
-/** It takes time in proportion to the number of tables. */
-public @Nullable TableView tableWithId(long id) {
-  return tableWithId(id, null);
-}
+  /** It takes time in proportion to the number of tables. */
+  public @Nullable TableView tableWithId(long id) {
+    return tableWithId(id, null);
+  }
 
-/** The same among those that {@link #withTablesAt} has added for a snapshot, if one is given. */
-public @Nullable TableView tableWithId(long id, @Nullable String snapshot) {
-  return tables.stream().filter(table -> table.id() == id).filter(table -> snapshot == null ? !table.name().contains(NamedSnapshot.AT) : table.name().endsWith(NamedSnapshot.AT + snapshot)).findAny().orElse(null);
-}
+  /** The same among those that {@link #withTablesAt} has added for a snapshot, if one is given. */
+  public @Nullable TableView tableWithId(long id, @Nullable String snapshot) {
+    return tables.stream()
+        .filter(table -> table.id() == id)
+        .filter(table ->
+            snapshot == null
+                ? !table.name().contains(NamedSnapshot.AT)
+                : table.name().endsWith(NamedSnapshot.AT + snapshot))
+        .findAny()
+        .orElse(null);
+  }
 
   public Index<String, View> views() {
     return defined == null ? Index.empty(View.ORDER) : Index.of(View.ORDER, defined);

@@ -33,7 +33,7 @@ public record View(
    */
   public record Input(String name, long table, List<Field> fields) {
     @JsonIgnore
-public boolean isView() {
+    public boolean isView() {
       return table == 0;
     }
   }

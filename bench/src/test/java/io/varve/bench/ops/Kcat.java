@@ -14,12 +14,16 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class Kcat {
   private Kcat() {}
 
-  public static void main(String[] arguments) throws IOException, InterruptedException, ExecutionException {
+  public static void main(String[] arguments)
+      throws IOException, InterruptedException, ExecutionException {
     List<String> lines = new String(System.in.readAllBytes(), UTF_8).lines().toList();
     Map<String, Object> settings = Map.of("bootstrap.servers", arguments[2]);
-    try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       for (String line : lines) {
-        producer.send(new ProducerRecord<>(arguments[4], Integer.valueOf(arguments[6]), null, line)).get();
+        producer
+            .send(new ProducerRecord<>(arguments[4], Integer.valueOf(arguments[6]), null, line))
+            .get();
       }
     }
   }

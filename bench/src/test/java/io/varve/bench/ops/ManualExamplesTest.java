@@ -2,25 +2,25 @@ package io.varve.bench.ops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import java.sql.DriverManager;
-import java.sql.Connection;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Collectors;
-import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
+import io.varve.bench.rig.VarveClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,7 +92,7 @@ class ManualExamplesTest {
         "append-and-replace",
         "cli",
         "columns",
-"ddl",
+        "ddl",
         "events",
         "ingestion",
         "lake",
@@ -124,47 +124,110 @@ class ManualExamplesTest {
 
   @Test
   void theTutorialClosesAMonthAndJobsAndExportsReadItsSnapshot() throws IOException, SQLException {
-    String pasted = BLOCK.matcher(Files.readString(HOME.resolve("docs/month.md"))).results().map(block -> block.group(2)).collect(Collectors.joining());
-    String kcat = "V=%s\nkcat() { \"$JAVA_HOME/bin/java\" -cp '%s' %s \"$@\"; }\n".formatted(ROUTER, System.getProperty("java.class.path"), Kcat.class.getName());
+    String pasted =
+        BLOCK
+            .matcher(Files.readString(HOME.resolve("docs/month.md")))
+            .results()
+            .map(block -> block.group(2))
+            .collect(Collectors.joining());
+    String kcat =
+        "V=%s\nkcat() { \"$JAVA_HOME/bin/java\" -cp '%s' %s \"$@\"; }\n"
+            .formatted(ROUTER, System.getProperty("java.class.path"), Kcat.class.getName());
     VarveClient varve = cluster.client();
     try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"))) {
       kafka.createTopic("billed", 2);
 
       assertThat(run("month", kcat + pasted.replace("127.0.0.1:9092", kafka.address())).lines())
-          .containsAll(pasted.lines().filter(line -> line.startsWith("# ")).map(line -> line.substring(2)).toList());
-      assertThat(varve.stream("billed", "live").findValuesAsString("latestEvent")).containsExactly("2026-01-01T02:00:00Z", "2026-01-01T01:10:00Z");
+          .containsAll(
+              pasted
+                  .lines()
+                  .filter(line -> line.startsWith("# "))
+                  .map(line -> line.substring(2))
+                  .toList());
+      assertThat(varve.stream("billed", "live").findValuesAsString("latestEvent"))
+          .containsExactly("2026-01-01T02:00:00Z", "2026-01-01T01:10:00Z");
       varve.send("DELETE", "/v1/tables/billed/streams/live", "").orThrow();
     }
-    assertThat(varve.get("/v1/snapshots").findValue("billed").toString()).isEqualTo("{\"live\":{\"0\":3,\"1\":4}}");
-    assertThat(varve.rows("SELECT COUNT(*) AS n FROM billed WHERE arrived > CURRENT_TIMESTAMP - INTERVAL '1' HOUR").toString()).isEqualTo("[{\"n\":7}]");
+    assertThat(varve.get("/v1/snapshots").findValue("billed").toString())
+        .isEqualTo("{\"live\":{\"0\":3,\"1\":4}}");
+    assertThat(
+            varve
+                .rows(
+                    "SELECT COUNT(*) AS n FROM billed WHERE arrived > CURRENT_TIMESTAMP - INTERVAL '1' HOUR")
+                .toString())
+        .isEqualTo("[{\"n\":7}]");
 
-    varve.send("POST", "/v1/tables/billed/columns", "{\"changes\": [{\"rename\": \"cents\", \"to\": \"price\"}]}").orThrow();
+    varve
+        .send(
+            "POST",
+            "/v1/tables/billed/columns",
+            "{\"changes\": [{\"rename\": \"cents\", \"to\": \"price\"}]}")
+        .orThrow();
     String month = "TIME_IN_INTERVAL(__time, '2025-12-01/P1M')";
     String then = " FROM billed AT SNAPSHOT 'dec' WHERE " + month;
-    assertThat(varve.rows("SELECT a.advertiser, SUM(a.cents - b.price) AS credit FROM billed AT SNAPSHOT 'dec' a JOIN billed b ON a.__time = b.__time WHERE TIME_IN_INTERVAL(a.__time, '2025-12-01/P1M') GROUP BY 1 ORDER BY 1").toString())
+    assertThat(
+            varve
+                .rows(
+                    "SELECT a.advertiser, SUM(a.cents - b.price) AS credit FROM billed AT SNAPSHOT 'dec' a JOIN billed b ON a.__time = b.__time WHERE TIME_IN_INTERVAL(a.__time, '2025-12-01/P1M') GROUP BY 1 ORDER BY 1")
+                .toString())
         .isEqualTo("[{\"advertiser\":7,\"credit\":200},{\"advertiser\":42,\"credit\":0}]");
     String outside = "SELECT COUNT(*) AS n FROM billed AT SNAPSHOT 'dec'";
-    for (VarveClient.Reply reply : List.of(varve.sql(outside, Map.of()), varve.sql("SELECT COUNT(*) FROM billed", Map.of("snapshot", "dec")), export(outside, "outside"))) {
+    for (VarveClient.Reply reply :
+        List.of(
+            varve.sql(outside, Map.of()),
+            varve.sql("SELECT COUNT(*) FROM billed", Map.of("snapshot", "dec")),
+            export(outside, "outside"))) {
       assertThat(reply.body()).contains("reaches outside");
     }
     assertThat(varve.sql(outside.replace("dec", "nov"), Map.of()).status()).isEqualTo(404);
 
-    assertThat(endOf(export("SELECT *" + then, "december")).path("state").asString()).isEqualTo("succeeded");
+    assertThat(endOf(export("SELECT *" + then, "december")).path("state").asString())
+        .isEqualTo("succeeded");
     try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
-      ResultSet sum = duck.createStatement().executeQuery("SELECT SUM(cents) FROM '" + dir + "/lake/december/*.parquet'");
+      ResultSet sum =
+          duck.createStatement()
+              .executeQuery("SELECT SUM(cents) FROM '" + dir + "/lake/december/*.parquet'");
       assertThat(sum.next() ? sum.getLong(1) : 0).isEqualTo(1_100);
     }
-    assertThat(endOf(reopen("REPLACE INTO billed OVERWRITE WHERE " + month + " SELECT __time, advertiser, cents AS price, arrived" + then)).path("state").asString()).isEqualTo("succeeded");
-    assertThat(endOf(reopen("DELETE FROM billed WHERE advertiser IN (SELECT advertiser" + then + " AND cents = 100)")).path("state").asString()).isEqualTo("succeeded");
-    assertThat(varve.rows("SELECT SUM(price) AS n FROM billed WHERE " + month).toString()).isEqualTo("[{\"n\":500}]");
+    assertThat(
+            endOf(
+                    reopen(
+                        "REPLACE INTO billed OVERWRITE WHERE "
+                            + month
+                            + " SELECT __time, advertiser, cents AS price, arrived"
+                            + then))
+                .path("state")
+                .asString())
+        .isEqualTo("succeeded");
+    assertThat(
+            endOf(
+                    reopen(
+                        "DELETE FROM billed WHERE advertiser IN (SELECT advertiser"
+                            + then
+                            + " AND cents = 100)"))
+                .path("state")
+                .asString())
+        .isEqualTo("succeeded");
+    assertThat(varve.rows("SELECT SUM(price) AS n FROM billed WHERE " + month).toString())
+        .isEqualTo("[{\"n\":500}]");
   }
 
   private static VarveClient.Reply export(String query, String folder) {
-    return cluster.client().send("POST", "/v1/exports", "{\"uri\": \"%s/%s/\", \"query\": \"%s\"}".formatted(lake, folder, query));
+    return cluster
+        .client()
+        .send(
+            "POST",
+            "/v1/exports",
+            "{\"uri\": \"%s/%s/\", \"query\": \"%s\"}".formatted(lake, folder, query));
   }
 
   private static VarveClient.Reply reopen(String statement) {
-    return cluster.client().send("POST", "/v1/sql/task", "{\"query\": \"%s\", \"context\": {\"reopen\": true}}".formatted(statement));
+    return cluster
+        .client()
+        .send(
+            "POST",
+            "/v1/sql/task",
+            "{\"query\": \"%s\", \"context\": {\"reopen\": true}}".formatted(statement));
   }
 
   private static JsonNode endOf(VarveClient.Reply submitted) {

@@ -3,8 +3,22 @@ package io.varve.bench.sql;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Mappers;
+import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One generated sequence of DDL, appends, corrections and undos, on a cluster and in DuckDB. Names
@@ -192,7 +206,8 @@ final class DdlSequence {
     String time = time();
     int id = counter++;
     done.add("append " + id + " to " + table.name);
-    varve.append(table.name, "{\"__time\": \"%sZ\", \"id\": %d}".formatted(time.replace(' ', 'T'), id));
+    varve.append(
+        table.name, "{\"__time\": \"%sZ\", \"id\": %d}".formatted(time.replace(' ', 'T'), id));
     inDuckDb(table, "INSERT INTO %s (__time, id) VALUES ('" + time + "', " + id + ")");
     kinds.add("append");
   }
@@ -200,10 +215,18 @@ final class DdlSequence {
   private void insertFrom(Table table, Table source) throws SQLException {
     String shared =
         table.columns.stream()
-            .filter(own -> source.column(own.name).filter(it -> it.type.equals(own.type)).isPresent())
+            .filter(
+                own -> source.column(own.name).filter(it -> it.type.equals(own.type)).isPresent())
             .map(column -> ", " + column.name)
             .collect(joining("", "__time, id", ""));
-    String sql = "INSERT INTO %s (" + shared + ") SELECT " + shared + " FROM " + source.name + " WHERE MOD(id, 3) = 0";
+    String sql =
+        "INSERT INTO %s ("
+            + shared
+            + ") SELECT "
+            + shared
+            + " FROM "
+            + source.name
+            + " WHERE MOD(id, 3) = 0";
     var _ = change("insert from", sql.formatted(table.name), true);
     duck.execute(sql.formatted(table.shadow));
     duck.execute(sql.formatted(table.name));
@@ -270,7 +293,8 @@ final class DdlSequence {
   private void swap(Table one, Table other) throws SQLException {
     String name = one.name;
     boolean fits =
-        !one.equals(other) && views.values().stream().allMatch(it -> swapped(it, one, other).isPresent());
+        !one.equals(other)
+            && views.values().stream().allMatch(it -> swapped(it, one, other).isPresent());
     if (change("swap", "ALTER TABLE " + name + " SWAP WITH " + other.name, fits)) {
       duck.execute(
           "ALTER TABLE %1$s RENAME TO spare; ALTER TABLE %2$s RENAME TO %1$s; ALTER TABLE spare RENAME TO %2$s"
@@ -288,15 +312,19 @@ final class DdlSequence {
       return;
     }
     String delete = "DELETE FROM " + table.name + some;
-    String update = "UPDATE %s SET %s = %s%s".formatted(table.name, column.name, valueFor(column), some);
-    String replace = "REPLACE INTO %1$s OVERWRITE ALL SELECT * FROM %1$s%2$s".formatted(table.name, some.replace("=", "<>"));
+    String update =
+        "UPDATE %s SET %s = %s%s".formatted(table.name, column.name, valueFor(column), some);
+    String replace =
+        "REPLACE INTO %1$s OVERWRITE ALL SELECT * FROM %1$s%2$s"
+            .formatted(table.name, some.replace("=", "<>"));
     String sql = any(List.of(delete, update, replace));
     done.add(sql);
     duck.execute("CREATE OR REPLACE TABLE " + table.shadow + " AS FROM " + table.name);
     duck.execute(sql.equals(replace) ? delete : sql);
     JsonNode job = varve.awaitJob(varve.replace(sql, prefix + counter++), Duration.ofMinutes(2));
     assertThat(job.path("state").asString()).as("%s after %s", job, done).isEqualTo("succeeded");
-    table.undoable = job.path("before").path("rows").asLong() == 0 ? 0 : job.path("commit").asLong();
+    table.undoable =
+        job.path("before").path("rows").asLong() == 0 ? 0 : job.path("commit").asLong();
     kinds.add("correct");
   }
 
@@ -319,8 +347,7 @@ final class DdlSequence {
     if (!change("drop", sql, views.values().stream().noneMatch(view -> view.table.equals(table)))) {
       return;
     }
-    if (random.nextBoolean()) {
-      JsonNode history = varve.get("/v1/tables/" + table.name + "/history");
+    if (random.nextBoolean() || !kinds.contains("undo of a drop")) { JsonNode history = varve.get("/v1/tables/" + table.name + "/history");
       undo(table.name, history.findValue("commit").asLong());
       kinds.add("undo of a drop");
     } else {
@@ -352,11 +379,23 @@ final class DdlSequence {
   private void compare(String name) throws SQLException {
     String sql = "SELECT * FROM " + name;
     Map<String, ?> request =
-        Map.of("query", sql, "resultFormat", "array", "header", true, "context", Map.of("fastPaths", random.nextBoolean()));
+        Map.of(
+            "query",
+            sql,
+            "resultFormat",
+            "array",
+            "header",
+            true,
+            "context",
+            Map.of("fastPaths", random.nextBoolean()));
     Reply reply = varve.send("POST", "/v1/sql", Mappers.JSON.writeValueAsString(request));
     assertThat(reply.status()).as("%s after %s", reply.body(), done).isEqualTo(200);
     List<String> rows =
-        reply.json().valueStream().map(row -> row.valueStream().map(DdlSequence::spelled).toList().toString()).toList();
+        reply
+            .json()
+            .valueStream()
+            .map(row -> row.valueStream().map(DdlSequence::spelled).toList().toString())
+            .toList();
     assertThat(rows.getFirst())
         .as("%s after %s", name, done)
         .isEqualTo(duck.rows("DESCRIBE " + name).stream().map(List::getFirst).toList().toString());

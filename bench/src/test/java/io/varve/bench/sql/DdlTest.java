@@ -4,15 +4,45 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.Processes;
+import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
+import io.varve.cli.admin.SecretsCommand;
+import java.util.UUID;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Views and DDL on a running cluster, with tokens, a stream, jobs and the JDBC driver. */
 class DdlTest {
@@ -30,12 +60,26 @@ class DdlTest {
   private static Path folder;
 
   @BeforeAll
-  static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+  static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
     folder = dir;
     SecretsCommand.create(dir.resolve("secrets"));
-    Files.writeString(dir.resolve("secrets/tokens.json"), TENANTS.formatted(dir.resolve("lake").toUri()));
-    var shape = new LocalCluster.Shape(1, 1, 1, 1, 1, Map.of("warmUpMillis", "0", "lake.locations", dir.resolve("lake").toUri().toString()));
-    cluster = LocalCluster.up(dir.resolve("cluster"), Processes.freePorts(shape.ports()), shape, List.of("--secrets=" + dir.resolve("secrets")), _ -> {});
+    Files.writeString(
+        dir.resolve("secrets/tokens.json"), TENANTS.formatted(dir.resolve("lake").toUri()));
+    var shape =
+        new LocalCluster.Shape(
+            1,
+            1,
+            1,
+            1,
+            1,
+            Map.of("warmUpMillis", "0", "lake.locations", dir.resolve("lake").toUri().toString()));
+    cluster =
+        LocalCluster.up(
+            dir.resolve("cluster"),
+            Processes.freePorts(shape.ports()),
+            shape,
+            List.of("--secrets=" + dir.resolve("secrets")),
+            _ -> {});
     admin = as("admin");
   }
 
@@ -60,7 +104,14 @@ class DdlTest {
   }
 
   private static String values(Reply reply) {
-    return reply.orThrow().json().valueStream().map(row -> row.valueStream().map(JsonNode::toString).toList()).toList().toString().replace("\"", "");
+    return reply
+        .orThrow()
+        .json()
+        .valueStream()
+        .map(row -> row.valueStream().map(JsonNode::toString).toList())
+        .toList()
+        .toString()
+        .replace("\"", "");
   }
 
   private static JsonNode finished(String job) {
@@ -78,7 +129,8 @@ class DdlTest {
     }
     assertThat(kinds)
         .contains("copy", "insert from", "append", "add", "rename column", "drop column", "widen")
-        .contains("rename", "swap", "correct", "undo", "drop", "undo of a drop", "view", "drop view")
+        .contains(
+            "rename", "swap", "correct", "undo", "drop", "undo of a drop", "view", "drop view")
         .contains("refused drop", "refused drop column", "refused swap");
   }
 
@@ -86,7 +138,8 @@ class DdlTest {
   void aTenantLearnsNothingOfWhatAViewHides() {
     run(
         "CREATE TABLE bills (__time TIMESTAMP, advertiser BIGINT, note VARCHAR, fee VARCHAR, shown BOOLEAN)",
-        "INSERT INTO bills VALUES (%1$s, 1, '7', 'secret-1', TRUE), (%1$s, 1, 'secret-2', '0', FALSE), (%1$s, 2, 'secret-3', '0', TRUE), (%1$s, NULL, 'secret-4', '0', TRUE), (%1$s, 1, 'secret-5', '0', NULL)".formatted(DAY),
+        "INSERT INTO bills VALUES (%1$s, 1, '7', 'secret-1', TRUE), (%1$s, 1, 'secret-2', '0', FALSE), (%1$s, 2, 'secret-3', '0', TRUE), (%1$s, NULL, 'secret-4', '0', TRUE), (%1$s, 1, 'secret-5', '0', NULL)"
+            .formatted(DAY),
         "CREATE VIEW report AS SELECT advertiser, note, CAST(fee AS BIGINT) AS net FROM bills WHERE shown",
         "CREATE VIEW recent AS SELECT note FROM bills WHERE __time > CURRENT_TIMESTAMP",
         "CREATE VIEW daily AS SELECT advertiser, TIME_FLOOR(__time, 'P1D') AS d, MAX(note) AS note FROM bills WHERE shown GROUP BY 1, 2");
@@ -99,7 +152,7 @@ class DdlTest {
               "SELECT 7 FROM %s WHERE CAST(note AS BIGINT) > 0",
               "SELECT 7 FROM %1$s a JOIN %1$s b ON CAST(a.note AS BIGINT) = CAST(b.note AS BIGINT)",
               "SELECT 7 FROM (SELECT 7 AS n) LEFT JOIN %s ON n = CAST(note AS BIGINT)",
-              "SELECT 7 WHERE 7 IN (SELECT CAST(note AS BIGINT) FROM %s)",
+              "SELECT n FROM (SELECT 7 AS n) WHERE n IN (SELECT CAST(note AS BIGINT) FROM %s)",
               "SELECT SUM(CAST(note AS BIGINT)) OVER () FROM %s")) {
         assertThat(values(tenant, sql.formatted(view))).as(sql).isEqualTo("[[7]]");
         replies.add(tenant.sql("EXPLAIN " + sql.formatted(view), Map.of()).orThrow());
@@ -115,21 +168,38 @@ class DdlTest {
       replies.add(tenant.sql(sql, Map.of()));
       assertThat(replies.getLast().ok()).as(sql).isFalse();
     }
-    for (String sql : List.of("SHOW TABLES", "DESCRIBE report", "SELECT * FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_SCHEMA = 'druid'", "SELECT * FROM sys.queries", "SELECT * FROM sys.query_costs")) {
+    for (String sql :
+        List.of(
+            "SHOW TABLES",
+            "DESCRIBE report",
+            "SELECT * FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_SCHEMA = 'druid'",
+            "SELECT * FROM sys.queries",
+            "SELECT * FROM sys.query_costs")) {
       replies.add(tenant.sql(sql, Map.of()).orThrow());
     }
-    String export = "{\"query\": \"SELECT net FROM report\", \"uri\": \"%s\"}".formatted(folder.resolve("lake/acme").toUri());
+    String export =
+        "{\"query\": \"SELECT net FROM report\", \"uri\": \"%s\"}"
+            .formatted(folder.resolve("lake/acme").toUri());
     String job = tenant.send("POST", "/v1/exports", export).orThrow().json().path("job").asString();
     assertThat(finished(job).path("error").asString()).contains("secret-1");
 
     assertThat(tenant.job(job).toString()).doesNotContain("secret");
-    assertThat(replies).allSatisfy(reply -> assertThat(reply.body()).doesNotContain("secret", "bills", "fee", "shown"));
+    assertThat(replies)
+        .allSatisfy(
+            reply -> assertThat(reply.body()).doesNotContain("secret", "bills", "fee", "shown"));
     assertThat(tenant.sql("DESCRIBE bills", Map.of()).body()).contains("Table bills not found");
-    assertThat(tenant.sql("SELECT 1 FROM bills", Map.of()).body()).contains("Table bills not found");
+    assertThat(tenant.sql("SELECT 1 FROM bills", Map.of()).body())
+        .contains("Table bills not found");
     assertThat(values(tenant, "SELECT * FROM recent")).isEqualTo("[]");
-    assertThat(tenant.sql("SELECT * FROM recent", Map.of("sqlCurrentTimestamp", "2000-01-01")).status()).isEqualTo(403);
-    assertThat(tenant.sql("SELECT d FROM daily", Map.of("sqlTimeZone", "Asia/Tokyo")).status()).isEqualTo(403);
-    assertThat(values(tenant.sql("SELECT note FROM report", Map.of("sqlTimeZone", "Asia/Tokyo")))).isEqualTo("[[7]]");
+    assertThat(
+            tenant
+                .sql("SELECT * FROM recent", Map.of("sqlCurrentTimestamp", "2000-01-01"))
+                .status())
+        .isEqualTo(403);
+    assertThat(tenant.sql("SELECT d FROM daily", Map.of("sqlTimeZone", "Asia/Tokyo")).status())
+        .isEqualTo(403);
+    assertThat(values(tenant.sql("SELECT note FROM report", Map.of("sqlTimeZone", "Asia/Tokyo"))))
+        .isEqualTo("[[7]]");
 
     // Neither an old snapshot nor a name that has passed to another column shows more.
     admin.send("PUT", "/v1/snapshots/bills", "{\"tables\": [\"bills\"]}").orThrow();
@@ -137,16 +207,23 @@ class DdlTest {
         "ALTER TABLE bills RENAME note TO spare, RENAME fee TO note, RENAME spare TO fee",
         "ALTER TABLE bills RENAME TO old_bills");
     assertThat(values(tenant, "SELECT note FROM report")).isEqualTo("[[7]]");
-    run("CREATE OR REPLACE VIEW report AS SELECT advertiser, fee AS kept FROM old_bills WHERE shown");
+    run(
+        "CREATE OR REPLACE VIEW report AS SELECT advertiser, fee AS kept FROM old_bills WHERE shown");
     assertThat(values(tenant, "SELECT * FROM report AT SNAPSHOT 'bills'")).isEqualTo("[[1, 7]]");
-    assertThat(values(tenant.sql("SELECT * FROM report", Map.of("snapshot", "bills")))).isEqualTo("[[1, 7]]");
+    assertThat(values(tenant.sql("SELECT * FROM report", Map.of("snapshot", "bills"))))
+        .isEqualTo("[[1, 7]]");
   }
 
   @Test
   void eachStatementNeedsTheAccessOfItsHttpForm() {
     run("CREATE TABLE guarded (__time TIMESTAMP)");
     String insert = "INSERT INTO guarded VALUES (" + DAY + ")";
-    for (String sql : List.of("DROP TABLE guarded", "CREATE VIEW one AS SELECT 1", "ALTER TABLE guarded RENAME TO other", "ALTER TABLE guarded ADD n BIGINT")) {
+    for (String sql :
+        List.of(
+            "DROP TABLE guarded",
+            "CREATE VIEW one AS SELECT 1",
+            "ALTER TABLE guarded RENAME TO other",
+            "ALTER TABLE guarded ADD n BIGINT")) {
       assertThat(as("writer").sql(sql, Map.of()).status()).isEqualTo(403);
       assertThat(admin.sql(sql, Map.of("dryRun", true)).status()).isEqualTo(400);
     }
@@ -158,13 +235,16 @@ class DdlTest {
 
   @Test
   void aRepeatTakesEffectOnceWhateverHasHappenedSince() {
-    run("CREATE TABLE again (__time TIMESTAMP, n BIGINT)", "CREATE TABLE again_too (__time TIMESTAMP, n BIGINT)");
+    run(
+        "CREATE TABLE again (__time TIMESTAMP, n BIGINT)",
+        "CREATE TABLE again_too (__time TIMESTAMP, n BIGINT)");
     Map<String, String> first = Map.of("requestId", "first");
     String insert = "INSERT INTO again VALUES (CURRENT_TIMESTAMP, 1)";
     admin.sql(insert, first).orThrow();
     run("ALTER TABLE again SWAP WITH again_too");
     assertThat(admin.sql(insert, first).orThrow().body()).contains("\"rows\":null");
-    assertThat(values(admin, "SELECT n FROM again UNION ALL SELECT n FROM again_too")).isEqualTo("[[1]]");
+    assertThat(values(admin, "SELECT n FROM again UNION ALL SELECT n FROM again_too"))
+        .isEqualTo("[[1]]");
 
     admin.sql("DROP TABLE again", first).orThrow();
     run("ALTER TABLE again_too RENAME TO again");
@@ -178,12 +258,14 @@ class DdlTest {
   @ValueSource(strings = {"iso", "seconds", "millis", "nanos"})
   void everyTypeIsInsertedAsItIsGiven(String format) {
     run(
-        "CREATE TABLE typed_%s (__time TIMESTAMP FIELD 'ts', t TIMESTAMP, p DECIMAL(6, 2), x DOUBLE, s TEXT, j JSON, l BIGINT[], b BOOLEAN) WITH (timeFormat = '%1$s')".formatted(format),
+        "CREATE TABLE typed_%s (__time TIMESTAMP FIELD 'ts', t TIMESTAMP, p DECIMAL(6, 2), x DOUBLE, s TEXT, j JSON, l BIGINT[], b BOOLEAN) WITH (timeFormat = '%1$s')"
+            .formatted(format),
         """
         INSERT INTO typed_%s VALUES
           ('2026-03-01 10:00:00.123', '1950-01-01 00:00:00.5', 1.5, 0.1, 'é', '{"a":[1]}', '[1,2]', TRUE),
           ('2026-03-01 11:00:00', '1970-01-03', -2, 1e300, '', '"s"', NULL, NULL)
-        """.formatted(format),
+        """
+            .formatted(format),
         "INSERT INTO typed_%s SELECT * FROM typed_%1$s".formatted(format));
 
     assertThat(values(admin, "SELECT DISTINCT * FROM typed_" + format + " ORDER BY 1"))
@@ -191,14 +273,26 @@ class DdlTest {
             "[[2026-03-01T10:00:00.123Z, 1950-01-01T00:00:00.500Z, 1.5, 0.1, é, {\\a\\:[1]}, [1,2], true],"
                 + " [2026-03-01T11:00:00.000Z, 1970-01-03T00:00:00.000Z, -2.0, 1.0E300, , \\s\\, null, null]]");
     assertThat(values(admin, "SELECT COUNT(*) FROM typed_" + format)).isEqualTo("[[4]]");
-    assertThat(admin.sql("INSERT INTO typed_%s (__time, p) VALUES (%s, 1.234)".formatted(format, DAY), Map.of()).body()).contains("add a CAST");
+    assertThat(
+            admin
+                .sql(
+                    "INSERT INTO typed_%s (__time, p) VALUES (%s, 1.234)".formatted(format, DAY),
+                    Map.of())
+                .body())
+        .contains("add a CAST");
   }
 
   @Test
   void aTableThatCannotBeFilledIsDropped() {
-    run("CREATE TABLE zeros (__time TIMESTAMP, n BIGINT)", "INSERT INTO zeros VALUES (" + DAY + ", 0)");
+    run(
+        "CREATE TABLE zeros (__time TIMESTAMP, n BIGINT)",
+        "INSERT INTO zeros VALUES (" + DAY + ", 0)");
 
-    assertThat(admin.sql("CREATE TABLE ratios AS SELECT __time, 1 / n AS r FROM zeros", Map.of()).body()).contains("could not fill");
+    assertThat(
+            admin
+                .sql("CREATE TABLE ratios AS SELECT __time, 1 / n AS r FROM zeros", Map.of())
+                .body())
+        .contains("could not fill");
     assertThat(values(admin, "SHOW TABLES")).doesNotContain("ratios");
   }
 
@@ -214,20 +308,26 @@ class DdlTest {
         "INSERT INTO decoy VALUES (" + DAY + ", 9)",
         "CREATE VIEW tens AS SELECT __time, n * 10 AS n FROM source");
     cluster.stop("worker-1");
-    String copy = admin.replace("REPLACE INTO target OVERWRITE ALL SELECT * FROM tens UNION ALL SELECT * FROM source", "copy");
-    String distinct = admin.replace("REPLACE INTO twins OVERWRITE ALL SELECT DISTINCT * FROM twins", "distinct");
+    String copy =
+        admin.replace(
+            "REPLACE INTO target OVERWRITE ALL SELECT * FROM tens UNION ALL SELECT * FROM source",
+            "copy");
+    String distinct =
+        admin.replace("REPLACE INTO twins OVERWRITE ALL SELECT DISTINCT * FROM twins", "distinct");
     run(
         "CREATE OR REPLACE VIEW tens AS SELECT __time, n * 0 AS n FROM decoy",
         "ALTER TABLE source SWAP WITH decoy",
-        "ALTER TABLE target RENAME TO result",
+        "ALTER TABLE target RENAME TO outcome",
         "ALTER TABLE source RENAME TO target",
         "ALTER TABLE twins DROP COLUMN n");
     cluster.start("worker-1");
 
-    assertThat(finished(copy).path("table").asString()).isEqualTo("result");
-    assertThat(values(admin, "SELECT n FROM result ORDER BY 1")).isEqualTo("[[1], [2], [10], [20]]");
+    assertThat(finished(copy).path("table").asString()).isEqualTo("outcome");
+    assertThat(values(admin, "SELECT n FROM outcome ORDER BY 1"))
+        .isEqualTo("[[1], [2], [10], [20]]");
     assertThat(values(admin, "SELECT n FROM target")).isEqualTo("[[9]]");
-    assertThat(finished(distinct).path("error").asString()).contains("Column n of twins was dropped");
+    assertThat(finished(distinct).path("error").asString())
+        .contains("Column n of twins was dropped");
     assertThat(values(admin, "SELECT COUNT(*) FROM twins")).isEqualTo("[[2]]");
   }
 
@@ -238,7 +338,11 @@ class DdlTest {
     String live = layout.isEmpty() ? "plain" : "keyed";
     String spare = live + "_spare";
     try (KafkaBroker kafka = KafkaBroker.start(folder.resolve(live));
-        var producer = new KafkaProducer<>(Map.of("bootstrap.servers", kafka.address()), new StringSerializer(), new StringSerializer())) {
+        var producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", kafka.address()),
+                new StringSerializer(),
+                new StringSerializer())) {
       kafka.createTopic(live, 2);
       for (String table : List.of(live, spare)) {
         run("CREATE TABLE %s (__time TIMESTAMP, id BIGINT, n BIGINT) %s".formatted(table, layout));
@@ -246,12 +350,22 @@ class DdlTest {
       }
       run("CREATE VIEW %s_view AS SELECT id FROM %1$s WHERE id >= 0".formatted(live));
       AtomicBoolean going = new AtomicBoolean(true);
-      var streamed = repeat(going, id -> {
-        var _ = producer.send(new ProducerRecord<>(live, "" + id, event(id)));
-      });
+      var streamed =
+          repeat(
+              going,
+              id -> {
+                var _ = producer.send(new ProducerRecord<>(live, "" + id, event(id)));
+              });
       var pushed = repeat(going, seq -> push(live, seq));
       var updated = repeat(going, _ -> update(live));
-      var asked = repeat(going, _ -> assertThat(values(admin, "SELECT COUNT(*) - COUNT(DISTINCT id) FROM " + live + "_view")).isEqualTo("[[0]]"));
+      var asked =
+          repeat(
+              going,
+              _ ->
+                  assertThat(
+                          values(
+                              admin, "SELECT COUNT(*) - COUNT(DISTINCT id) FROM " + live + "_view"))
+                      .isEqualTo("[[0]]"));
       try {
         for (int swap = 0; swap < 15; swap++) {
           run("ALTER TABLE " + live + " SWAP WITH " + spare);
@@ -260,17 +374,24 @@ class DdlTest {
       } finally {
         going.set(false);
       }
-      assertThat(List.of(streamed.join(), pushed.join(), updated.join(), asked.join())).allMatch(count -> count > 0);
+      assertThat(List.of(streamed.join(), pushed.join(), updated.join(), asked.join()))
+          .allMatch(count -> count > 0);
       producer.flush();
       run("ALTER TABLE " + spare + " RENAME TO " + spare + "_old");
 
       for (String table : List.of(live, spare + "_old")) {
         admin.send("POST", "/v1/tables/" + table + "/catch-up", "").orThrow();
-        assertThat(values(admin, "SELECT COUNT(*), COUNT(DISTINCT id) FROM " + table + " WHERE id >= 0"))
+        assertThat(
+                values(
+                    admin, "SELECT COUNT(*), COUNT(DISTINCT id) FROM " + table + " WHERE id >= 0"))
             .isEqualTo("[[%d, %1$d]]".formatted(streamed.join()));
         admin.send("DELETE", "/v1/tables/" + table + "/streams/kafka", "").orThrow();
       }
-      assertThat(values(admin, "SELECT COUNT(*), COUNT(DISTINCT id) FROM (SELECT id FROM %s UNION ALL SELECT id FROM %s_old) WHERE id < 0".formatted(live, spare)))
+      assertThat(
+              values(
+                  admin,
+                  "SELECT COUNT(*), COUNT(DISTINCT id) FROM (SELECT id FROM %s UNION ALL SELECT id FROM %s_old) WHERE id < 0"
+                      .formatted(live, spare)))
           .isEqualTo("[[%d, %1$d]]".formatted(pushed.join()));
     }
   }
@@ -291,7 +412,8 @@ class DdlTest {
 
   /** A request that a swap overtakes is refused, and queues no job. */
   private static void update(String table) {
-    Reply reply = admin.send("POST", "/v1/sql/task", "{\"query\": \"UPDATE " + table + " SET n = n + 1\"}");
+    Reply reply =
+        admin.send("POST", "/v1/sql/task", "{\"query\": \"UPDATE " + table + " SET n = n + 1\"}");
     if (reply.status() != 409) {
       JsonNode job = finished(reply.orThrow().json().path("job").asString());
       assertThat(job.path("state").asString()).as("%s", job).isEqualTo("succeeded");
@@ -313,27 +435,33 @@ class DdlTest {
 
   @Test
   void theJdbcDriverSendsEachKindOfStatement() throws SQLException {
-    try (Connection connection = DriverManager.getConnection("jdbc:varve:" + admin.base(), "", "token-of-the-admin");
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:varve:" + admin.base(), "", "token-of-the-admin");
         Statement statement = connection.createStatement()) {
-      assertThat(statement.execute("CREATE TABLE sent (__time TIMESTAMP, p DECIMAL(6, 2));")).isFalse();
-      try (PreparedStatement insert = connection.prepareStatement("INSERT INTO sent VALUES (?, ?)")) {
+      assertThat(statement.execute("CREATE TABLE sent (__time TIMESTAMP, p DECIMAL(6, 2));"))
+          .isFalse();
+      try (PreparedStatement insert =
+          connection.prepareStatement("INSERT INTO sent VALUES (?, ?)")) {
         insert.setObject(1, Instant.parse("2026-03-01T00:00:00Z"));
         insert.setBigDecimal(2, new BigDecimal("1.25"));
         assertThat(insert.executeUpdate() + insert.executeUpdate()).isEqualTo(2);
       }
-      assertThat(statement.executeUpdate("CREATE TABLE sent_too AS SELECT * FROM sent -- a copy")).isEqualTo(2);
+      assertThat(statement.executeUpdate("CREATE TABLE sent_too AS SELECT * FROM sent -- a copy"))
+          .isEqualTo(2);
       statement.executeUpdate("ALTER TABLE sent SWAP WITH sent_too");
       statement.executeUpdate("CREATE VIEW sent_view (total) AS SELECT SUM(p) FROM sent");
       try (ResultSet row = statement.executeQuery("DESCRIBE sent_view")) {
         assertThat(row.next()).isTrue();
         assertThat(row.getString("name")).isEqualTo("total");
       }
-      try (ResultSet row = connection.getMetaData().getTables(null, null, "sent%", new String[] {"VIEW"})) {
+      try (ResultSet row =
+          connection.getMetaData().getTables(null, null, "sent%", new String[] {"VIEW"})) {
         assertThat(row.next()).isTrue();
         assertThat(row.getString("TABLE_NAME")).isEqualTo("sent_view");
       }
       connection.setAutoCommit(false);
-      assertThatThrownBy(() -> statement.execute("DROP VIEW sent_view")).hasMessageContaining("auto-commit");
+      assertThatThrownBy(() -> statement.execute("DROP VIEW sent_view"))
+          .hasMessageContaining("auto-commit");
     }
     assertThat(values(admin, "SELECT * FROM sent_view")).isEqualTo("[[2.5]]");
   }

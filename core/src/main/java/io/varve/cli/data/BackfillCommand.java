@@ -50,8 +50,8 @@ public final class BackfillCommand implements Runnable {
       description = "With --interval: do not wait for the table's streams to catch up.")
   boolean ignoreStreams;
 
- @Option(names = "--reopen", description = "With --interval: change a closed period.")
- boolean reopen;
+  @Option(names = "--reopen", description = "With --interval: change a closed period.")
+  boolean reopen;
 
   @Option(names = "--allow-empty", description = "Accept files that hold no rows.")
   boolean allowEmpty;
@@ -65,7 +65,8 @@ public final class BackfillCommand implements Runnable {
 
   @Override
   public void run() {
-    boolean locked = lockFile != null && interval == null && !overwrite && !again && !ignoreStreams && !reopen;
+    boolean locked =
+        lockFile != null && interval == null && !overwrite && !again && !ignoreStreams && !reopen;
     if (!locked && (lockFile != null || interval == null)) {
       throw VarveException.badInput(
           "Give either --lock with the file that 'varve export --lock' wrote, or --interval and perhaps --overwrite");
@@ -103,7 +104,8 @@ public final class BackfillCommand implements Runnable {
     if (lockFile != null) {
       underLock.accept(lockFile);
     } else {
-      over.accept(Intervals.parse(interval), new Backfill.Consent(overwrite, again, ignoreStreams, reopen));
+      over.accept(
+          Intervals.parse(interval), new Backfill.Consent(overwrite, again, ignoreStreams, reopen));
     }
   }
 }

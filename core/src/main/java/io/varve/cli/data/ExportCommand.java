@@ -43,8 +43,8 @@ public final class ExportCommand implements Runnable {
       description = "When an unused lock ends (default: ${DEFAULT-VALUE}).")
   int lockHours = 24;
 
- @Option(names = "--reopen", description = "With --lock: the backfill may change a closed period.")
- boolean reopen;
+  @Option(names = "--reopen", description = "With --lock: the backfill may change a closed period.")
+  boolean reopen;
 
   @Override
   public void run() {

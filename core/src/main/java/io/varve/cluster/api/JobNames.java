@@ -34,9 +34,9 @@ public record JobNames(List<View> views, Map<Long, List<Integer>> columns) {
         plan.root().input() instanceof Operator.Scan && Stages.onlyProjects(plan.root().select());
     if (!copies) {
       for (String name : plan.tables()) {
-if (!(timeline.table(name) instanceof TableView table)) {
-continue; // Only a snapshot has it.
-}
+        if (!(timeline.table(name) instanceof TableView table)) {
+          continue; // Only a snapshot has it.
+        }
         columns.put(
             table.id(),
             plan.columnsRead(name).stream()

@@ -303,7 +303,8 @@ public final class SqlPlanner {
         return Optional.empty();
       }
     }
-    return !read.isEmpty() && read.getFirst() instanceof Source.Table table ? Optional.of(table.table())
+    return !read.isEmpty() && read.getFirst() instanceof Source.Table table
+        ? Optional.of(table.table())
         : Optional.empty();
   }
 

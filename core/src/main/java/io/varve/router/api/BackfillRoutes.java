@@ -65,10 +65,12 @@ record BackfillRoutes(
       @Nullable Boolean dryRun,
       @Nullable Boolean skipReaders,
       @Nullable String rows,
-      @Nullable Boolean allowChanged, @Nullable Boolean reopen) {
+      @Nullable Boolean allowChanged,
+      @Nullable Boolean reopen) {
     /** A request that was first sent to an earlier release must still be known as the same. */
     String contents() {
-      return toString().replace(", reopen=null]", "]")
+      return toString()
+          .replace(", reopen=null]", "]")
           .replace(", allowChanged=null]", "]")
           .replace(", skipReaders=null", "")
           .replace(", rows=null]", "]");
@@ -170,7 +172,9 @@ record BackfillRoutes(
                     flushed.thenApply(flush ->
                         new Command.SubmitJob(
                             CatalogLink.newRequest(), spec, contents, List.of(), flush, arrival)))
-                .thenCompose(submit -> catalog.write(submit.meantFor(table).reopeningIf(asked.reopen(), http.askedBy())));
+                .thenCompose(submit ->
+                    catalog.write(
+                        submit.meantFor(table).reopeningIf(asked.reopen(), http.askedBy())));
     boolean waits = asked.awaitsStreams(table.schema(), arrivals().haveCuts());
     if (asked.interval() == null || Boolean.TRUE.equals(asked.dryRun())) {
       return queue.apply(0L, waits ? requireNoLag(table) : CompletableFuture.completedFuture(0L));

@@ -9,6 +9,7 @@ import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -29,7 +30,10 @@ final class DefinitionText {
       throw badInput("A table needs one column named __time, of the type TIMESTAMP");
     }
     ObjectNode body = Mappers.JSON.createObjectNode();
-    ObjectNode time = body.putObject("time").put("field", Objects.requireNonNullElse(times.getFirst().field(), TIME)).put("format", "iso");
+    ObjectNode time =
+        body.putObject("time")
+            .put("field", Objects.requireNonNullElse(times.getFirst().field(), TIME))
+            .put("format", "iso");
     body.putArray("columns");
     columns.stream().filter(column -> !times.contains(column)).forEach(column -> add(column, body));
     body.put("segmentGranularity", table.granularity());
@@ -39,7 +43,6 @@ final class DefinitionText {
         .options()
         .forEach((key, value) -> {
           switch (key) {
-            
             case "timeFormat" -> time.put("format", value);
             case "projections" ->
                 body.set(
@@ -70,7 +73,8 @@ final class DefinitionText {
         .addObject()
         .put("name", column.name())
         .put("type", column.type())
-        .put("field", column.field()).put("required", column.required());
+        .put("field", column.field())
+        .put("required", column.required());
   }
 
   private static TableSchema schemaOf(ObjectNode body) {

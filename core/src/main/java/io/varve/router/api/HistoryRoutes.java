@@ -1,9 +1,5 @@
 package io.varve.router.api;
 
-import tools.jackson.databind.JsonNode;
-import java.util.Objects;
-import java.util.List;
-import io.varve.timeline.Reopening;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -13,27 +9,47 @@ import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.timeline.Change;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.command.Command;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Lists and undoes a table's changes, and closes its past to more. */
 record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
-  private record UndoRequest(@Nullable Long commit, @Nullable Boolean acceptLoss, @Nullable Boolean reopen) {}
+  private record UndoRequest(
+      @Nullable Long commit, @Nullable Boolean acceptLoss, @Nullable Boolean reopen) {}
 
   private record CloseRequest(@Nullable String before, @Nullable Boolean reopen) {}
 
-  private record HistoryView(List<ChangeView> changes, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ReopeningView> reopenings) {
+  private record HistoryView(
+      List<ChangeView> changes,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ReopeningView> reopenings) {
     static HistoryView of(Change.History history) {
-      return new HistoryView(history.changes().stream().map(change -> ChangeView.of(change, history)).toList(),
+      return new HistoryView(
+          history.changes().stream().map(change -> ChangeView.of(change, history)).toList(),
           reopeningsOf(history).stream().map(ReopeningView::of).toList());
     }
   }
 
-  private record ReopeningView(long commit, String type, @Nullable Long job, String interval, @Nullable String at, String askedBy) {
+  private record ReopeningView(
+      long commit,
+      String type,
+      @Nullable Long job,
+      String interval,
+      @Nullable String at,
+      String askedBy) {
     static ReopeningView of(Reopening it) {
-      return new ReopeningView(it.commit(), TableDefinition.label(it.kind()), it.job() == 0 ? null : it.job(), it.interval().toString(), JobView.time(it.millis()), it.askedBy());
+      return new ReopeningView(
+          it.commit(),
+          TableDefinition.label(it.kind()),
+          it.job() == 0 ? null : it.job(),
+          it.interval().toString(),
+          JobView.time(it.millis()),
+          it.askedBy());
     }
   }
 
@@ -47,7 +63,8 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
       String interval,
       @Nullable String at,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long blockedBy,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String obstacle, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reopened) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String obstacle,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reopened) {
     static ChangeView of(Change change, Change.History history) {
       return new ChangeView(
           change.commit(),
@@ -56,7 +73,8 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
           change.interval().toString(),
           JobView.time(change.millis()),
           history.blockers().get(change.commit()),
-          history.obstacles().get(change.commit()), reopeningsOf(history).stream().anyMatch(each -> each.commit() == change.commit()));
+          history.obstacles().get(change.commit()),
+          reopeningsOf(history).stream().anyMatch(each -> each.commit() == change.commit()));
     }
   }
 
@@ -77,12 +95,15 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
     }
     Long before = asked.before() == null ? null : Intervals.time(asked.before(), "before");
     var close = new Command.ClosePeriod(CatalogLink.newRequest(), request.path("table"), before);
-    return catalog.write(close.reopeningIf(asked.reopen(), request.askedBy())).thenApply(commit -> HttpResponse.json(Map.of("commit", commit)));
+    return catalog
+        .write(close.reopeningIf(asked.reopen(), request.askedBy()))
+        .thenApply(commit -> HttpResponse.json(Map.of("commit", commit)));
   }
 
   private CompletableFuture<HttpResponse> history(HttpRequest request) {
     return meta.history(request.path("table"))
-        .thenApply(HistoryView::of).thenApply(HttpResponse::json);
+        .thenApply(HistoryView::of)
+        .thenApply(HttpResponse::json);
   }
 
   private CompletableFuture<HttpResponse> undo(HttpRequest request) {
@@ -100,7 +121,7 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
             request.access().includes(Access.ADMIN),
             Boolean.TRUE.equals(asked.acceptLoss()));
     Command sent = undo.reopeningIf(asked.reopen(), request.askedBy());
- return meta.lossInUndo(undo.table(), commit)
+    return meta.lossInUndo(undo.table(), commit)
         .thenCompose(loss ->
             loss.isEmpty() || undo.acceptsLoss()
                 ? carryOut(sent, loss.orElse(null))

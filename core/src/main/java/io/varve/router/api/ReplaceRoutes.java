@@ -48,7 +48,8 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
       @Nullable Long leaseSeconds,
       @Nullable Boolean caughtUp,
       @Nullable String keep,
-      @Nullable String backfillId, @Nullable Boolean reopen) {
+      @Nullable String backfillId,
+      @Nullable Boolean reopen) {
     /** A request that was first sent to an earlier release must still be known as the same. */
     String contents() {
       return toString().replace(", reopen=null]", "]");

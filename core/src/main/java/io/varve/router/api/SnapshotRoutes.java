@@ -1,8 +1,5 @@
 package io.varve.router.api;
 
-import java.util.TreeMap;
-import java.time.Instant;
-import io.varve.timeline.Completeness;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -11,23 +8,35 @@ import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
+import io.varve.timeline.Completeness;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Takes, lists and deletes named snapshots. */
 record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
-  private record PutRequest(@Nullable List<@Nullable String> tables, @Nullable Boolean caughtUp, @Nullable String interval, @Nullable String completeThrough, @Nullable List<@Nullable String> accept) {
+  private record PutRequest(
+      @Nullable List<@Nullable String> tables,
+      @Nullable Boolean caughtUp,
+      @Nullable String interval,
+      @Nullable String completeThrough,
+      @Nullable List<@Nullable String> accept) {
     @Nullable Completeness completeness() {
       if (accept != null && (completeThrough == null || accept.contains(null))) {
-        throw VarveException.badInput("'accept' must list names of gaps, and needs 'completeThrough'");
+        throw VarveException.badInput(
+            "'accept' must list names of gaps, and needs 'completeThrough'");
       }
-      return completeThrough == null ? null : new Completeness(Intervals.time(completeThrough, "completeThrough"),
-          accept == null ? List.of() : accept.stream().map(String::valueOf).toList());
+      return completeThrough == null
+          ? null
+          : new Completeness(
+              Intervals.time(completeThrough, "completeThrough"),
+              accept == null ? List.of() : accept.stream().map(String::valueOf).toList());
     }
 
     @Nullable List<String> sortedTables() {
@@ -41,19 +50,29 @@ record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
   }
 
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
- private record SnapshotView(
+  private record SnapshotView(
       String name,
       long commit,
       @Nullable String at,
-      @Nullable List<String> tables, @Nullable String interval, @Nullable String completeThrough, List<String> accepted, Map<String, Map<String, Map<Integer, Long>>> offsets) {
+      @Nullable List<String> tables,
+      @Nullable String interval,
+      @Nullable String completeThrough,
+      List<String> accepted,
+      Map<String, Map<String, Map<Integer, Long>>> offsets) {
     static SnapshotView of(NamedSnapshot snapshot) {
       Completeness complete = snapshot.complete();
       Map<String, Map<String, Map<Integer, Long>>> offsets = new TreeMap<>();
       snapshot.originsByTable().forEach((table, origins) -> offsets.put(table, origins.offsets()));
       offsets.values().removeIf(Map::isEmpty);
       return new SnapshotView(
-          snapshot.name(), snapshot.commit(), JobView.time(snapshot.millis()), snapshot.tables(), snapshot.interval() == null ? null : snapshot.interval().toString(),
- complete == null ? null : Instant.ofEpochMilli(complete.through()).toString(), complete == null ? List.of() : complete.accept(), offsets);
+          snapshot.name(),
+          snapshot.commit(),
+          JobView.time(snapshot.millis()),
+          snapshot.tables(),
+          snapshot.interval() == null ? null : snapshot.interval().toString(),
+          complete == null ? null : Instant.ofEpochMilli(complete.through()).toString(),
+          complete == null ? List.of() : complete.accept(),
+          offsets);
     }
   }
 
@@ -79,7 +98,11 @@ record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
     PutRequest asked = request.json(PutRequest.class);
     var put =
         new Command.PutSnapshot(
-            CatalogLink.newRequest(), request.path("name"), asked.sortedTables(), asked.interval() == null ? null : Intervals.parse(asked.interval()), asked.completeness());
+            CatalogLink.newRequest(),
+            request.path("name"),
+            asked.sortedTables(),
+            asked.interval() == null ? null : Intervals.parse(asked.interval()),
+            asked.completeness());
     if (Boolean.FALSE.equals(asked.caughtUp())) {
       return write(put);
     }

@@ -1,22 +1,21 @@
 package io.varve.router.api;
 
-import java.time.Duration;
-import io.varve.cluster.metadata.DefinitionChange;
-import io.varve.timeline.command.Outcome;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.metadata.DefinitionChange;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Repeats;
 import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Ddl;
-import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.View;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableStatements {
   private static final Duration SEAL_PATIENCE = Duration.ofSeconds(5);
 
-private final CatalogLink catalog;
+  private final CatalogLink catalog;
   private final TableRoutes routes;
 
   public TableStatements(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
@@ -193,19 +192,32 @@ private final CatalogLink catalog;
 
   public long rename(Ddl.Rename rename, Sending sending) {
     if (rename.swap() && sending.requestId() == null) {
-  throw VarveException.badInput("A SWAP needs a \"requestId\", since a repeat would swap the tables back");
-}
-Function<Timeline, Command> change = timeline -> {
-  var command = new Command.RenameTable(CatalogLink.newRequest(), rename.table(), rename.to(), rename.swap());
-  return new Command.Define(CatalogLink.newRequest(), rename.to(), timeline.commit(), sending.once(command));
-};
-return once(sending, () -> whenReady(rename.table(), change, System.nanoTime() + SEAL_PATIENCE.toNanos()));
-}
+      throw VarveException.badInput(
+          "A SWAP needs a \"requestId\", since a repeat would swap the tables back");
+    }
+    Function<Timeline, Command> change =
+        timeline -> {
+          var command =
+              new Command.RenameTable(
+                  CatalogLink.newRequest(), rename.table(), rename.to(), rename.swap());
+          return new Command.Define(
+              CatalogLink.newRequest(), rename.to(), timeline.commit(), sending.once(command));
+        };
+    return once(
+        sending,
+        () -> whenReady(rename.table(), change, System.nanoTime() + SEAL_PATIENCE.toNanos()));
+  }
 
-/** A unique table is ready between one seal and its next batch. */
-private CompletableFuture<Long> whenReady(String name, Function<Timeline, Command> change, long deadline) {
-return new DefinitionChange(catalog.metadata(), catalog.feed(), name).attempt(change)
-  .thenCompose(outcome -> outcome instanceof Outcome.Refused no && no.reason() == Outcome.Reason.NOT_READY && System.nanoTime() - deadline < 0
-     ? whenReady(name, change, deadline) : catalog.observe(outcome.expect(Outcome.Done.class).commit()));
+  /** A unique table is ready between one seal and its next batch. */
+  private CompletableFuture<Long> whenReady(
+      String name, Function<Timeline, Command> change, long deadline) {
+    return new DefinitionChange(catalog.metadata(), catalog.feed(), name)
+        .attempt(change)
+        .thenCompose(outcome ->
+            outcome instanceof Outcome.Refused no
+                    && no.reason() == Outcome.Reason.NOT_READY
+                    && System.nanoTime() - deadline < 0
+                ? whenReady(name, change, deadline)
+                : catalog.observe(outcome.expect(Outcome.Done.class).commit()));
   }
 }

@@ -1,11 +1,9 @@
 package io.varve.router.scatter;
 
-import io.varve.timeline.NamedSnapshot;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.varve.base.ErrorCode;
-import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Metadata;
+import io.varve.timeline.NamedSnapshot;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -31,6 +29,8 @@ final class NamedSnapshots {
   }
 
   private CompletableFuture<Snapshot> fetch(NamedSnapshot named) {
-    return metadata.input(named.commit()).thenApplyAsync(tables -> Snapshot.of(named, tables), builders);
+    return metadata
+        .input(named.commit())
+        .thenApplyAsync(tables -> Snapshot.of(named, tables), builders);
   }
 }

@@ -476,8 +476,10 @@ public final class Scatter implements QueryRunner {
             options.fastPaths(),
             millisLeft,
             options.tenant(),
-shape, select.keys.hash(scan.params(), shape), List.of());
-snapshot.requireCovers(table, range);
+            shape,
+            select.keys.hash(scan.params(), shape),
+            List.of());
+    snapshot.requireCovers(table, range);
     long slots = askedSlots.of(table, select.compiled, query, range);
     Demand demand = demandOf(options, query.live(), deadline);
     Age age =

@@ -1,11 +1,10 @@
 package io.varve.router.scatter;
 
-import io.varve.timeline.NamedSnapshot;
-import org.jspecify.annotations.Nullable;
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
 import io.varve.cluster.api.ScanReply;
 import io.varve.router.freshness.OlderMarks;
+import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.util.HashMap;
@@ -15,14 +14,17 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A timeline to plan on, with the coverage that replies must show for each of its buckets. */
 record Snapshot(
     Timeline timeline,
     Map<Long, BucketArray<Long>> coverages,
     Map<Long, LiveRows> liveRows,
-    OlderMarks olderMarks, @Nullable NamedSnapshot named) {
-  static final Snapshot EMPTY = new Snapshot(Timeline.EMPTY, Map.of(), Map.of(), OlderMarks.NONE, null);
+    OlderMarks olderMarks,
+    @Nullable NamedSnapshot named) {
+  static final Snapshot EMPTY =
+      new Snapshot(Timeline.EMPTY, Map.of(), Map.of(), OlderMarks.NONE, null);
 
   /** What every query needs to know of a table's cuts. See {@link TableView#lacksLiveRows}. */
   record LiveRows(long coverage, boolean lacking) {
@@ -53,7 +55,7 @@ record Snapshot(
     Map<Long, LiveRows> live = new HashMap<>();
     for (TableView table : next.tables()) {
       TableView earlier = timeline.tableOnceNamed(table.name(), table.id());
-if (earlier == null) {
+      if (earlier == null) {
         earlier = table.withBuckets(List.of());
       }
       SortedMap<Long, Optional<Long>> changes = new TreeMap<>();
@@ -73,7 +75,11 @@ if (earlier == null) {
   Snapshot advancedTo(Timeline next, long currentAtNanos) {
     Snapshot plain = advancedTo(next);
     return new Snapshot(
-        next, plain.coverages, plain.liveRows, olderMarks.advanced(timeline, currentAtNanos, next), null);
+        next,
+        plain.coverages,
+        plain.liveRows,
+        olderMarks.advanced(timeline, currentAtNanos, next),
+        null);
   }
 
   LiveRows liveRowsOf(TableView table) {

@@ -26,12 +26,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Runs a query that has several parts, all on one snapshot unless they name another. It waits, so it needs a thread of its
- * own.
+ * Runs a query that has several parts, all on one snapshot unless they name another. It waits, so
+ * it needs a thread of its own.
  */
 final class CompoundQuery implements PlanRunner {
   private final PinnedTables tables;
- private final PinnedSnapshot snapshot;
+  private final PinnedSnapshot snapshot;
   private final LookupCache lookups;
   private final TenantCores.Share cores;
   private final Limits limits;
@@ -44,7 +44,8 @@ final class CompoundQuery implements PlanRunner {
   /** The scans of tables, in the order in which they ended. */
   private final List<Explanation.Part> parts = Collections.synchronizedList(new ArrayList<>());
 
-  CompoundQuery(PinnedTables tables,
+  CompoundQuery(
+      PinnedTables tables,
       LookupCache lookups,
       TenantCores.Share cores,
       Limits limits,
@@ -53,7 +54,7 @@ final class CompoundQuery implements PlanRunner {
     this.onRead = onRead;
     this.systemTables = systemTables;
     this.tables = tables;
- snapshot = tables.own();
+    snapshot = tables.own();
     this.lookups = lookups;
     this.cores = cores;
     this.limits = limits;
@@ -72,13 +73,16 @@ final class CompoundQuery implements PlanRunner {
             snapshot.stale(),
             partial,
             // A named snapshot's rows have no age.
- parts.stream().filter(part -> !readsANamedSnapshot(part.plan())).map(part -> part.answer().age()).reduce(snapshot.age(), Age::and),
+            parts.stream()
+                .filter(part -> !readsANamedSnapshot(part.plan()))
+                .map(part -> part.answer().age())
+                .reduce(snapshot.age(), Age::and),
             parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum(),
             parts.stream().mapToLong(part -> part.answer().stats().fetched()).sum());
-return last.explain() ? Explanation.of(plan, last, result, parts, query, startNanos) : result;
-}
+    return last.explain() ? Explanation.of(plan, last, result, parts, query, startNanos) : result;
+  }
 
-private static boolean readsANamedSnapshot(PlannedQuery plan) {
+  private static boolean readsANamedSnapshot(PlannedQuery plan) {
     return plan.source() instanceof Source.Table table && table.snapshot() != null;
   }
 
@@ -107,7 +111,8 @@ private static boolean readsANamedSnapshot(PlannedQuery plan) {
 
   private CompletableFuture<RowBatch> scan(TableView table, PlannedQuery plan, boolean live) {
     long sent = System.nanoTime();
-    CompletableFuture<Answer> answer = tables.holding((Source.Table) plan.source()).run(SqlService.scanOf(plan), live);
+    CompletableFuture<Answer> answer =
+        tables.holding((Source.Table) plan.source()).run(SqlService.scanOf(plan), live);
     Function<Answer, RowBatch> rest =
         first -> {
           parts.add(new Explanation.Part(plan, table.schema(), first, sent, System.nanoTime()));

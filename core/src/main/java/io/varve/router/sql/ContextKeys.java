@@ -43,7 +43,8 @@ final class ContextKeys {
           "requestId",
           "dryRun",
           "acceptLoss",
-          "caughtUp", "reopen",
+          "caughtUp",
+          "reopen",
           "final");
 
   /** Druid's own keys that would pass for slips. */

@@ -1,14 +1,14 @@
 package io.varve.router.sql;
 
-import io.varve.cluster.SnapshotTables;
-import io.varve.query.sql.parse.Lexed;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.SnapshotTables;
 import io.varve.http.Access;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Ddl;
+import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.TimelineTables;
@@ -192,8 +192,10 @@ record DdlService(
 
   /** A computed decimal gets all the digits that a column can have. */
   private List<Ddl.Field> fieldsOf(SqlQuery query, Timeline timeline) {
-    Timeline all = SnapshotTables.load(tasks.metadata(), timeline, Lexed.of(query).snapshots).join().all();
-try (QueryMemory account = memory.open()) { return SqlPlanner.planExport(query, null, new TimelineTables(all, _ -> null), account)
+    Timeline all =
+        SnapshotTables.load(tasks.metadata(), timeline, Lexed.of(query).snapshots).join().all();
+    try (QueryMemory account = memory.open()) {
+      return SqlPlanner.planExport(query, null, new TimelineTables(all, _ -> null), account)
           .plan()
           .columns()
           .stream()

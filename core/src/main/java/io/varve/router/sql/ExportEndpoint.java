@@ -1,16 +1,14 @@
 package io.varve.router.sql;
 
-import io.varve.base.Tenant;
-import io.varve.query.sql.parse.Lexed;
-import io.varve.query.sql.run.JobPlan;
-import io.varve.cluster.SnapshotTables;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
+import io.varve.base.Tenant;
 import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
+import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.JobNames;
 import io.varve.cluster.metadata.Metadata;
@@ -29,8 +27,10 @@ import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.operator.Plan;
+import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.TimelineTables;
+import io.varve.query.sql.run.JobPlan;
 import io.varve.schema.Column;
 import io.varve.schema.Decimal;
 import io.varve.timeline.Job;
@@ -101,8 +101,13 @@ record ExportEndpoint(
             () ->
                 metadata
                     .latest(feed)
- .thenComposeAsync(timeline -> SnapshotTables.load(metadata, admitting(http, body, timeline), snapshotsOf(request)), cores.poolOf(http.tenant()))
-.thenApplyAsync(read -> new Planned(planOf(request, read), read.all()),
+                    .thenComposeAsync(
+                        timeline ->
+                            SnapshotTables.load(
+                                metadata, admitting(http, body, timeline), snapshotsOf(request)),
+                        cores.poolOf(http.tenant()))
+                    .thenApplyAsync(
+                        read -> new Planned(planOf(request, read), read.all()),
                         cores.poolOf(http.tenant()))
                     .thenApplyAsync(
                         planned ->
@@ -169,9 +174,9 @@ record ExportEndpoint(
     Plan plan;
     try (QueryMemory account = memory.open()) {
       Schemas tables = new TimelineTables(read.all(), _ -> null);
- JobPlan job = SqlPlanner.planExport(request.query(), tenant, tables, account);
- read.check(job.query());
- plan = job.plan();
+      JobPlan job = SqlPlanner.planExport(request.query(), tenant, tables, account);
+      read.check(job.query());
+      plan = job.plan();
     }
     requireWritable(plan.columns());
     if (plan.tables().isEmpty()) {
@@ -214,17 +219,20 @@ record ExportEndpoint(
     DataFiles.requireNoFileInTheWay(lake, folder.target());
     var spec =
         new JobSpec(
-            tables.getFirst(),
-            Interval.NONE,
-            null,
-            requestId,
-            JobSpec.Kind.EXPORT,
-            JobSpec.Mode.COMMIT,
-            FileCheck.upload(
-                objects, session.nextObjectKey(), Mappers.JSON.writeValueAsBytes(request)),
-            Texts.abbreviate(
-                "To " + request.uri() + ": " + request.query().sql(), JobSpec.MAX_STATEMENT_CHARS),
-            http.askedBy(), tables).reading(snapshotsOf(request));
+                tables.getFirst(),
+                Interval.NONE,
+                null,
+                requestId,
+                JobSpec.Kind.EXPORT,
+                JobSpec.Mode.COMMIT,
+                FileCheck.upload(
+                    objects, session.nextObjectKey(), Mappers.JSON.writeValueAsBytes(request)),
+                Texts.abbreviate(
+                    "To " + request.uri() + ": " + request.query().sql(),
+                    JobSpec.MAX_STATEMENT_CHARS),
+                http.askedBy(),
+                tables)
+            .reading(snapshotsOf(request));
     JobSpec marked = mayWrite(http) ? spec : readers.mark(spec, http.grant(), granted);
     return new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), marked, contents, tables);
   }

@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import io.varve.input.ColumnBatch;
+import io.varve.segment.column.Vector;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.varve.base.ErrorCode;
@@ -53,8 +55,8 @@ record Inserts(
               producer,
               0,
               ThreadLocalRandom.current().nextLong(),
-              InputFormat.NDJSON,
-              spelled(targets, rows, latest.requireTable(insert.table()).schema(), account),
+              InputFormat.COLUMNS,
+              batchOf(targets, rows, latest.requireTable(insert.table()).schema(), account),
               0,
               RowKind.STORED);
       WriterApi.Appended ack = appends.send(append, call.abandoned()).join();
@@ -129,17 +131,16 @@ record Inserts(
     return SqlPlanner.insertedRows(text, result.columns(), result.rows(), targets, account);
   }
 
-  private static byte[] spelled(List<Column> columns, RowBatch rows, TableSchema table, QueryMemory account) { ByteBuf text = ResultWriter.asInput(columns, rows, table.time().format(), account);
-    try {
-      if (text.readableBytes() > MAX_BYTES) {
-        throw new VarveException(
-            ErrorCode.TOO_LARGE,
-            "An INSERT's rows may take 64 MiB as JSON. For more, use REPLACE or CREATE TABLE AS");
-      }
-      account.hold(text.readableBytes());
-      return ByteBufUtil.getBytes(text);
-    } finally {
-      text.release();
+  /** A column that is not given is null. Its writer finds each by its id, whatever its name then. */
+  private static byte[] batchOf(List<Column> given, RowBatch rows, TableSchema table, QueryMemory account) {
+    List<Column> all = table.liveColumns();
+    account.hold(2L * Long.BYTES * rows.rows() * all.size() + rows.heapBytes());
+    List<Vector> values = all.stream().map(column -> given.contains(column) ? rows.column(given.indexOf(column)) : Vector.ofNulls(column.type(), rows.rows())).toList();
+    var withoutGaps = new TableSchema(table.time(), all, table.segmentGranularity(), List.of(), List.of(), null);
+    byte[] batch = ColumnBatch.write(withoutGaps, RowBatch.of(rows.rows(), values));
+    if (batch.length > MAX_BYTES) {
+      throw new VarveException(ErrorCode.TOO_LARGE, "An INSERT's rows may take 64 MiB. For more, use REPLACE or CREATE TABLE AS");
     }
+    return batch;
   }
 }

@@ -17,10 +17,15 @@ import java.util.concurrent.CompletableFuture;
  * its own holds anything on stores, and so needs closing.
  */
 record PinnedTables(PinnedSnapshot own, Map<String, PinnedSnapshot> named) {
-  static CompletableFuture<PinnedTables> pin(QueryRunner runner, QueryOptions options, List<String> names) {
+  static CompletableFuture<PinnedTables> pin(
+      QueryRunner runner, QueryOptions options, List<String> names) {
     Map<String, CompletableFuture<PinnedSnapshot>> pinning = new TreeMap<>();
-    names.forEach(name -> pinning.put(name, runner.pin(options.withSnapshot(name).withMaxAge(null))));
-    CompletableFuture<?> all = names.isEmpty() ? CompletableFuture.completedFuture(null) : Futures.allOf(List.copyOf(pinning.values()));
+    names.forEach(
+        name -> pinning.put(name, runner.pin(options.withSnapshot(name).withMaxAge(null))));
+    CompletableFuture<?> all =
+        names.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : Futures.allOf(List.copyOf(pinning.values()));
     // Its own comes last, so that it is no older than they are.
     return all.thenCompose(_ -> runner.pin(options))
         .thenApply(own -> {

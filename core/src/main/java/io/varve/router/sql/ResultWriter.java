@@ -2,9 +2,6 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.varve.schema.ColumnType;
-import java.time.Duration;
-import io.varve.schema.TimeSpec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.varve.query.exec.QueryMemory;
@@ -17,7 +14,6 @@ import io.varve.segment.column.Vector;
 import io.varve.values.CsvText;
 import java.math.BigDecimal;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,9 +43,6 @@ final class ResultWriter {
   private final byte[] rowEnd;
   private final byte[] betweenRows;
   private boolean empty = true;
-
-  /** Set if it writes an append's input, to the format of that table's times. */
-private TimeSpec.@Nullable Format input;
 
   private ResultWriter(
       List<Column> columns, int rows, ResultFormat format, ZoneId zone, QueryMemory memory) {
@@ -90,26 +83,15 @@ private TimeSpec.@Nullable Format input;
 
   static ByteBuf write(
       List<Column> columns, RowBatch rows, Layout layout, ZoneId zone, QueryMemory memory) {
-    return new ResultWriter(columns, rows.rows(), layout.format(), zone, memory).all(rows, layout);
-  }
-
-  /** As NDJSON that an append reads back as the same values. */
-  static ByteBuf asInput(List<Column> columns, RowBatch rows, TimeSpec.Format times, QueryMemory memory) {
-    var layout = new Layout(ResultFormat.OBJECT_LINES, false, false, false);
-    var writer = new ResultWriter(columns, rows.rows(), layout.format(), ZoneOffset.UTC, memory);
-    writer.input = times;
-    return writer.all(rows, layout);
-  }
-
-  private ByteBuf all(RowBatch rows, Layout layout) {
-    out.put(format.start);
-    header(layout);
+    ResultWriter writer = new ResultWriter(columns, rows.rows(), layout.format(), zone, memory);
+    writer.out.put(layout.format().start);
+    writer.header(layout);
     for (int i = 0; i < rows.rows(); i++) {
       int row = i;
-      row(column -> cell(rows.column(column), columns.get(column), row));
+      writer.row(column -> writer.cell(rows.column(column), columns.get(column), row));
     }
-    out.put(format.end);
-    return out.finish();
+    writer.out.put(layout.format().end);
+    return writer.out.finish();
   }
 
   private static byte[] beforeCell(String name, boolean first, ResultFormat format) {
@@ -173,14 +155,6 @@ private TimeSpec.@Nullable Format input;
       return;
     }
     long value = vector.values()[row];
-    if (input != null && column.type() == ColumnType.TIMESTAMP && !column.name().equals(Column.TIME.name()) && count(value, input) instanceof BigDecimal count) {
-  out.put(count.toPlainString());
-  return;
-}
-if (input != null && column.nested() != null) {
-      out.put(vector.dictionary().get((int) value).getBytes(UTF_8));
-      return;
-    }
     switch (column.type()) {
       case LONG -> exact(value, column.decimal());
       case BOOLEAN -> out.put(value != 0 ? "true" : "false");
@@ -194,19 +168,7 @@ if (input != null && column.nested() != null) {
     }
   }
 
-  /** Null where input takes ISO's text. A count of January 1970 could be one in a coarser unit. */
-private static @Nullable BigDecimal count(long millis, TimeSpec.Format unit) {
-  BigDecimal count = BigDecimal.valueOf(millis);
-  return millis >= 0 && millis < Duration.ofDays(31).toMillis() ? null : switch (unit) {
-    case SECONDS -> count.movePointLeft(3);
-    case MILLIS -> count;
-    case MICROS -> count.movePointRight(3);
-    case NANOS -> count.movePointRight(6);
-    case ISO -> null;
-  };
-}
-
-private void exact(long value, @Nullable Decimal decimal) {
+  private void exact(long value, @Nullable Decimal decimal) {
     if (decimal == null) {
       out.putLong(value);
     } else {

@@ -77,8 +77,8 @@ final class SqlService {
     QueryLog.Entry entry = log.start(caller, options.tenant(), query);
     QueryMemory account = memory.open();
     return CompletableFuture.completedFuture(options.chargedTo(account))
-        .thenCompose(charged ->
-            execute(entry.shaped(lexed(query, tenant, options)), charged, entry))
+        .thenCompose(
+            charged -> execute(entry.shaped(lexed(query, tenant, options)), charged, entry))
         .exceptionallyCompose(failure ->
             CompletableFuture.failedFuture(
                 entry.hidesValues()
@@ -100,7 +100,9 @@ final class SqlService {
     Lexed plain = Lexed.of(query, tenant);
     boolean past = options.readsThePast() || !plain.snapshots.isEmpty();
     Timeline present = tenant == null || !past ? null : runner.serving();
-    return tenant == null || present == null ? plain : Lexed.of(query, SnapshotFilters.checked(tenant, present));
+    return tenant == null || present == null
+        ? plain
+        : Lexed.of(query, SnapshotFilters.checked(tenant, present));
   }
 
   private CompletableFuture<SqlResult> execute(
@@ -118,9 +120,9 @@ final class SqlService {
     Lexed query = execution.query;
     QueryOptions options = execution.options;
     if (!query.snapshots.isEmpty()) {
- return runCompound(execution);
- }
- Timeline serving = runner.serving();
+      return runCompound(execution);
+    }
+    Timeline serving = runner.serving();
     PlannedQuery known =
         serving == null ? null : planner.cached(query, schemasOf(serving, execution));
     (known == null ? planMisses : planHits).increment();
@@ -211,7 +213,9 @@ final class SqlService {
     for (String name : execution.query.snapshots) {
       tables = tables.thenCombine(runner.named(name), (all, past) -> all.withTablesAt(name, past));
     }
-    return tables.thenApplyAsync(all -> new Planned(planner.plan(execution.query, schemasOf(all, execution)), timeline), cores.poolOf(tenant));
+    return tables.thenApplyAsync(
+        all -> new Planned(planner.plan(execution.query, schemasOf(all, execution)), timeline),
+        cores.poolOf(tenant));
   }
 
   private CompletableFuture<SqlResult> run(
@@ -260,15 +264,17 @@ final class SqlService {
   private CompletableFuture<SqlResult> runCompound(Execution execution) {
     compounds.acquire(execution.query.tenant());
     return CompletableFuture.completedFuture(execution.options)
-        .thenCompose(options -> PinnedTables.pin(runner, options, execution.query.snapshots)) .thenCompose(tables -> runCompound(execution, tables))
+        .thenCompose(options -> PinnedTables.pin(runner, options, execution.query.snapshots))
+        .thenCompose(tables -> runCompound(execution, tables))
         .whenComplete((_, _) -> compounds.release(execution.query.tenant()));
   }
 
   private CompletableFuture<SqlResult> runCompound(Execution execution, PinnedTables tables) {
- PinnedSnapshot snapshot = tables.own();
+    PinnedSnapshot snapshot = tables.own();
     TenantCores.Share share = cores.shareOf(execution.query.tenant());
     CompoundQuery query =
-        new CompoundQuery(tables,
+        new CompoundQuery(
+            tables,
             lookups,
             share,
             execution.limits(),
@@ -305,7 +311,8 @@ final class SqlService {
   /** Hears of each part of a compound query. */
   private void reading(PlannedQuery part, Execution execution) {
     RouterTables.requireComplete(part, false, log, execution.options.tenant());
-    if (execution.entry != null && part.source() instanceof Source.Table table) { execution.entry.reads(table.table());
+    if (execution.entry != null && part.source() instanceof Source.Table table) {
+      execution.entry.reads(table.table());
     }
   }
 
@@ -320,7 +327,8 @@ final class SqlService {
 
   /** Every scan of a table that a query makes is made here. */
   static TableScan scanOf(PlannedQuery plan) {
-    return new TableScan(((Source.Table) plan.source()).table(),
+    return new TableScan(
+        ((Source.Table) plan.source()).table(),
         Regrouping.of(plan).stages().getFirst(),
         plan.params());
   }

@@ -2,7 +2,6 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.varve.cluster.SnapshotTables;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
@@ -10,6 +9,7 @@ import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.RetentionGuard;
+import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.JobNames;
 import io.varve.cluster.api.JobRequest;
 import io.varve.cluster.metadata.Metadata;
@@ -59,14 +59,18 @@ record TaskEndpoint(
   private record Submitted(long job, String taskId) {}
 
   /** A statement, the tables it names, and those it may read beyond the interval it changes. */
-  private record Planned(SnapshotTables read, ReplacePlan plan, List<String> sources, List<String> reads) {
+  private record Planned(
+      SnapshotTables read, ReplacePlan plan, List<String> sources, List<String> reads) {
     Timeline timeline() {
       return read.all();
     }
 
     List<TableView> tables() {
       return Stream.concat(Stream.of(plan.target()), sources.stream())
-          .map(timeline()::requireTable).toList(); } }
+          .map(timeline()::requireTable)
+          .toList();
+    }
+  }
 
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest request = SqlRequest.ofWrite(http);
@@ -91,7 +95,8 @@ record TaskEndpoint(
                         job(planned, query, request.queryContext(), requestId, http.askedBy()),
                         contents,
                         planned.reads())
-                    .meantFor(planned.tables()).reopeningIf(request.queryContext().isOn("reopen"), http.askedBy()),
+                    .meantFor(planned.tables())
+                    .reopeningIf(request.queryContext().isOn("reopen"), http.askedBy()),
             Thread::startVirtualThread)
         .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
         .thenApply(Outcome.Done::commit)
@@ -105,7 +110,10 @@ record TaskEndpoint(
   private CompletableFuture<Planned> checked(
       SqlQuery query, QueryContext context, Timeline timeline) {
     boolean acceptsLoss = context.isOn("acceptLoss");
-    return CompletableFuture.completedFuture(query).thenComposeAsync(text -> SnapshotTables.load(metadata, timeline, Lexed.ofJob(text).snapshots), pool).thenApplyAsync(tables -> plan(query, tables), pool)
+    return CompletableFuture.completedFuture(query)
+        .thenComposeAsync(
+            text -> SnapshotTables.load(metadata, timeline, Lexed.ofJob(text).snapshots), pool)
+        .thenApplyAsync(tables -> plan(query, tables), pool)
         .thenCompose(
             planned -> acceptsLoss ? CompletableFuture.completedFuture(planned) : guarded(planned))
         .thenCompose(planned -> catchUp(planned, context).thenApply(_ -> planned));
@@ -253,7 +261,8 @@ record TaskEndpoint(
             askedBy,
             planned.sources(),
             Footprints.of(plan))
-        .awaitingStreams(awaitsStreams(planned, context)).reading(plan.rows().statement().snapshots);
+        .awaitingStreams(awaitsStreams(planned, context))
+        .reading(plan.rows().statement().snapshots);
   }
 
   private FileRef upload(JobRequest request) {
@@ -268,8 +277,8 @@ record TaskEndpoint(
 
   /** A column that is added later fails the job only if it has values by then. */
   private static Planned checked(ReplacePlan plan, SnapshotTables tables) {
- tables.check(plan.query());
- Timeline timeline = tables.all();
+    tables.check(plan.query());
+    Timeline timeline = tables.all();
     List<String> sources =
         Stream.concat(Stream.of(plan.target()), plan.rows().plan().tables().stream())
             .distinct()

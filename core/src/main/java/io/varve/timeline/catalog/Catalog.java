@@ -174,7 +174,7 @@ public final class Catalog {
           tables.define(() -> new ColumnRules(state, tables, rollups).alter(alter));
       case Command.DropTable drop -> tables.drop(drop.table());
       case Command.RenameTable rename -> new RenameRules(state, locks, rollups).rename(rename);
-case Command.PutView put -> new ViewRules(state).put(put.view());
+      case Command.PutView put -> new ViewRules(state).put(put.view());
       case Command.DropView drop -> new ViewRules(state).drop(drop.view());
       case Command.Once once -> repeats.once(once, this::decide);
       case Command.PutStream put ->
@@ -243,8 +243,10 @@ case Command.PutView put -> new ViewRules(state).put(put.view());
       case Command.Undo undo -> undos.undo(undo);
       case Command.DropTombstones drop -> new TombstoneRules(state, tasks).drop(drop.table());
       case Command.PutSnapshot put -> snapshots.put(put);
-      case Command.ClosePeriod close -> new ClosingRules(state).close(close.table(), close.before());
-      case Command.Reopen reopen -> new ClosingRules(state).reopen(reopen, () -> decide(reopen.change()));
+      case Command.ClosePeriod close ->
+          new ClosingRules(state).close(close.table(), close.before());
+      case Command.Reopen reopen ->
+          new ClosingRules(state).reopen(reopen, () -> decide(reopen.change()));
       case Command.DropSnapshot drop -> snapshots.drop(drop.name());
       case Command.ConfirmErased erased -> erasures.confirm(erased.job());
       case Command.Identify identify -> identify(identify.cluster().toString());

@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.Reopening;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -16,6 +15,7 @@ import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.RejectFile;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.StreamView;
@@ -320,12 +320,14 @@ public final class CatalogImage {
                   .ifPresent(why -> obstacles.put(revision.commit(), why)));
     }
     List<Reopening> reopenings = new ClosingRules(state).of(table);
- return new Change.History(
+    return new Change.History(
         named.stream()
             .flatMap(history -> history.revisions().stream().map(TableHistory.Revision::change))
             .sorted(Comparator.comparingLong(Change::commit).reversed())
             .toList(),
-        blockers, obstacles, reopenings.isEmpty() ? null : reopenings);
+        blockers,
+        obstacles,
+        reopenings.isEmpty() ? null : reopenings);
   }
 
   /** Whether a final job cannot be confirmed until a named snapshot has gone. */

@@ -52,7 +52,8 @@ record ClosingRules(State state) {
 
   /** Spares the work of a job or a lock that this commit begins, and that could not commit. */
   void admit(TableView table, Interval interval) {
-    if (interval.start() < Math.min(interval.end(), endOf(table)) && !state.permits.has(state.commit)) {
+    if (interval.start() < Math.min(interval.end(), endOf(table))
+        && !state.permits.has(state.commit)) {
       throw closed(table);
     }
   }
@@ -70,7 +71,8 @@ record ClosingRules(State state) {
   void requireDroppable(TableView table) {
     if (table.schema().closedBefore() != null) {
       throw Refusal.conflict(
-          "Table %s has a closed period. To drop it, first POST {\"before\": null, \"reopen\": true} to its /close".formatted(table.name()));
+          "Table %s has a closed period. To drop it, first POST {\"before\": null, \"reopen\": true} to its /close"
+              .formatted(table.name()));
     }
   }
 
@@ -79,22 +81,34 @@ record ClosingRules(State state) {
     TableView table = state.tables.find(name);
     List<Long> living = state.tables.stream().map(TableView::id).toList();
     return state.reopenings.reversed().stream()
-        .filter(each -> (table != null && each.tableId() == table.id())
-            || (each.table().equals(name) && !living.contains(each.tableId())))
+        .filter(each ->
+            (table != null && each.tableId() == table.id())
+                || (each.table().equals(name) && !living.contains(each.tableId())))
         .toList();
   }
 
-  private void record(TableView table, Reopening.Kind kind, long job, long lock, Interval interval) {
-    Permit permit = Stream.of(job, lock, state.commit)
-        .map(state.permits::find)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElseThrow(() -> closed(table));
+  private void record(
+      TableView table, Reopening.Kind kind, long job, long lock, Interval interval) {
+    Permit permit =
+        Stream.of(job, lock, state.commit)
+            .map(state.permits::find)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow(() -> closed(table));
     if (state.reopenings.size() >= KEPT_REOPENINGS) {
       state.reopenings = state.reopenings.without(state.reopenings.getFirst().commit());
     }
-    state.reopenings = state.reopenings.with(
-        new Reopening(state.commit, table.id(), table.name(), kind, job, interval, state.wallMillis, permit.askedBy()));
+    state.reopenings =
+        state.reopenings.with(
+            new Reopening(
+                state.commit,
+                table.id(),
+                table.name(),
+                kind,
+                job,
+                interval,
+                state.wallMillis,
+                permit.askedBy()));
   }
 
   private static long endOf(TableView table) {

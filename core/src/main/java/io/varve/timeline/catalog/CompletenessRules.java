@@ -23,7 +23,9 @@ record CompletenessRules(State state) {
 
   private record Gap(String name, String why) {}
 
-  /** Refuses any gap that is not accepted, and gives the claim with the acceptances that it needs. */
+  /**
+   * Refuses any gap that is not accepted, and gives the claim with the acceptances that it needs.
+   */
   Completeness require(Completeness asked, List<TableView> tables, @Nullable Interval interval) {
     if (asked.through() > state.wallMillis) {
       throw Refusal.conflict("No snapshot was taken, since its completeThrough is yet to come");
@@ -55,7 +57,10 @@ record CompletenessRules(State state) {
     List<Gap> gaps = new ArrayList<>();
     long retained = LockRules.retainedFrom(state, table.name());
     if (interval != null && retained > interval.start()) {
-      gaps.add(new Gap(table.name() + "/retention", "has dropped rows before " + Instant.ofEpochMilli(retained)));
+      gaps.add(
+          new Gap(
+              table.name() + "/retention",
+              "has dropped rows before " + Instant.ofEpochMilli(retained)));
     }
     if (table.streams().isEmpty()) {
       gaps.add(new Gap(table.name() + "/pushed", "has no stream to tell how far it has come"));
@@ -73,7 +78,12 @@ record CompletenessRules(State state) {
       for (int partition = 0; partition < stream.partitions(); partition++) {
         Long latest = times.get(partition);
         if (latest == null || latest < through) {
-          gaps.add(new Gap(path + "/" + partition, latest == null ? "has given no event" : "has come only to " + Instant.ofEpochMilli(latest)));
+          gaps.add(
+              new Gap(
+                  path + "/" + partition,
+                  latest == null
+                      ? "has given no event"
+                      : "has come only to " + Instant.ofEpochMilli(latest)));
         }
       }
     }
@@ -86,15 +96,18 @@ record CompletenessRules(State state) {
       if (book.table().equals(table.name()) && !book.files().isEmpty()) {
         boolean counted = book.files().stream().allMatch(file -> file.records() > 0);
         long records = book.files().stream().mapToLong(RejectFile::records).sum();
-        gaps.add(new Gap(pathOf(table, book.stream()) + "/rejected",
-            "has records to replay or discard" + (counted ? " (" + records + ")" : "")));
+        gaps.add(
+            new Gap(
+                pathOf(table, book.stream()) + "/rejected",
+                "has records to replay or discard" + (counted ? " (" + records + ")" : "")));
       }
     }
     table.inbox().appends().stream()
         .filter(append -> append.replay() != null)
         .map(append -> Objects.requireNonNull(append.replay()).stream())
         .distinct()
-        .forEach(stream -> gaps.add(new Gap(pathOf(table, stream) + "/rejected", "is being replayed")));
+        .forEach(
+            stream -> gaps.add(new Gap(pathOf(table, stream) + "/rejected", "is being replayed")));
   }
 
   private static String pathOf(TableView table, String stream) {
@@ -103,9 +116,16 @@ record CompletenessRules(State state) {
 
   /** The advice comes first, since a long message is cut short. */
   private static Refusal refusal(List<Gap> gaps, long through) {
-    String named = gaps.stream().limit(GAPS_NAMED).map(gap -> gap.name() + " " + gap.why()).collect(Collectors.joining("; "));
+    String named =
+        gaps.stream()
+            .limit(GAPS_NAMED)
+            .map(gap -> gap.name() + " " + gap.why())
+            .collect(Collectors.joining("; "));
     return Refusal.conflict(
         "No snapshot was taken, since it may lack events before %s. Mend these gaps, or name them in \"accept\": %s%s"
-            .formatted(Instant.ofEpochMilli(through), named, gaps.size() > GAPS_NAMED ? "; and " + (gaps.size() - GAPS_NAMED) + " more" : ""));
+            .formatted(
+                Instant.ofEpochMilli(through),
+                named,
+                gaps.size() > GAPS_NAMED ? "; and " + (gaps.size() - GAPS_NAMED) + " more" : ""));
   }
 }

@@ -361,7 +361,7 @@ record InboxRules(State state, FileRules files) {
       return new Receipt(at, memo.seq());
     }
     TableView table = state.timeline().tableOnceNamed(request.table(), request.tableId());
-if (table == null) {
+    if (table == null) {
       return expired("Table " + request.table() + " was dropped during the append");
     }
     List<Inbox.Append> waiting = table.inbox().waiting();

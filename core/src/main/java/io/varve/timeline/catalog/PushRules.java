@@ -1,10 +1,10 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.TableView;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.TableBook.Producer;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -77,11 +77,12 @@ final class PushRules {
   }
 
   private void requireSameTable(String table, long id) {
-    if (state.timeline().tableOnceNamed(table, id) instanceof TableView now && !now.name().equals(table)) {
-// Its router then sends it to the table that has the name, if there is one.
-throw Refusal.notFound("Table " + table + " was renamed during the append");
-}
-if (state.table(table).id() != id) {
+    if (state.timeline().tableOnceNamed(table, id) instanceof TableView now
+        && !now.name().equals(table)) {
+      // Its router then sends it to the table that has the name, if there is one.
+      throw Refusal.notFound("Table " + table + " was renamed during the append");
+    }
+    if (state.table(table).id() != id) {
       throw Refusal.conflict("Table " + table + " was dropped and created again during the append");
     }
   }

@@ -64,10 +64,10 @@ record RejectBook(
   }
 
   RejectBook of(String renamed) {
-  return new RejectBook(renamed, stream, files, bytes, recent, refills, sources);
-}
+    return new RejectBook(renamed, stream, files, bytes, recent, refills, sources);
+  }
 
-boolean holds(RejectFile file) {
+  boolean holds(RejectFile file) {
     return file.equals(Index.of(FILES, files).find(file.commit()));
   }
 

@@ -1,16 +1,17 @@
 package io.varve.timeline.catalog;
-import java.util.stream.Stream;
+
 import io.varve.timeline.Job;
-import java.util.TreeMap;
-import java.util.List;
 import io.varve.timeline.JobSpec;
-import java.util.Map;
-import io.varve.timeline.Timeline;
-import io.varve.timeline.TableView;
-import io.varve.timeline.command.Outcome;
 import io.varve.timeline.ReplaceLock;
-import java.util.function.UnaryOperator;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Renaming and swapping tables. Either one exchanges two names in all that the catalog files by
@@ -92,7 +93,8 @@ record RenameRules(State state, LockRules locks, RollupRules rollups) {
                     names.apply(table),
                     namesOf(state, table)
                         .distinct()
-                        .filter(name -> state.named.stream().anyMatch(then -> then.table(name) != null))
+                        .filter(
+                            name -> state.named.stream().anyMatch(then -> then.table(name) != null))
                         .toList()))
             .toList();
     moved.forEach(table -> state.formerNames = state.formerNames.without(table));
@@ -135,9 +137,14 @@ record RenameRules(State state, LockRules locks, RollupRules rollups) {
     for (Job job : state.jobs) {
       JobSpec spec = job.spec();
       if (!job.finished() && spec.sources() == null && spec.kind().hasStatement()) {
-        throw Refusal.conflict("Job " + job.id() + " does not say which tables it reads: repeat this once it has ended");
+        throw Refusal.conflict(
+            "Job "
+                + job.id()
+                + " does not say which tables it reads: repeat this once it has ended");
       }
-      if (moved.stream().anyMatch(name -> spec.mayRead(name) || (!job.finished() && spec.mayRead(names.apply(name))))) {
+      if (moved.stream()
+          .anyMatch(
+              name -> spec.mayRead(name) || (!job.finished() && spec.mayRead(names.apply(name))))) {
         state.jobs = state.jobs.with(job.with(spec.renamed(names)));
       }
     }

@@ -190,11 +190,11 @@ final class RollupRules {
   }
 
   /** Their builders know the table by its name. */
-void tableRenamed(String table) {
-  state.table(table).rollups().builds().forEach(build -> drop(table, build));
-}
+  void tableRenamed(String table) {
+    state.table(table).rollups().builds().forEach(build -> drop(table, build));
+  }
 
-/** Keeps chosen projections on the same columns, and leaves no dropped value in a rollup. */
+  /** Keeps chosen projections on the same columns, and leaves no dropped value in a rollup. */
   void columnsChanged(String table, TableSchema old, TableSchema now) {
     Rollups all = state.table(table).rollups();
     int[] gone = IntStream.of(now.droppedIds()).filter(id -> !old.isDropped(id)).toArray();

@@ -1,27 +1,27 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.NamedSnapshot.Origins;
-import io.varve.timeline.StoredRollup;
-import io.varve.timeline.Rollups;
-import io.varve.timeline.JobSpec;
-import io.varve.timeline.Job;
-import io.varve.timeline.Completeness;
-import io.varve.timeline.command.Command;
-import java.util.TreeMap;
-import java.util.Map;
 import io.varve.base.Interval;
+import io.varve.timeline.Completeness;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.NamedSnapshot;
+import io.varve.timeline.NamedSnapshot.Origins;
+import io.varve.timeline.Rollups;
+import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Named snapshots. Taking one copies nothing: its timeline is immutable, and its files stay. */
 final class SnapshotRules {
   private static final int MAX_SNAPSHOTS = 256;
- private static final int MAX_OFFSETS = 1_000_000;
+  private static final int MAX_OFFSETS = 1_000_000;
 
   private final State state;
   private final FileRules files;
@@ -33,9 +33,9 @@ final class SnapshotRules {
 
   /** A name never moves, so a repeat answers with the first commit. */
   Outcome put(Command.PutSnapshot command) {
- String name = command.name();
- List<String> tables = command.tables();
- Interval interval = command.interval();
+    String name = command.name();
+    List<String> tables = command.tables();
+    Interval interval = command.interval();
     Definitions.requireName("snapshot", name);
     NamedSnapshot known = state.snapshots.find(name);
     if (known != null) {
@@ -45,19 +45,37 @@ final class SnapshotRules {
             "Snapshot %s exists already, and keeps %s"
                 .formatted(name, Objects.requireNonNullElse(known.tables(), "all tables")));
       }
-      if (!Objects.equals(interval, known.interval()) || (command.complete() != null && !vouchesFor(known, command.complete()))) {
-        throw Refusal.conflict("Snapshot " + name + " exists already, with another interval, completeThrough or accept");
+      if (!Objects.equals(interval, known.interval())
+          || (command.complete() != null && !vouchesFor(known, command.complete()))) {
+        throw Refusal.conflict(
+            "Snapshot "
+                + name
+                + " exists already, with another interval, completeThrough or accept");
       }
       return new Outcome.Done(known.commit());
     }
     Refusal.limit(state.snapshots.size() + 1, MAX_SNAPSHOTS, "named snapshots");
-    List<TableView> whole = (tables == null ? state.tables.stream() : tables.stream().map(state::table)).toList();
-    Completeness complete = command.complete() == null ? null : new CompletenessRules(state).require(command.complete(), whole, interval);
-    List<TableView> kept = whole.stream()
+    List<TableView> whole =
+        (tables == null ? state.tables.stream() : tables.stream().map(state::table)).toList();
+    Completeness complete =
+        command.complete() == null
+            ? null
+            : new CompletenessRules(state).require(command.complete(), whole, interval);
+    List<TableView> kept =
+        whole.stream()
             .map(table -> table.erased() == null ? table : table.withTombstones(List.of()))
             .map(table -> interval == null ? table : partOf(table, interval))
             .toList();
-    state.snapshots = state.snapshots.with(new NamedSnapshot(name, state.commit, state.wallMillis, tables, interval, complete, originsOf(whole)));
+    state.snapshots =
+        state.snapshots.with(
+            new NamedSnapshot(
+                name,
+                state.commit,
+                state.wallMillis,
+                tables,
+                interval,
+                complete,
+                originsOf(whole)));
     Refusal.limit(offsetsKept(), MAX_OFFSETS, "offsets in named snapshots");
     state.named = state.named.with(Timeline.ofTables(state.commit, state.nextId, kept));
     files.pin();
@@ -66,13 +84,18 @@ final class SnapshotRules {
 
   private static boolean vouchesFor(NamedSnapshot known, Completeness asked) {
     Completeness given = known.complete();
-    return given != null && given.through() == asked.through() && asked.accept().containsAll(given.accept());
+    return given != null
+        && given.through() == asked.through()
+        && asked.accept().containsAll(given.accept());
   }
 
   /** A rollup that reaches further stands for rows that it does not keep. */
   private static TableView partOf(TableView table, Interval interval) {
-    List<StoredRollup> inside = table.rollups().built().stream().filter(each -> interval.encloses(each.span())).toList();
-    return table.withBuckets(List.copyOf(table.buckets(interval))).withRollups(Rollups.NONE.withBuilt(inside));
+    List<StoredRollup> inside =
+        table.rollups().built().stream().filter(each -> interval.encloses(each.span())).toList();
+    return table
+        .withBuckets(List.copyOf(table.buckets(interval)))
+        .withRollups(Rollups.NONE.withBuilt(inside));
   }
 
   private @Nullable Map<String, Origins> originsOf(List<TableView> tables) {
@@ -82,8 +105,10 @@ final class SnapshotRules {
     Map<String, Origins> all = new TreeMap<>();
     for (TableView table : tables) {
       // No offset divides the rows of a unique table that has set some aside.
-      Map<String, Map<Integer, Long>> offsets = AsideRules.whyNoPositions(table, Interval.ALL) == null
-              ? StreamPositions.of(table, TakeBackRules.sealedBook(state, table.name())) : Map.of();
+      Map<String, Map<Integer, Long>> offsets =
+          AsideRules.whyNoPositions(table, Interval.ALL) == null
+              ? StreamPositions.of(table, TakeBackRules.sealedBook(state, table.name()))
+              : Map.of();
       long retained = LockRules.retainedFrom(state, table.name());
       if (!offsets.isEmpty() || retained != Long.MIN_VALUE) {
         all.put(table.name(), new Origins(offsets, retained == Long.MIN_VALUE ? null : retained));
@@ -107,9 +132,13 @@ final class SnapshotRules {
         throw Refusal.notFound("There is no snapshot named " + name);
       }
       for (Job job : state.jobs) {
-        if (job.purging() && spec.kind() != JobSpec.Kind.EXPORT && job.spec().table().equals(spec.table())
+        if (job.purging()
+            && spec.kind() != JobSpec.Kind.EXPORT
+            && job.spec().table().equals(spec.table())
             && holding(state, spec.table(), job.commit()).contains(name)) {
-          throw Refusal.conflict("Snapshot %s may hold rows that job %d has erased from %s, so it cannot be used to change that table".formatted(name, job.id(), spec.table()));
+          throw Refusal.conflict(
+              "Snapshot %s may hold rows that job %d has erased from %s, so it cannot be used to change that table"
+                  .formatted(name, job.id(), spec.table()));
         }
       }
     }
@@ -122,7 +151,8 @@ final class SnapshotRules {
     }
     for (Job job : state.jobs) {
       if (!job.finished() && job.spec().snapshotsRead().contains(name)) {
-        throw Refusal.conflict("Job %d reads snapshot %s. Wait for it, or cancel it".formatted(job.id(), name));
+        throw Refusal.conflict(
+            "Job %d reads snapshot %s. Wait for it, or cancel it".formatted(job.id(), name));
       }
     }
     state.snapshots = state.snapshots.without(name);
@@ -140,8 +170,12 @@ final class SnapshotRules {
     return state.snapshots.stream()
         .filter(snapshot -> {
           Timeline timeline = state.named.find(snapshot.commit());
-          return snapshot.commit() < before && timeline != null && RenameRules.namesOf(state, table).map(timeline::table)
-.anyMatch(then -> then != null && (state.rules.since(Rules.V3) || !then.buckets().isEmpty()));
+          return snapshot.commit() < before
+              && timeline != null
+              && RenameRules.namesOf(state, table)
+                  .map(timeline::table)
+                  .anyMatch(then ->
+                      then != null && (state.rules.since(Rules.V3) || !then.buckets().isEmpty()));
         })
         .map(NamedSnapshot::name)
         .toList();

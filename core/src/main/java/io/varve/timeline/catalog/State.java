@@ -1,11 +1,11 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.Reopening;
 import io.varve.base.Version;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Job;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Node;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
@@ -71,7 +71,8 @@ final class State {
 
   Index<String, TableView> tables = Index.empty(TableView.ORDER);
   Index<String, View> views = Index.empty(View.ORDER);
-Index<String, RenameRules.FormerNames> formerNames = Index.empty(Order.by(RenameRules.FormerNames::table));
+  Index<String, RenameRules.FormerNames> formerNames =
+      Index.empty(Order.by(RenameRules.FormerNames::table));
   Index<Long, Node> nodes = Index.empty(Node.ORDER);
   Index<Long, Job> jobs = Index.empty(Job.ORDER);
   Index<Long, ReplaceLock> locks = Index.empty(ReplaceLock.ORDER);
@@ -125,8 +126,8 @@ Index<String, RenameRules.FormerNames> formerNames = Index.empty(Order.by(Rename
 
   Index<Long, TakenFiles> takenFiles = Index.empty(TakenFiles.ORDER);
 
- Index<Long, ClosingRules.Permit> permits = Index.empty(Order.byLong(ClosingRules.Permit::id));
- Index<Long, Reopening> reopenings = Index.empty(Order.byLong(Reopening::commit));
+  Index<Long, ClosingRules.Permit> permits = Index.empty(Order.byLong(ClosingRules.Permit::id));
+  Index<Long, Reopening> reopenings = Index.empty(Order.byLong(Reopening::commit));
 
   final FileBook files = new FileBook();
 
@@ -152,7 +153,7 @@ Index<String, RenameRules.FormerNames> formerNames = Index.empty(Order.by(Rename
     ticks = other.ticks;
     tables = other.tables;
     views = other.views;
-formerNames = other.formerNames;
+    formerNames = other.formerNames;
     nodes = other.nodes;
     lost = other.lost;
     probations = other.probations;
@@ -167,8 +168,8 @@ formerNames = other.formerNames;
     pinned = other.pinned;
     histories = other.histories;
     snapshots = other.snapshots;
- permits = other.permits;
- reopenings = other.reopenings;
+    permits = other.permits;
+    reopenings = other.reopenings;
     named = other.named;
     stagedRollups = other.stagedRollups;
     carryBooks = other.carryBooks;

@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.Reopening;
 import io.varve.base.Mappers;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Delta;
@@ -8,6 +7,7 @@ import io.varve.timeline.Envelope;
 import io.varve.timeline.Job;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Node;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
@@ -135,10 +135,10 @@ final class StateCodec {
     }
     if (state.rules.since(Rules.V6)) {
       state.takenFiles = channel.index(state.takenFiles, TakenFiles.class);
- state.permits = channel.index(state.permits, ClosingRules.Permit.class);
- state.reopenings = channel.index(state.reopenings, Reopening.class);
+      state.permits = channel.index(state.permits, ClosingRules.Permit.class);
+      state.reopenings = channel.index(state.reopenings, Reopening.class);
       state.views = channel.index(state.views, View.class);
-state.formerNames = channel.index(state.formerNames, RenameRules.FormerNames.class);
+      state.formerNames = channel.index(state.formerNames, RenameRules.FormerNames.class);
     }
     return state;
   }

@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.Reopening;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
@@ -8,6 +7,7 @@ import io.varve.timeline.Change;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.LockBook.Count;
@@ -94,7 +94,7 @@ final class SwitchRules {
       return;
     }
     SnapshotRules.requireReadable(state, job.spec());
- ReplaceLock lock = lake.target(attempt);
+    ReplaceLock lock = lake.target(attempt);
     List<Long> starts = switchBuckets(lock, book);
     if (job.spec().replace() != 0) {
       ReplaceLock filled = locks.use(lock.id());
@@ -199,8 +199,9 @@ final class SwitchRules {
         new RollupRules(state, files).bucketCompacted(lock.table(), bucket, lock.cut());
       }
     } else {
-      new ClosingRules(state).changed(earlier, Reopening.Kind.REPLACE, lock.job(), lock.id(), starts);
- history.record(earlier, Change.Kind.REPLACE, lock.job(), lock.cut(), starts);
+      new ClosingRules(state)
+          .changed(earlier, Reopening.Kind.REPLACE, lock.job(), lock.id(), starts);
+      history.record(earlier, Change.Kind.REPLACE, lock.job(), lock.cut(), starts);
     }
     return starts;
   }

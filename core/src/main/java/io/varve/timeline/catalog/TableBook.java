@@ -245,10 +245,10 @@ record TableBook(
   }
 
   TableBook named(String other) {
-  return new TableBook(other, offsets, producers, replaced, rejects, leftTopics, expired);
-}
+    return new TableBook(other, offsets, producers, replaced, rejects, leftTopics, expired);
+  }
 
-@Nullable Offset offset(String topicId, int partition) {
+  @Nullable Offset offset(String topicId, int partition) {
     return Index.of(OFFSETS, offsets).find(new Partition(topicId, partition));
   }
 

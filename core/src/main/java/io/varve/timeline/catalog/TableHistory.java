@@ -115,10 +115,10 @@ record TableHistory(
   }
 
   TableHistory named(String other) {
-  return new TableHistory(table, other, revisions, segments, dropped);
-}
+    return new TableHistory(table, other, revisions, segments, dropped);
+  }
 
-/** The history of a dropped table that is back under another id. */
+  /** The history of a dropped table that is back under another id. */
   TableHistory revivedAs(long id) {
     return new TableHistory(
         id, name, revisions, segments - (dropped == null ? 0 : dropped.size()), null);

@@ -190,9 +190,9 @@ final class TableRules {
 
   Outcome drop(String name) {
     TableView table = state.table(name);
-new ViewRules(state).requireUnread(table);
-new ClosingRules(state).requireDroppable(table);
-streams.tableDropped(name);
+    new ViewRules(state).requireUnread(table);
+    new ClosingRules(state).requireDroppable(table);
+    streams.tableDropped(name);
     jobs.tableDropped(name);
     rollups.dropAll(name);
     history.recordDrop(table, state.book(name));

@@ -53,10 +53,10 @@ record TaskBook(
   }
 
   TaskBook of(String renamed) {
-  return new TaskBook(id, renamed, allocations, allocate, commit, epochs);
-}
+    return new TaskBook(id, renamed, allocations, allocate, commit, epochs);
+  }
 
-TaskBook withAllocations(List<Allocation> others) {
+  TaskBook withAllocations(List<Allocation> others) {
     return new TaskBook(id, table, others, allocate, commit, epochs);
   }
 

@@ -1,11 +1,11 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.Reopening;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Change;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.catalog.TableHistory.Revision;
 import io.varve.timeline.command.Command;
@@ -64,9 +64,9 @@ final class UndoRules {
       throw new Refusal(Outcome.Reason.FORBIDDEN, "Undoing a drop needs ADMIN access");
     }
     if (dropped == null) {
- new ClosingRules(state).admit(state.table(past.name()), revision.change().interval());
- }
- var obstacles = new UndoObstacles(state);
+      new ClosingRules(state).admit(state.table(past.name()), revision.change().interval());
+    }
+    var obstacles = new UndoObstacles(state);
     obstacles
         .of(past, revision)
         .ifPresent(why -> {
@@ -105,8 +105,15 @@ final class UndoRules {
     return state.done();
   }
 
-  private Job.Figures takeBack(long job, TableHistory rest, Revision revision, List<Bucket> wanted) {
-    new ClosingRules(state).changed(state.table(rest.name()), Reopening.Kind.UNDO, job, 0, wanted.stream().map(Bucket::start).toList());
+  private Job.Figures takeBack(
+      long job, TableHistory rest, Revision revision, List<Bucket> wanted) {
+    new ClosingRules(state)
+        .changed(
+            state.table(rest.name()),
+            Reopening.Kind.UNDO,
+            job,
+            0,
+            wanted.stream().map(Bucket::start).toList());
     history.put(regain(rest, revision));
     Job.Figures figures = restore(rest, revision, wanted);
     history.release(revision);

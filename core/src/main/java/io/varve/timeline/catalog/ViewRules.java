@@ -1,16 +1,16 @@
 package io.varve.timeline.catalog;
 
-import java.util.Map;
-import java.util.ArrayList;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.TableView;
 import io.varve.timeline.View;
 import io.varve.timeline.command.Outcome;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -109,42 +109,50 @@ record ViewRules(State state) {
   }
 
   /** Has the views of each of two tables read the other, whose columns they find by name. */
-void swap(TableView one, TableView other) {
-  Map<Long, TableView> both = Map.of(one.id(), one, other.id(), other);
-  for (View view : state.views) {
-    List<View.Input> inputs = view.inputs().stream()
-        .map(input -> both.get(input.table()) instanceof TableView from ? moved(view, input, from, from.id() == one.id() ? other : one) : input)
-        .toList();
-    if (!inputs.equals(view.inputs())) {
-      state.views = state.views.with(view.withInputs(inputs));
+  void swap(TableView one, TableView other) {
+    Map<Long, TableView> both = Map.of(one.id(), one, other.id(), other);
+    for (View view : state.views) {
+      List<View.Input> inputs =
+          view.inputs().stream()
+              .map(input ->
+                  both.get(input.table()) instanceof TableView from
+                      ? moved(view, input, from, from.id() == one.id() ? other : one)
+                      : input)
+              .toList();
+      if (!inputs.equals(view.inputs())) {
+        state.views = state.views.with(view.withInputs(inputs));
+      }
     }
   }
-}
 
-private static View.Input moved(View view, View.Input input, TableView from, TableView to) {
-  List<View.Field> fields = new ArrayList<>();
-  for (View.Field field : input.fields()) {
-    Column old = field.id() < 0 ? null : from.schema().columns().get(field.id());
-    int id = old == null || old.dropped() ? -1 : to.schema().indexOf(old.name());
-    boolean fits = old != null && id >= 0 && readAlike(old, to.schema().columns().get(id));
-    if (old != null && field.needed() && !fits) {
-      throw Refusal.conflict("View %s needs a column %s of the type %s, which table %s lacks".formatted(view.name(), old.name(), old.spelledType(), to.name()));
+  private static View.Input moved(View view, View.Input input, TableView from, TableView to) {
+    List<View.Field> fields = new ArrayList<>();
+    for (View.Field field : input.fields()) {
+      Column old = field.id() < 0 ? null : from.schema().columns().get(field.id());
+      int id = old == null || old.dropped() ? -1 : to.schema().indexOf(old.name());
+      boolean fits = old != null && id >= 0 && readAlike(old, to.schema().columns().get(id));
+      if (old != null && field.needed() && !fits) {
+        throw Refusal.conflict(
+            "View %s needs a column %s of the type %s, which table %s lacks"
+                .formatted(view.name(), old.name(), old.spelledType(), to.name()));
+      }
+      fields.add(new View.Field(field.name(), fits ? id : -1, field.needed()));
     }
-    fields.add(new View.Field(field.name(), fits ? id : -1, field.needed()));
+    return new View.Input(input.name(), to.id(), List.copyOf(fields));
   }
-  return new View.Input(input.name(), to.id(), List.copyOf(fields));
-}
 
-/** As a column is before and after it is widened. */
-private static boolean readAlike(Column one, Column other) {
-  return one.type() == other.type() && (one.nested() == null) == (other.nested() == null) && scaleOf(one) == scaleOf(other);
-}
+  /** As a column is before and after it is widened. */
+  private static boolean readAlike(Column one, Column other) {
+    return one.type() == other.type()
+        && (one.nested() == null) == (other.nested() == null)
+        && scaleOf(one) == scaleOf(other);
+  }
 
-private static int scaleOf(Column column) {
-  return column.decimal() == null ? 0 : column.decimal().scale();
-}
+  private static int scaleOf(Column column) {
+    return column.decimal() == null ? 0 : column.decimal().scale();
+  }
 
-private static Optional<View.Field> lost(View.Input input, TableSchema schema) {
+  private static Optional<View.Field> lost(View.Input input, TableSchema schema) {
     return input.fields().stream()
         .filter(field -> field.needed() && schema.isDropped(field.id()))
         .findFirst();

@@ -1,6 +1,5 @@
 package io.varve.timeline.command;
 
-import io.varve.timeline.Completeness;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -13,6 +12,7 @@ import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Carry;
+import io.varve.timeline.Completeness;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
@@ -816,7 +816,13 @@ public sealed interface Command {
   record DropTombstones(long request, String table) implements Identified {}
 
   /** Names the committed rows. {@link Outcome.Done}, with the commit that the name stands for. */
-  record PutSnapshot(long request, String name, @Nullable List<String> tables,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval interval,@Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Completeness complete) implements Identified {
+  record PutSnapshot(
+      long request,
+      String name,
+      @Nullable List<String> tables,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval interval,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Completeness complete)
+      implements Identified {
     public PutSnapshot(long request, String name, @Nullable List<String> tables) {
       this(request, name, tables, null, null);
     }
@@ -827,7 +833,9 @@ public sealed interface Command {
     }
   }
 
-  /** Sets a table's {@code closedBefore}. To lower it is to {@link Reopen}. {@link Outcome.Done}. */
+  /**
+   * Sets a table's {@code closedBefore}. To lower it is to {@link Reopen}. {@link Outcome.Done}.
+   */
   @Since(6)
   record ClosePeriod(long request, String table, @Nullable Long before) implements Identified {}
 
@@ -974,13 +982,12 @@ public sealed interface Command {
   @Since(6)
   record Once(long id, long contents, List<Command> changes) implements Command {}
 
-
-/**
- * Gives a table another name. Send it in a {@link Define} for each of the two. {@link
- * Outcome.Done}.
- *
- * @param swap whether a table has that name, and takes this one's
- */
-@Since(6)
-record RenameTable(long request, String table, String to, boolean swap) implements Identified {}
+  /**
+   * Gives a table another name. Send it in a {@link Define} for each of the two. {@link
+   * Outcome.Done}.
+   *
+   * @param swap whether a table has that name, and takes this one's
+   */
+  @Since(6)
+  record RenameTable(long request, String table, String to, boolean swap) implements Identified {}
 }

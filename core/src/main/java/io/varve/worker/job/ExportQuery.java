@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.query.sql.relation.Source;
 import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.JobNames;
@@ -10,6 +9,7 @@ import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.run.JobPlan;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -57,7 +57,11 @@ final class ExportQuery {
    * A compound plan waits for its parts, which need the pool's threads, so it then leaves the pool.
    */
   static CompletableFuture<ExportQuery> plan(
-      ExportRequest request, ExportFolder folder, String mark, JobScans runner, SnapshotTables tables) {
+      ExportRequest request,
+      ExportFolder folder,
+      String mark,
+      JobScans runner,
+      SnapshotTables tables) {
     JobPlan plan =
         SqlPlanner.planExport(
             request.query(),
@@ -66,19 +70,26 @@ final class ExportQuery {
             QueryMemory.UNCOUNTED);
     Supplier<ExportQuery> resolved =
         () -> {
- PlannedQuery last = plan.resolve(runner.schemas(), runner);
- tables.check(last);
- // Only the export of one scan has a mark. A snapshot's columns have the names of their time.
- String completed = Provenance.completed(mark, _ -> tables.all().requireTable(tableOf(plan)).schema());
- return new ExportQuery(runner, folder, completed, last);
- };
+          PlannedQuery last = plan.resolve(runner.schemas(), runner);
+          tables.check(last);
+          // Only the export of one scan has a mark. A snapshot's columns have the names of their
+          // time.
+          String completed =
+              Provenance.completed(mark, _ -> tables.all().requireTable(tableOf(plan)).schema());
+          return new ExportQuery(runner, folder, completed, last);
+        };
     return plan.plan().compound()
         ? CompletableFuture.supplyAsync(resolved, Thread::startVirtualThread)
         : CompletableFuture.completedFuture(resolved.get());
   }
 
   private static String tableOf(JobPlan plan) {
-    return plan.plan().scans().stream().map(scan -> scan.source()).filter(Source.Table.class::isInstance).findFirst().orElseThrow().toString();
+    return plan.plan().scans().stream()
+        .map(scan -> scan.source())
+        .filter(Source.Table.class::isInstance)
+        .findFirst()
+        .orElseThrow()
+        .toString();
   }
 
   private static boolean isOrdered(PlannedQuery query) {

@@ -2,13 +2,13 @@ package io.varve.worker.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.varve.cluster.SnapshotTables;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.RetentionGuard;
+import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.JobNames;
@@ -61,12 +61,13 @@ final class JobWork {
   private final Team team;
   private final Suspects.Work watched;
   private final long lock;
-  /** With the names that its request has for its tables, as in all that it reads. */
-private final JobSpec spec;
 
-private final JobSpec present;
+  /** With the names that its request has for its tables, as in all that it reads. */
+  private final JobSpec spec;
+
+  private final JobSpec present;
   private final CompletableFuture<SnapshotTables> read;
- private final CompletableFuture<Timeline> pinned;
+  private final CompletableFuture<Timeline> pinned;
   private @Nullable CompletableFuture<JobSource> source;
   private @Nullable CompletableFuture<FileReader> files;
   private @Nullable CompletableFuture<ExportQuery> export;
@@ -89,9 +90,15 @@ private final JobSpec present;
     this.team = team;
     this.context = context;
     this.present = spec;
-this.spec = spec.asSubmitted();
-    read = context.metadata().input(lock).thenCompose(own -> SnapshotTables.load(context.metadata(), spec.asSubmitted(own), spec.snapshotsRead()));
- pinned = read.thenApply(SnapshotTables::all);
+    this.spec = spec.asSubmitted();
+    read =
+        context
+            .metadata()
+            .input(lock)
+            .thenCompose(own ->
+                SnapshotTables.load(
+                    context.metadata(), spec.asSubmitted(own), spec.snapshotsRead()));
+    pinned = read.thenApply(SnapshotTables::all);
   }
 
   WorkerContext context() {
@@ -152,11 +159,17 @@ this.spec = spec.asSubmitted();
               tables -> {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 ExportFolder folder = folderOf(request);
-                var runner = new JobScans(context, tables, () -> cancelled, part -> {
- read.resultNow().check(part);
- ranParts = true;
- });
- return ExportQuery.plan(request, folder, Provenance.markOf(sources()), runner, read.resultNow());
+                var runner =
+                    new JobScans(
+                        context,
+                        tables,
+                        () -> cancelled,
+                        part -> {
+                          read.resultNow().check(part);
+                          ranParts = true;
+                        });
+                return ExportQuery.plan(
+                    request, folder, Provenance.markOf(sources()), runner, read.resultNow());
               },
               context.jobs().executor());
     }
@@ -165,7 +178,9 @@ this.spec = spec.asSubmitted();
 
   /** Runs queries on the rows that the job will hide, which are those of any lock that it fills. */
   CompletableFuture<JobScans> hidden() {
-    return (spec.replace() == 0 ? pinned : context.metadata().input(spec.replace()).thenApply(present::asSubmitted))
+    return (spec.replace() == 0
+            ? pinned
+            : context.metadata().input(spec.replace()).thenApply(present::asSubmitted))
         .thenApply(this::runnerOn);
   }
 
@@ -211,7 +226,7 @@ this.spec = spec.asSubmitted();
     Timeline tables = scans.tables();
     PlannedQuery query = plan.rows().resolve(scans.schemas(), scans);
     read.resultNow().check(query);
- retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
+    retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
     return PartitionedSource.keysOf(query).isEmpty()
         ? new SqlSource(context, tables, spec, query, () -> cancelled)
         : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
@@ -344,16 +359,23 @@ this.spec = spec.asSubmitted();
     return pinned.thenComposeAsync(
         tables -> {
           JobRequest request = JobRequest.fromJson(requestText());
-ReplacePlan plan = SqlPlanner.planReplace(request.query(), JobNames.tablesOf(request.names(), tables), QueryMemory.UNCOUNTED);
+          ReplacePlan plan =
+              SqlPlanner.planReplace(
+                  request.query(),
+                  JobNames.tablesOf(request.names(), tables),
+                  QueryMemory.UNCOUNTED);
           if (request.usesTombstones()) {
             leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
             restated = plan.restated();
           }
- var runner = new JobScans(context, tables, () -> cancelled, this::checkPart);
+          var runner = new JobScans(context, tables, () -> cancelled, this::checkPart);
           CompletableFuture<?> guarded =
               request.acceptsLoss()
                   ? CompletableFuture.allOf()
-                  : retention.learn(name -> context.metadata().retainedFrom(present.presentName(name)), plan, read.resultNow());
+                  : retention.learn(
+                      name -> context.metadata().retainedFrom(present.presentName(name)),
+                      plan,
+                      read.resultNow());
           return guarded
               .thenComposeAsync(_ -> requireNoValueLost(plan, runner), context.jobs().executor())
               .thenCompose(_ ->
@@ -366,11 +388,11 @@ ReplacePlan plan = SqlPlanner.planReplace(request.query(), JobNames.tablesOf(req
   }
 
   private void checkPart(PlannedQuery part) {
- read.resultNow().check(part);
- retention.check(part);
- }
+    read.resultNow().check(part);
+    retention.check(part);
+  }
 
- private List<String> sources() {
+  private List<String> sources() {
     return Objects.requireNonNullElse(spec.sources(), List.of());
   }
 

@@ -73,10 +73,11 @@ public final class Appender {
   private final Elsewhere elsewhere;
   private final int scatteredBuckets;
   private final Timer ackTime;
-  /** A queue's commands name its table, so a renamed one gets another. */
-private record Target(long id, String name) {}
 
-private final Map<Target, PushQueue> queues = new HashMap<>();
+  /** A queue's commands name its table, so a renamed one gets another. */
+  private record Target(long id, String name) {}
+
+  private final Map<Target, PushQueue> queues = new HashMap<>();
   private final Map<Target, SharedPushQueue> sharedQueues = new HashMap<>();
 
   /**
@@ -263,13 +264,15 @@ private final Map<Target, PushQueue> queues = new HashMap<>();
   private SharedPushQueue sharedQueueOf(TableView table) {
     sharedQueues.values().removeIf(SharedPushQueue::isIdle);
     return sharedQueues.computeIfAbsent(
-        new Target(table.id(), table.name()), _ -> new SharedPushQueue(loop, env, memory, recent, random, table));
+        new Target(table.id(), table.name()),
+        _ -> new SharedPushQueue(loop, env, memory, recent, random, table));
   }
 
   private PushQueue queueOf(TableView table) {
     queues.values().removeIf(PushQueue::isIdle);
     return queues.computeIfAbsent(
-        new Target(table.id(), table.name()), to -> new PushQueue(loop, env, recent, random, to.name, to.id));
+        new Target(table.id(), table.name()),
+        to -> new PushQueue(loop, env, recent, random, to.name, to.id));
   }
 
   private Appended acknowledge(ParsedBatch batch, TableView table, Outcome outcome) {

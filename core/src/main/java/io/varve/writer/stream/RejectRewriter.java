@@ -1,6 +1,5 @@
 package io.varve.writer.stream;
 
-import java.util.function.UnaryOperator;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -109,7 +109,16 @@ final class RejectRewriter {
       }
     }
     var _ =
-        swap(requests.getAsLong(), table, UnaryOperator.identity(), stream, inputs, recordsOf(loaded), List.of(), null, 0);
+        swap(
+            requests.getAsLong(),
+            table,
+            UnaryOperator.identity(),
+            stream,
+            inputs,
+            recordsOf(loaded),
+            List.of(),
+            null,
+            0);
     return true;
   }
 
@@ -218,7 +227,17 @@ final class RejectRewriter {
                 BucketedRows.of(rows, schema.segmentGranularity()),
                 HeapBudget.unlimited()));
     long request = requests.getAsLong();
-    long commit = swap(request, table.name(), command -> command.meantFor(table), stream, inputs, left, segments, refills, filtered);
+    long commit =
+        swap(
+            request,
+            table.name(),
+            command -> command.meantFor(table),
+            stream,
+            inputs,
+            left,
+            segments,
+            refills,
+            filtered);
     if (schema.hasIdentity() && !segments.isEmpty()) {
       var asked = new Receipt.Request(table.name(), table.id(), commit, commit, request);
       commit = new Receipts(Clock.SYSTEM, env.metadata()).await(asked).join().commit();
@@ -285,7 +304,12 @@ final class RejectRewriter {
   }
 
   private long swap(
-      long request, String table, UnaryOperator<Command> guard, String stream, List<RejectFile> inputs, List<RejectedRecord> left,
+      long request,
+      String table,
+      UnaryOperator<Command> guard,
+      String stream,
+      List<RejectFile> inputs,
+      List<RejectedRecord> left,
       List<StoredSegment> segments,
       @Nullable List<Refill> heeded,
       long filtered) {

@@ -212,7 +212,12 @@ public final class TaskRunner implements AutoCloseable {
     return running.values().stream()
         .filter(each -> each.source().struggles())
         .findAny()
-        .map(each -> new StreamName(timeline.tableWithId(each.tableId()) instanceof TableView now ? now.name() : each.table(), each.task().stream()));
+        .map(each ->
+            new StreamName(
+                timeline.tableWithId(each.tableId()) instanceof TableView now
+                    ? now.name()
+                    : each.table(),
+                each.task().stream()));
   }
 
   /** Whether the timeline shows that a draining writer has handed all its tasks over. */

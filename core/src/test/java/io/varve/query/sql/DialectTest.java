@@ -199,7 +199,7 @@ class DialectTest {
           SELECT CAST(k AS TIME) FROM t => SQL_UNSUPPORTED => TIME
           SELECT INTERVAL '1' DAY => SQL_UNSUPPORTED => INTERVAL
           WITH RECURSIVE a AS (SELECT 1) SELECT * FROM a => SQL_UNSUPPORTED => RECURSIVE
-          insert into t select * from t => SQL_UNSUPPORTED => INSERT
+          insert into t select * from t => SQL_INVALID => INSERT
           REPLACE INTO t OVERWRITE ALL SELECT * FROM t => SQL_INVALID => /v1/sql/task
           SELECT * FROM u => SQL_INVALID => Table u not found
           SELECT K FROM t => SQL_INVALID => did you mean k?

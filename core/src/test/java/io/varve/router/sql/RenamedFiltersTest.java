@@ -3,6 +3,7 @@ package io.varve.router.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.query.sql.relation.TimelineTables;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
@@ -84,7 +85,7 @@ final class RenamedFiltersTest {
 
   private int columnOf(Tenant tenant, TableSchema schema) {
     Lexed query = Lexed.of(new SqlQuery("SELECT COUNT(*) FROM t", List.of(), "UTC", 0), tenant);
-    var plan = planner.plan(query, SqlService.schemasOf(timelineOf(schema), tenant));
+    var plan = planner.plan(query, new TimelineTables(timelineOf(schema), _ -> null));
     return Exprs.columnsOf(Objects.requireNonNull(plan.stages().getFirst().filter())).nextSetBit(0);
   }
 

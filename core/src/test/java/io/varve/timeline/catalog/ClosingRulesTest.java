@@ -28,7 +28,9 @@ final class ClosingRulesTest {
 
   @BeforeEach
   void fillAnHourAndLetItPass() {
-    world.done(new Command.PutTable(world.request(), TABLE, World.SCHEMA.undoableFor(Duration.ofMinutes(1))));
+    world.done(
+        new Command.PutTable(
+            world.request(), TABLE, World.SCHEMA.undoableFor(Duration.ofMinutes(1))));
     world.push(H, List.of(1L));
     world.wall += 3 * HOUR;
   }
@@ -39,7 +41,8 @@ final class ClosingRulesTest {
     world.stage(lock, 0, H, List.of(2L));
     world.done(close(H + HOUR));
 
-    assertThat(world.refuses(new Command.CommitReplace(lock, null), Reason.CONFLICT)).contains("reopen");
+    assertThat(world.refuses(new Command.CommitReplace(lock, null), Reason.CONFLICT))
+        .contains("reopen");
     assertThat(world.rows()).containsExactly(1L);
   }
 
@@ -65,18 +68,24 @@ final class ClosingRulesTest {
   @Test
   void aPermitOutlastsAnAttemptAndItsRecordOutlastsTheUndo() {
     world.done(close(H + HOUR));
-    long job = world.done(job(Kind.REPLACE, Mode.COMMIT, THE_HOUR).meantFor(world.table()).reopeningIf(true, "ada"));
+    long job =
+        world.done(
+            job(Kind.REPLACE, Mode.COMMIT, THE_HOUR)
+                .meantFor(world.table())
+                .reopeningIf(true, "ada"));
     world.done(new Command.AbortReplace(claim(job), "a hiccup", true));
     world.restart();
     long commit = world.commit(claim(job));
 
     world.refuses(new Command.Undo(world.request(), TABLE, commit, "bo", false), Reason.CONFLICT);
-    world.done(new Command.Undo(world.request(), TABLE, commit, "bo", false).reopeningIf(true, "bo"));
+    world.done(
+        new Command.Undo(world.request(), TABLE, commit, "bo", false).reopeningIf(true, "bo"));
     world.refuses(job(Kind.REPLACE, Mode.COMMIT, THE_HOUR), Reason.CONFLICT);
     world.pass(Duration.ofMinutes(2));
 
     assertThat(world.rows()).containsExactly(1L);
-    assertThat(reopenings(world.catalog.image().restored(0, List.of()))).containsExactly("UNDO bo", "REPLACE ada");
+    assertThat(reopenings(world.catalog.image().restored(0, List.of())))
+        .containsExactly("UNDO bo", "REPLACE ada");
   }
 
   @Test
@@ -84,7 +93,9 @@ final class ClosingRulesTest {
     world.refuses(close(world.wall + 1), Reason.INVALID);
     world.done(close(H + HOUR));
     world.done(new Command.PutTable(world.request(), TABLE, World.SCHEMA));
-    world.refuses(new Command.PutTable(world.request(), TABLE, World.SCHEMA.limitedTo(null, H)), Reason.CONFLICT);
+    world.refuses(
+        new Command.PutTable(world.request(), TABLE, World.SCHEMA.limitedTo(null, H)),
+        Reason.CONFLICT);
     world.refuses(new Command.DropTable(world.request(), TABLE), Reason.CONFLICT);
     world.refuses(close(null), Reason.CONFLICT);
     assertThat(world.table().schema().closedBefore()).isEqualTo(H + HOUR);
@@ -104,7 +115,8 @@ final class ClosingRulesTest {
     world.refuses(new Command.DropSnapshot(world.request(), "dec"), Reason.CONFLICT);
     world.commit(claim(erasure));
 
-    assertThat(world.refuses(new Command.CommitReplace(claim(job), null), Reason.CONFLICT)).contains("erased");
+    assertThat(world.refuses(new Command.CommitReplace(claim(job), null), Reason.CONFLICT))
+        .contains("erased");
     world.done(new Command.CancelJob(job));
     world.done(new Command.DropSnapshot(world.request(), "dec"));
   }
@@ -112,20 +124,27 @@ final class ClosingRulesTest {
   @Test
   void pushedRowsAndRetentionAreGapsAndASnapshotRecordsThoseThatItAccepted() {
     world.done(new Command.AcceptCalendar(world.wall));
-    world.done(new Command.PutTable(world.request(), TABLE, World.schema(Duration.ofHours(1), World.SCHEMA.columns().getLast())));
+    world.done(
+        new Command.PutTable(
+            world.request(),
+            TABLE,
+            World.schema(Duration.ofHours(1), World.SCHEMA.columns().getLast())));
     world.pass(Duration.ofSeconds(2));
 
-    assertThat(world.refuses(complete(), Reason.CONFLICT)).contains("clicks/pushed", "clicks/retention");
+    assertThat(world.refuses(complete(), Reason.CONFLICT))
+        .contains("clicks/pushed", "clicks/retention");
     world.refuses(complete("clicks/pushed", "click"), Reason.CONFLICT);
     Outcome taken = world.submit(complete("clicks", "other"));
 
     assertThat(world.submit(complete("clicks"))).isEqualTo(taken);
     world.refuses(complete(), Reason.CONFLICT);
-    assertThat(world.catalog.image().snapshots().require("dec").complete()).isEqualTo(new Completeness(H + HOUR, List.of("clicks")));
+    assertThat(world.catalog.image().snapshots().require("dec").complete())
+        .isEqualTo(new Completeness(H + HOUR, List.of("clicks")));
   }
 
   private Command complete(String... accept) {
-    return new Command.PutSnapshot(world.request(), "dec", null, THE_HOUR, new Completeness(H + HOUR, List.of(accept)));
+    return new Command.PutSnapshot(
+        world.request(), "dec", null, THE_HOUR, new Completeness(H + HOUR, List.of(accept)));
   }
 
   private static List<String> reopenings(CatalogImage image) {
@@ -142,7 +161,8 @@ final class ClosingRulesTest {
   }
 
   private static JobSpec spec(Kind kind, Mode mode, Interval interval) {
-    return new JobSpec(TABLE, interval, "sql", null, kind, mode, null, "sql", "ada", List.of(TABLE));
+    return new JobSpec(
+        TABLE, interval, "sql", null, kind, mode, null, "sql", "ada", List.of(TABLE));
   }
 
   private long claim(long job) {

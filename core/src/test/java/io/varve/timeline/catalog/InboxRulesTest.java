@@ -7,14 +7,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.timeline.Completeness;
-import java.util.function.Supplier;
 import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SegmentSummary;
+import io.varve.timeline.Completeness;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.Job;
@@ -34,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -150,7 +150,8 @@ final class InboxRulesTest {
   void onlySealedEventsMakeASnapshotComplete() {
     startStream(1);
     var complete = new Completeness(H, List.of());
-    Supplier<Command> put = () -> new Command.PutSnapshot(world.request(), "dec", null, null, complete);
+    Supplier<Command> put =
+        () -> new Command.PutSnapshot(world.request(), "dec", null, null, complete);
     for (boolean lost : List.of(true, false)) {
       FakeWriter writer = new FakeWriter(world, 0);
       writer.read(H, 10);

@@ -2,14 +2,14 @@ package io.varve.timeline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.timeline.Reopening;
-import io.varve.timeline.NamedSnapshot;
-import io.varve.timeline.Completeness;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
+import io.varve.timeline.Completeness;
 import io.varve.timeline.Delta;
 import io.varve.timeline.Entry;
+import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Node;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
@@ -47,9 +47,10 @@ final class Model {
   private static final int PARTITIONS = 3;
   private static final int WRITERS = 2;
 
-  private record Replace(long lock, Interval interval, List<Long> input, Map<Long, Long> output, boolean reopens) {}
+  private record Replace(
+      long lock, Interval interval, List<Long> input, Map<Long, Long> output, boolean reopens) {}
 
- private record Named(long commit, List<Long> rows) {}
+  private record Named(long commit, List<Long> rows) {}
 
   private record Past(long wall, Timeline timeline, List<Long> rows) {}
 
@@ -74,10 +75,10 @@ final class Model {
   private Timeline laggard = Timeline.EMPTY;
   private long nextRow = -1;
   private long nextSeq;
- private long closedBefore = Long.MIN_VALUE;
- private final List<Long> reopenings = new ArrayList<>();
- private final Map<Integer, Long> latestEvents = new TreeMap<>();
- private final Map<String, Named> named = new TreeMap<>();
+  private long closedBefore = Long.MIN_VALUE;
+  private final List<Long> reopenings = new ArrayList<>();
+  private final Map<Integer, Long> latestEvents = new TreeMap<>();
+  private final Map<String, Named> named = new TreeMap<>();
 
   Model(long seed) {
     random = new SplittableRandom(seed);
@@ -105,29 +106,31 @@ final class Model {
   }
 
   private void run(int steps, List<Runnable> more) {
-    List<Runnable> actions = new ArrayList<>(List.of(
-            this::read,
-            this::read,
-            this::read,
-            this::append,
-            this::append,
-            this::push,
-            this::planMerge,
-            this::merge,
-            this::lock,
-            this::stage,
-            this::stage,
-            this::finishReplace,
-            this::export,
-            this::restartWriter,
-            this::wakeZombie,
-            this::retry,
-            this::retry,
-            this::passTime,
-            this::backUp,
-            this::restartTwin,
-            this::sweepOrphans));
- actions.addAll(more);
+    List<Runnable> actions =
+        new ArrayList<>(
+            List.of(
+                this::read,
+                this::read,
+                this::read,
+                this::append,
+                this::append,
+                this::push,
+                this::planMerge,
+                this::merge,
+                this::lock,
+                this::stage,
+                this::stage,
+                this::finishReplace,
+                this::export,
+                this::restartWriter,
+                this::wakeZombie,
+                this::retry,
+                this::retry,
+                this::passTime,
+                this::backUp,
+                this::restartTwin,
+                this::sweepOrphans));
+    actions.addAll(more);
     for (int step = 0; step < steps; step++) {
       pick(actions).run();
       followTasks();
@@ -152,7 +155,9 @@ final class Model {
         .isEqualTo(applied);
     Outcome outcome = applied.outcomes().getFirst();
     boolean numbered = command instanceof CommitAppend || command instanceof Allocate;
-    if (command.bare() instanceof Command.Identified || numbered || command instanceof CommitReplace) {
+    if (command.bare() instanceof Command.Identified
+        || numbered
+        || command instanceof CommitReplace) {
       sent.add(new Sent(command, outcome));
     }
   }
@@ -184,11 +189,16 @@ final class Model {
     if (writer.task.session() == 0) {
       return;
     }
-    CommitAppend command = writer.prepare(random.nextBoolean() ? List.of(anyBucket()) : List.of(), world.follower.commit());
+    CommitAppend command =
+        writer.prepare(
+            random.nextBoolean() ? List.of(anyBucket()) : List.of(), world.follower.commit());
     Map<Integer, Long> times = new TreeMap<>();
-    command.segments().forEach(sealed -> times.merge(partition, sealed.data().summary().maxTime(), Math::max));
+    command
+        .segments()
+        .forEach(sealed -> times.merge(partition, sealed.data().summary().maxTime(), Math::max));
     writer.send(command.withLatest(times));
-    times.forEach((number, time) -> latestEvents.merge(number, Math.min(time, world.wall), Math::max));
+    times.forEach(
+        (number, time) -> latestEvents.merge(number, Math.min(time, world.wall), Math::max));
     for (Sealed sealed : command.segments()) {
       long bucket = sealed.data().summary().minTime();
       Objects.requireNonNull(world.live.get(sealed.origin()))
@@ -252,9 +262,12 @@ final class Model {
     Duration lease = Duration.ofSeconds(1 + random.nextInt(200));
     boolean reopens = closedBefore != Long.MIN_VALUE && random.nextBoolean();
     boolean closed = interval.start() < closedBefore && !reopens;
-    if (world.submit(new LockReplace(world.request(), World.TABLE, interval, exportedAt, lease).reopeningIf(reopens, "model")) instanceof Outcome.Done granted) {
+    if (world.submit(
+            new LockReplace(world.request(), World.TABLE, interval, exportedAt, lease)
+                .reopeningIf(reopens, "model"))
+        instanceof Outcome.Done granted) {
       assertThat(taken).as("replace locks exclude each other").isFalse();
- assertThat(closed).as("a closed hour is locked only to reopen it").isFalse();
+      assertThat(closed).as("a closed hour is locked only to reopen it").isFalse();
       List<Long> input = new ArrayList<>(committedIn(interval));
       if (exportedAt != null) {
         input.retainAll(exports.get(exportedAt));
@@ -305,13 +318,15 @@ final class Model {
 
   private boolean changesClosedHours(Replace replace) {
     return replace.output().values().stream().anyMatch(bucket -> bucket < closedBefore)
-        || world.table().buckets(replace.interval()).stream().anyMatch(bucket -> bucket.start() < closedBefore);
+        || world.table().buckets(replace.interval()).stream()
+            .anyMatch(bucket -> bucket.start() < closedBefore);
   }
 
   private void close() {
     long before = anyBucket() + random.nextInt(3) * World.HOUR / 2;
     boolean reopens = random.nextBoolean();
-    Command close = new Command.ClosePeriod(world.request(), World.TABLE, before).reopeningIf(reopens, "model");
+    Command close =
+        new Command.ClosePeriod(world.request(), World.TABLE, before).reopeningIf(reopens, "model");
     if (before < closedBefore && !reopens) {
       world.refuses(close, Reason.CONFLICT);
       return;
@@ -331,16 +346,20 @@ final class Model {
     String name = "s" + world.request();
     var complete = new Completeness(through, List.of("clicks/streams/kafka/" + excused));
     var put = new Command.PutSnapshot(world.request(), name, null, interval, complete);
-    List<String> behind = IntStream.range(0, PARTITIONS)
-        .filter(each -> each != excused && latestEvents.getOrDefault(each, 0L) < through)
-        .mapToObj(each -> "clicks/streams/kafka/" + each)
-        .toList();
+    List<String> behind =
+        IntStream.range(0, PARTITIONS)
+            .filter(each -> each != excused && latestEvents.getOrDefault(each, 0L) < through)
+            .mapToObj(each -> "clicks/streams/kafka/" + each)
+            .toList();
     if (behind.isEmpty()) {
       named.put(name, new Named(world.done(put), committedIn(interval)));
       assertThat(world.catalog.image().snapshots().require(name).originsByTable())
-          .isEqualTo(Map.of(World.TABLE, new NamedSnapshot.Origins(Map.of(World.STREAM, offsets), null)));
+          .isEqualTo(
+              Map.of(World.TABLE, new NamedSnapshot.Origins(Map.of(World.STREAM, offsets), null)));
     } else {
-      assertThat(world.refuses(put, Reason.CONFLICT)).contains(behind).doesNotContain("kafka/" + excused);
+      assertThat(world.refuses(put, Reason.CONFLICT))
+          .contains(behind)
+          .doesNotContain("kafka/" + excused);
     }
   }
 
@@ -444,12 +463,21 @@ final class Model {
       assertThat(twin.image().input(replace.lock()))
           .isEqualTo(world.catalog.image().input(replace.lock()));
     }
-    named.values().forEach(snapshot -> {
-      assertThat(world.input(snapshot.commit(), Interval.ALL)).as("a named snapshot has its interval, for good").isEqualTo(snapshot.rows());
-      assertThat(twin.image().input(snapshot.commit())).isEqualTo(world.catalog.image().input(snapshot.commit()));
-    });
-    assertThat(Objects.requireNonNullElse(twin.image().history(World.TABLE).reopenings(), List.<Reopening>of()))
-        .as("each change of a closed hour is on record").map(Reopening::commit).isEqualTo(reopenings);
+    named
+        .values()
+        .forEach(snapshot -> {
+          assertThat(world.input(snapshot.commit(), Interval.ALL))
+              .as("a named snapshot has its interval, for good")
+              .isEqualTo(snapshot.rows());
+          assertThat(twin.image().input(snapshot.commit()))
+              .isEqualTo(world.catalog.image().input(snapshot.commit()));
+        });
+    assertThat(
+            Objects.requireNonNullElse(
+                twin.image().history(World.TABLE).reopenings(), List.<Reopening>of()))
+        .as("each change of a closed hour is on record")
+        .map(Reopening::commit)
+        .isEqualTo(reopenings);
     recent.removeIf(past -> world.wall - past.wall() >= FileRules.GRACE_MILLIS);
     if (random.nextInt(8) == 0) {
       recent.add(now());
@@ -466,7 +494,7 @@ final class Model {
     replaces.forEach(
         replace -> world.done(new AbortReplace(replace.lock(), "the run is over", false)));
     backups.forEach(backup -> world.done(new DropBackup(backup.timeline().commit())));
- named.keySet().forEach(name -> world.done(new Command.DropSnapshot(world.request(), name)));
+    named.keySet().forEach(name -> world.done(new Command.DropSnapshot(world.request(), name)));
     world.collectAfterGrace();
     sweepOrphans();
     Set<String> visible = new TreeSet<>();

@@ -16,7 +16,6 @@ final class ModelTest {
     new Model(seed).run(300);
   }
 
-
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void andBesideClosingsAndNamedSnapshots(int seed) {

@@ -38,12 +38,12 @@ final class SnapshotRulesTest {
     world.commit(lock);
   }
 
-
   @Test
   void aSnapshotOfAnIntervalKeepsOnlyItsFiles() {
     replaceWith(10L);
     world.push(World.H + World.HOUR, List.of(11L));
-    long commit = world.done(new PutSnapshot(world.request(), "late", null, World.hours(1, 2), null));
+    long commit =
+        world.done(new PutSnapshot(world.request(), "late", null, World.hours(1, 2), null));
     world.refuses(new PutSnapshot(world.request(), "late"), Reason.CONFLICT);
     world.commit(world.lock(World.hours(0, 2)));
     world.restart();

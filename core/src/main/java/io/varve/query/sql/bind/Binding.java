@@ -32,16 +32,21 @@ public record Binding(
 
   /** Every plan is made here, so each of its tables gets the tenant's filter. */
   public Plan plan(BoundQuery query, boolean explain) {
-ViewsRead read = views.read();
-read.requireUnmoved(statement);
-Plan plan = Plan.of(read.isEmpty() ? query.last() : (Operator.Stage) Operators.mapAllExprs(query.last(), literals::inlined),
+    ViewsRead read = views.read();
+    read.requireUnmoved(statement);
+    Plan plan =
+        Plan.of(
+            read.isEmpty()
+                ? query.last()
+                : (Operator.Stage) Operators.mapAllExprs(query.last(), literals::inlined),
             query.names(),
             new RowFilters(this)::of,
             coercion.use(),
             explain,
             statement.limits().memory());
     new HiddenSlips(new Slips(coercion)).check(query.last());
-    return plan.through(read); }
+    return plan.through(read);
+  }
 
   public JobPlan jobPlan(BoundQuery query) {
     return JobPlan.of(plan(query, false), statement, literals);

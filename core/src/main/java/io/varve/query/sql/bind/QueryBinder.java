@@ -1,6 +1,5 @@
 package io.varve.query.sql.bind;
 
-import io.varve.timeline.NamedSnapshot;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -18,6 +17,7 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.schema.ColumnType;
+import io.varve.timeline.NamedSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -311,13 +311,15 @@ public record QueryBinder(
   }
 
   private Relation tableAt(SqlIdentifier name, String ending) {
-    if ((name.isSimple() && named.containsKey(name.getSimple())) || !(sourceNamed(name) instanceof Source.Table table)) {
-      throw SqlErrors.invalid("AT SNAPSHOT must follow the name of a table, and " + name + " is none");
+    if ((name.isSimple() && named.containsKey(name.getSimple()))
+        || !(sourceNamed(name) instanceof Source.Table table)) {
+      throw SqlErrors.invalid(
+          "AT SNAPSHOT must follow the name of a table, and " + name + " is none");
     }
-    return relation(new Source.Table(table.name() + ending), List.of(Source.Table.SCHEMA, table.name()));
+    return relation(
+        new Source.Table(table.name() + ending), List.of(Source.Table.SCHEMA, table.name()));
   }
 
-  
   private Relation relation(Source source, List<String> qualifier) {
     return binding.views().relation(binding, schemas, source, qualifier);
   }

@@ -48,12 +48,16 @@ record RowFilters(Binding query) {
   boolean hides(Source source) {
     Lexed lexed = query.statement();
     return lexed.tenant() != null
-        && source instanceof Source.Table table && !lexed.filters.containsKey(table.table());
+        && source instanceof Source.Table table
+        && !lexed.filters.containsKey(table.table());
   }
 
   /** A table that is hidden gives the same error as one that does not exist. */
   static VarveException notFound(Source source) {
- return SqlErrors.invalid("Table " + (source instanceof Source.Table table ? table.spelled() : source) + " not found");
+    return SqlErrors.invalid(
+        "Table "
+            + (source instanceof Source.Table table ? table.spelled() : source)
+            + " not found");
   }
 
   /** What a table's rows must meet before anything else reads them, or null for all rows. */

@@ -1,5 +1,10 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.operator.Operators;
+import io.varve.query.sql.operator.Operator;
+import io.varve.schema.ColumnType;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.PendingComparison;
 import io.varve.query.exec.Limits;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.operator.Plan;
@@ -31,13 +36,13 @@ public record ViewBinder(Schemas schemas, Limits limits) {
       throw SqlErrors.invalid("A view's query can have no parameters");
     }
     Binding binding = bindingOf(query);
-if (!binding.statement().snapshots.isEmpty()) {
-  throw SqlErrors.invalid("A view's query cannot name a snapshot: put AT SNAPSHOT after the view's name where you read it");
-}
+    if (!binding.statement().snapshots.isEmpty()) {
+      throw SqlErrors.invalid(
+          "A view's query cannot name a snapshot: put AT SNAPSHOT after the view's name where you read it");
+    }
     Plan plan = planOf(binding);
 
-    boolean readsZone =
-        ZONES.stream()
+    boolean readsZone = plan.operators().stream().anyMatch(ViewBinder::convertsLater) || ZONES.stream()
                 .map(zone -> bindingOf(new SqlQuery(query.sql(), List.of(), zone, query.now())))
                 .map(other -> planOf(other).root())
                 .distinct()
@@ -52,7 +57,13 @@ if (!binding.statement().snapshots.isEmpty()) {
         binding.literals().readsNow());
   }
 
-  private Binding bindingOf(SqlQuery query) {
+  /** Text that comes of another part is read as a time only once that part has run. */
+private static boolean convertsLater(Operator operator) {
+  return (operator instanceof Operator.Join join && join.keys().stream().anyMatch(key -> key.left().type() != key.right().type()))
+    || Operators.exprsOf(operator).anyMatch(expr -> Exprs.contains(expr, part -> part instanceof PendingComparison && part.children().stream().anyMatch(side -> side.type() == ColumnType.TIMESTAMP)));
+}
+
+private Binding bindingOf(SqlQuery query) {
     return Binding.of(Lexed.of(query).within(limits), Coercion.Use.QUERY);
   }
 

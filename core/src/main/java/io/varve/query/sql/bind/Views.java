@@ -35,15 +35,16 @@ public final class Views {
   /** The view whose text is being bound. */
   private @Nullable Reading within;
 
-/** {@code snapshot} is the one at which its tables are read, if the statement names one. */
-private record Reading(View view, @Nullable String snapshot) {}
+  /** {@code snapshot} is the one at which its tables are read, if the statement names one. */
+  private record Reading(View view, @Nullable String snapshot) {}
 
   Views() {}
 
   ViewsRead read() {
     return bound.isEmpty()
         ? ViewsRead.NONE
-        : new ViewsRead(bound.keySet().stream().map(Reading::view).distinct().toList(), Map.copyOf(tables));
+        : new ViewsRead(
+            bound.keySet().stream().map(Reading::view).distinct().toList(), Map.copyOf(tables));
   }
 
   /** The tables and the views that the statement's own text names. */
@@ -71,8 +72,8 @@ private record Reading(View view, @Nullable String snapshot) {}
     }
     named.add(source);
     if (source instanceof Source.Table table && schemas.view(table.table()) instanceof View view) {
-  return expanded(new Reading(view, table.snapshot()), binding, schemas, qualifier);
-}
+      return expanded(new Reading(view, table.snapshot()), binding, schemas, qualifier);
+    }
     List<Column> columns = schemas.columns(source);
     if (columns == null) {
       throw RowFilters.notFound(source);
@@ -120,11 +121,13 @@ private record Reading(View view, @Nullable String snapshot) {}
   }
 
   /** A tenant's filter on it comes before all that may fail. */
-  private Relation expanded(Reading reading, Binding binding, Schemas schemas, List<String> qualifier) {
-View view = reading.view;
+  private Relation expanded(
+      Reading reading, Binding binding, Schemas schemas, List<String> qualifier) {
+    View view = reading.view;
     NamedQuery query =
         bound.computeIfAbsent(
-            reading, _ -> new NamedQuery(() -> definition(reading, binding, schemas), binding.size()));
+            reading,
+            _ -> new NamedQuery(() -> definition(reading, binding, schemas), binding.size()));
     Relation all = query.use().asRelation(qualifier);
     List<Expr> values = all.scope().exprs();
     Expr granted =
@@ -141,7 +144,10 @@ View view = reading.view;
     return new Relation(all.rows(), Exprs.and(terms), all.scope(), all.order());
   }
 
-  private BoundQuery definition(Reading reading, Binding binding, Schemas schemas) { View view = reading.view; Reading around = within; within = reading;
+  private BoundQuery definition(Reading reading, Binding binding, Schemas schemas) {
+    View view = reading.view;
+    Reading around = within;
+    within = reading;
     try {
       var text = (Statement.Query) Parser.parse(binding.literals().ofView(view.sql()));
       BoundQuery query =

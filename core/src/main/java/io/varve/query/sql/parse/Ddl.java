@@ -21,7 +21,7 @@ public sealed interface Ddl {
   }
 
   /** Each part is as in a table's definition. */
-record Field(String name, String type, boolean required, @Nullable String field) {}
+  record Field(String name, String type, boolean required, @Nullable String field) {}
 
   /**
    * It has either columns or a query.

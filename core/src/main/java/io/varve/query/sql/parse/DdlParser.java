@@ -265,13 +265,13 @@ public final class DdlParser {
   }
 
   private String text() {
-  if (!peek().startsWith("'")) {
-    throw expected("a value in single quotes");
+    if (!peek().startsWith("'")) {
+      throw expected("a value in single quotes");
+    }
+    return Objects.requireNonNull(value().text());
   }
-  return Objects.requireNonNull(value().text());
-}
 
-private Value value() {
+  private Value value() {
     String slot = tokens.get(next++).group().replace("'", "");
     return lexed.slots.get(Integer.parseInt(slot) - Lexer.FIRST_SLOT);
   }

@@ -46,9 +46,9 @@ public final class Lexed {
   public final Map<String, Lexed> filters;
 
   /** The names that follow {@code AT SNAPSHOT}, sorted. */
- public final List<String> snapshots;
+  public final List<String> snapshots;
 
- final int tokens;
+  final int tokens;
   private final @Nullable Tenant tenant;
   private final Limits limits;
 
@@ -58,7 +58,9 @@ public final class Lexed {
       List<Value> slots,
       int tokens,
       @Nullable Tenant tenant,
-      Map<String, Lexed> filters, List<String> snapshots) { this(query, shape, slots, tokens, tenant, filters, snapshots, Limits.NONE);
+      Map<String, Lexed> filters,
+      List<String> snapshots) {
+    this(query, shape, slots, tokens, tenant, filters, snapshots, Limits.NONE);
   }
 
   private Lexed(
@@ -67,8 +69,10 @@ public final class Lexed {
       List<Value> slots,
       int tokens,
       @Nullable Tenant tenant,
-      Map<String, Lexed> filters, List<String> snapshots, Limits limits) {
- this.snapshots = snapshots;
+      Map<String, Lexed> filters,
+      List<String> snapshots,
+      Limits limits) {
+    this.snapshots = snapshots;
     this.tokens = tokens;
     this.limits = limits;
     this.tenant = tenant;
@@ -108,7 +112,9 @@ public final class Lexed {
         new Shape(shape.text, kinds.toString(), texts, shape.wide),
         all,
         tokens,
-        caller, lexed, snapshots);
+        caller,
+        lexed,
+        snapshots);
   }
 
   private static Lexed filter(String table, String condition, int slotsBefore) {

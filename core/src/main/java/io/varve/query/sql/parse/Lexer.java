@@ -1,20 +1,20 @@
 package io.varve.query.sql.parse;
 
-import io.varve.timeline.NamedSnapshot;
-import java.util.TreeSet;
-import java.util.SortedSet;
 import io.varve.base.Texts;
 import io.varve.query.function.ExactNumbers;
 import io.varve.query.plan.Rational;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
+import io.varve.timeline.NamedSnapshot;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * Takes the values out of a statement in one pass, and drops its comments and spare white space.
@@ -54,11 +54,10 @@ public final class Lexer {
   private static final String DOUBTFUL_LINE_ENDS = "\u000b\f\u0085\u2028\u2029";
 
   private static final String DECIMAL = "DECIMAL";
- private static final String AT_SNAPSHOT = "AT SNAPSHOT";
+  private static final String AT_SNAPSHOT = "AT SNAPSHOT";
 
- /** Each is a timeline that the router or the worker must hold. */
- private static final int MAX_SNAPSHOTS = 4;
-
+  /** Each is a timeline that the router or the worker must hold. */
+  private static final int MAX_SNAPSHOTS = 4;
 
   private static final String SMALLEST_LONG_DIGITS = "9223372036854775808";
 
@@ -69,7 +68,7 @@ public final class Lexer {
   private final StringBuilder kinds = new StringBuilder();
   private final List<Value> slots = new ArrayList<>();
   private final SortedSet<String> snapshots = new TreeSet<>();
- private int at;
+  private int at;
   private int depth;
   private int words;
   private int items;
@@ -104,7 +103,10 @@ public final class Lexer {
         query,
         new Lexed.Shape(text.toString(), kinds.toString(), null, false),
         slots,
-        words + items, null, Map.of(), List.copyOf(snapshots));
+        words + items,
+        null,
+        Map.of(),
+        List.copyOf(snapshots));
   }
 
   static void requireShort(String sql) {
@@ -356,7 +358,8 @@ public final class Lexer {
   private void parameter() {
     at++;
     List<Value> given = query.parameters();
-    Value value = parameters < given.size() ? given.get(parameters) : Value.nullOf(ColumnType.STRING);
+    Value value =
+        parameters < given.size() ? given.get(parameters) : Value.nullOf(ColumnType.STRING);
     parameters++;
     if (value.type() != ColumnType.STRING || value.text() == null || !addSnapshot(value.text())) {
       addNumber(value);
@@ -403,7 +406,8 @@ public final class Lexer {
     if (start < 0) {
       return false;
     }
-    if (name.isEmpty() || !name.codePoints().allMatch(c -> c != '"' && !Character.isISOControl(c))) {
+    if (name.isEmpty()
+        || !name.codePoints().allMatch(c -> c != '"' && !Character.isISOControl(c))) {
       throw SqlErrors.syntax(sql, at, "AT SNAPSHOT needs a snapshot's name");
     }
     countItem();
@@ -419,9 +423,10 @@ public final class Lexer {
   /** Where some words start if the text ends with them, or else -1. */
   private int startOfLast(String ending) {
     int start = text.length() - (endsWith(' ') ? 1 : 0) - ending.length();
-    boolean found = start >= 0
-        && (start == 0 || !isWordPart(text.charAt(start - 1)))
-        && text.substring(start, start + ending.length()).equalsIgnoreCase(ending);
+    boolean found =
+        start >= 0
+            && (start == 0 || !isWordPart(text.charAt(start - 1)))
+            && text.substring(start, start + ending.length()).equalsIgnoreCase(ending);
     return found ? start : -1;
   }
 

@@ -20,7 +20,7 @@ public interface Schemas {
   }
 
   /** The name of the table with an id, now or {@code AT SNAPSHOT}, if there is one. */
-default @Nullable String nameOf(long table, @Nullable String snapshot) {
+  default @Nullable String nameOf(long table, @Nullable String snapshot) {
     return null;
   }
 

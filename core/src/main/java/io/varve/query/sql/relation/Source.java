@@ -1,15 +1,16 @@
 package io.varve.query.sql.relation;
 
-import org.jspecify.annotations.Nullable;
-import io.varve.timeline.NamedSnapshot;
 import io.varve.segment.column.RowBatch;
+import io.varve.timeline.NamedSnapshot;
+import org.jspecify.annotations.Nullable;
 
 /** Where a query's first stage gets its rows. */
 public sealed interface Source {
   /**
    * A table of the timeline. SQL sees these in the schema {@code druid}.
    *
-   * @param name for a table {@code AT SNAPSHOT}, as {@link io.varve.timeline.Timeline#withTablesAt} gives it
+   * @param name for a table {@code AT SNAPSHOT}, as {@link io.varve.timeline.Timeline#withTablesAt}
+   *     gives it
    */
   record Table(String name) implements Source {
     public static final String SCHEMA = "druid";

@@ -39,7 +39,8 @@ public record TimelineTables(Timeline timeline, Schemas others, Index<String, Vi
   }
 
   @Override
-  public @Nullable String nameOf(long id, @Nullable String snapshot) { TableView table = timeline.tableWithId(id, snapshot);
+  public @Nullable String nameOf(long id, @Nullable String snapshot) {
+    TableView table = timeline.tableWithId(id, snapshot);
     return table == null ? null : table.name();
   }
 

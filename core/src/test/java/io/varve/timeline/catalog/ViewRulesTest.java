@@ -1,0 +1,79 @@
+package io.varve.timeline.catalog;
+
+import static io.varve.timeline.catalog.World.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.timeline.View;
+import org.junit.jupiter.api.Test;
+import io.varve.schema.ColumnChange;
+import io.varve.timeline.command.Command;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import java.util.List;
+import io.varve.timeline.command.Outcome.Reason;
+
+class ViewRulesTest {
+  private final World world = new World();
+
+  private Command put(String name, String column, View.Input input) {
+    var columns = List.of(new Column(column, ColumnType.LONG));
+    return new Command.PutView(world.request(), new View(name, "SELECT", columns, List.of(input), null, false));
+  }
+
+  private View.Input ofTable() {
+    return new View.Input(TABLE, world.table().id(), List.of(new View.Field("id", 1, true)));
+  }
+
+  private static View.Input ofView(String name) {
+    return new View.Input(name, 0, List.of(new View.Field("id", -1, true)));
+  }
+
+  private Command dropColumn() {
+    return new Command.AlterColumns(world.request(), TABLE, List.of(new ColumnChange.Drop("id")), null, null, 0);
+  }
+
+  @Test
+  void nothingThatAViewNeedsCanGo() {
+    world.done(put("inner", "id", ofTable()));
+    world.done(put("outer", "id", ofView("inner")));
+    world.restart();
+
+    for (Command command :
+        List.of(
+            dropColumn(),
+            new Command.DropTable(world.request(), TABLE),
+            new Command.DropView(world.request(), "inner"),
+            put("inner", "other", ofTable()),
+            put("inner", "id", ofView("outer")),
+            put(TABLE, "id", ofTable()),
+            new Command.PutTable(world.request(), "outer", World.SCHEMA))) {
+      world.refuses(command, Reason.CONFLICT);
+    }
+    world.done(new Command.DropView(world.request(), "outer"));
+    world.done(new Command.DropView(world.request(), "inner"));
+    world.done(dropColumn());
+  }
+
+  @Test
+  void aViewThatWasBoundBeforeAChangeIsBoundAgain() {
+    Command late = put("late", "id", ofTable());
+    world.done(dropColumn());
+
+    world.refuses(late, Reason.FENCED);
+  }
+
+  @Test
+  void aStatementMakesAllItsChangesOnceOrNone() {
+    Command missing = new Command.DropView(world.request(), "missing");
+    world.refuses(new Command.Once(1, 2, List.of(put("v", "id", ofTable()), missing)), Reason.NOT_FOUND);
+    assertThat(world.follower.views()).isEmpty();
+
+    Command statement = new Command.Once(1, 2, List.of(put("v", "id", ofTable())));
+    long commit = world.done(statement);
+    world.done(new Command.DropView(world.request(), "v"));
+
+    assertThat(world.done(statement)).isEqualTo(commit);
+    assertThat(world.follower.views()).isEmpty();
+    world.refuses(new Command.Once(1, 3, List.of()), Reason.CONFLICT);
+  }
+}
