@@ -464,6 +464,7 @@ public final class Scatter implements QueryRunner {
     TableView table = snapshot.timeline().requireTable(scan.table());
     Prepared select = prepare(scan.select(), table.schema());
     Interval range = select.compiled.timeRange(scan.params());
+    snapshot.requireCovers(table, range);
     int shape = Flow.shapeOf(select.shape, range, loop.wallMillis());
     ScanRequest.Query query =
         new ScanRequest.Query(
@@ -479,7 +480,6 @@ public final class Scatter implements QueryRunner {
             shape,
             select.keys.hash(scan.params(), shape),
             List.of());
-    snapshot.requireCovers(table, range);
     long slots = askedSlots.of(table, select.compiled, query, range);
     Demand demand = demandOf(options, query.live(), deadline);
     Age age =
