@@ -347,7 +347,8 @@ final class DdlSequence {
     if (!change("drop", sql, views.values().stream().noneMatch(view -> view.table.equals(table)))) {
       return;
     }
-    if (random.nextBoolean() || !kinds.contains("undo of a drop")) { JsonNode history = varve.get("/v1/tables/" + table.name + "/history");
+    if (random.nextBoolean() || !kinds.contains("undo of a drop")) {
+      JsonNode history = varve.get("/v1/tables/" + table.name + "/history");
       undo(table.name, history.findValue("commit").asLong());
       kinds.add("undo of a drop");
     } else {

@@ -2,8 +2,6 @@ package io.varve.bench.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
 import io.varve.bench.rig.KafkaBroker;
@@ -17,6 +15,8 @@ import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -76,7 +76,7 @@ class RandomSqlOnClusterTest {
       JsonNode job = client.awaitJob(client.compact("events", ALL), PATIENCE);
       assertThat(job.path("state").asString()).as(job.toString()).isEqualTo("succeeded");
       compare(client, "compacted", true);
-compare(client, "read through a view", true, query -> viewOf(client, query));
+      compare(client, "read through a view", true, query -> viewOf(client, query));
     }
   }
 
@@ -105,25 +105,31 @@ compare(client, "read through a view", true, query -> viewOf(client, query));
   }
 
   /** A view's constants are part of its plan, where a query's fill slots. */
-private static String viewOf(VarveClient client, DuckDb.Expected expected) {
-  Map<String, String> zone = Map.of("sqlTimeZone", expected.query().zone());
-  String sql = expected.query().sql().varve();
-  String request = Mappers.JSON.writeValueAsString(Map.of("query", sql, "context", zone, "resultFormat", "array", "header", true));
-  int columns = client.send("POST", "/v1/sql", request).orThrow().json().get(0).size();
-  String names = IntStream.range(0, columns).mapToObj(i -> "c" + i).collect(Collectors.joining(", "));
-  client.sql("CREATE OR REPLACE VIEW v (" + names + ") AS " + sql, zone).orThrow();
-  return "SELECT * FROM v";
-}
+  private static String viewOf(VarveClient client, DuckDb.Expected expected) {
+    Map<String, String> zone = Map.of("sqlTimeZone", expected.query().zone());
+    String sql = expected.query().sql().varve();
+    String request =
+        Mappers.JSON.writeValueAsString(
+            Map.of("query", sql, "context", zone, "resultFormat", "array", "header", true));
+    int columns = client.send("POST", "/v1/sql", request).orThrow().json().get(0).size();
+    String names =
+        IntStream.range(0, columns).mapToObj(i -> "c" + i).collect(Collectors.joining(", "));
+    client.sql("CREATE OR REPLACE VIEW v (" + names + ") AS " + sql, zone).orThrow();
+    return "SELECT * FROM v";
+  }
 
-private void compare(VarveClient client, String state, boolean live) {
-  compare(client, state, live, expected -> expected.query().sql().varve());
-}
+  private void compare(VarveClient client, String state, boolean live) {
+    compare(client, state, live, expected -> expected.query().sql().varve());
+  }
 
-private void compare(VarveClient client, String state, boolean live, Function<DuckDb.Expected, String> sql) {
+  private void compare(
+      VarveClient client, String state, boolean live, Function<DuckDb.Expected, String> sql) {
     for (DuckDb.Expected expected : answers) {
       Map<String, Object> request =
           Map.of(
-              "query", sql.apply(expected), "resultFormat",
+              "query",
+              sql.apply(expected),
+              "resultFormat",
               "array",
               "header",
               true,

@@ -82,12 +82,19 @@ final class AppendForwarder {
     return metadata
         .latest(feed)
         .thenApply(timeline -> append.meantFor(timeline.requireTable(append.table()).id()))
-        .thenCompose(meant -> attempt(meant, writers, failure -> unlessDropped(meant, writers, failure)));
-}
+        .thenCompose(
+            meant -> attempt(meant, writers, failure -> unlessDropped(meant, writers, failure)));
+  }
 
-/** A batch that a swap has overtaken goes to the table that has the name now. */
-private CompletableFuture<Appended> unlessDropped(Append append, List<Node> writers, Throwable failure) {
-return metadata.latest(feed).thenCompose(timeline -> timeline.tableWithId(append.tableId()) == null ? CompletableFuture.failedFuture(failure) : toLatestTable(append, writers));
+  /** A batch that a swap has overtaken goes to the table that has the name now. */
+  private CompletableFuture<Appended> unlessDropped(
+      Append append, List<Node> writers, Throwable failure) {
+    return metadata
+        .latest(feed)
+        .thenCompose(timeline ->
+            timeline.tableWithId(append.tableId()) == null
+                ? CompletableFuture.failedFuture(failure)
+                : toLatestTable(append, writers));
   }
 
   /**

@@ -1,15 +1,12 @@
 package io.varve.router.sql;
 
-import io.varve.input.ColumnBatch;
-import io.varve.segment.column.Vector;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Repeats;
 import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.input.ColumnBatch;
 import io.varve.input.InputFormat;
 import io.varve.input.RowKind;
 import io.varve.query.exec.MemoryPool;
@@ -22,6 +19,7 @@ import io.varve.router.ingest.Appends;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -131,15 +129,27 @@ record Inserts(
     return SqlPlanner.insertedRows(text, result.columns(), result.rows(), targets, account);
   }
 
-  /** A column that is not given is null. Its writer finds each by its id, whatever its name then. */
-  private static byte[] batchOf(List<Column> given, RowBatch rows, TableSchema table, QueryMemory account) {
+  /**
+   * A column that is not given is null. Its writer finds each by its id, whatever its name then.
+   */
+  private static byte[] batchOf(
+      List<Column> given, RowBatch rows, TableSchema table, QueryMemory account) {
     List<Column> all = table.liveColumns();
     account.hold(2L * Long.BYTES * rows.rows() * all.size() + rows.heapBytes());
-    List<Vector> values = all.stream().map(column -> given.contains(column) ? rows.column(given.indexOf(column)) : Vector.ofNulls(column.type(), rows.rows())).toList();
-    var withoutGaps = new TableSchema(table.time(), all, table.segmentGranularity(), List.of(), List.of(), null);
+    List<Vector> values =
+        all.stream()
+            .map(column ->
+                given.contains(column)
+                    ? rows.column(given.indexOf(column))
+                    : Vector.ofNulls(column.type(), rows.rows()))
+            .toList();
+    var withoutGaps =
+        new TableSchema(table.time(), all, table.segmentGranularity(), List.of(), List.of(), null);
     byte[] batch = ColumnBatch.write(withoutGaps, RowBatch.of(rows.rows(), values));
     if (batch.length > MAX_BYTES) {
-      throw new VarveException(ErrorCode.TOO_LARGE, "An INSERT's rows may take 64 MiB. For more, use REPLACE or CREATE TABLE AS");
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "An INSERT's rows may take 64 MiB. For more, use REPLACE or CREATE TABLE AS");
     }
     return batch;
   }

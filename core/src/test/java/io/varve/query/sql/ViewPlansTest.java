@@ -1,35 +1,43 @@
 package io.varve.query.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.varve.timeline.View;
-import io.varve.timeline.Timeline;
-import io.varve.schema.TableSchema;
-import io.varve.query.sql.relation.Schemas;
-import io.varve.schema.Granularity;
-import io.varve.timeline.index.Index;
+
+import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.parse.Lexed;
-import java.util.Comparator;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.schema.Column;
+import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.TimelineTables;
-import org.junit.jupiter.params.provider.CsvSource;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
+import io.varve.timeline.index.Index;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import io.varve.timeline.TableView;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.varve.schema.TimeSpec;
-import io.varve.query.sql.parse.SqlQuery;
-import io.varve.schema.ColumnType;
-import io.varve.query.exec.QueryMemory;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the plan cache and the stores see of a query through a view. */
 class ViewPlansTest {
   private static final TableSchema SCHEMA =
       new TableSchema(
           new TimeSpec("ts", TimeSpec.Format.ISO),
-          List.of(Column.TIME, new Column("k", ColumnType.LONG), new Column("spend", ColumnType.LONG), new Column("fee", ColumnType.LONG)),
-          Granularity.HOUR, List.of("k"), List.of(), null);
+          List.of(
+              Column.TIME,
+              new Column("k", ColumnType.LONG),
+              new Column("spend", ColumnType.LONG),
+              new Column("fee", ColumnType.LONG)),
+          Granularity.HOUR,
+          List.of("k"),
+          List.of(),
+          null);
 
   private static final String DASHBOARD =
       "SELECT TIME_FLOOR(__time, 'PT1H'), SUM(spend) FROM %s WHERE k = %d GROUP BY 1";
@@ -44,13 +52,19 @@ class ViewPlansTest {
   private static Schemas with(String view, String... names) {
     List<TableView> first = List.of(new TableView(1, "t", SCHEMA, List.of()));
     View bound =
-        SqlPlanner.planView("v", List.of(), lexed(view).query, new TimelineTables(Timeline.ofTables(1, 1, first), _ -> null), QueryMemory.UNCOUNTED);
+        SqlPlanner.planView(
+            "v",
+            List.of(),
+            lexed(view).query,
+            new TimelineTables(Timeline.ofTables(1, 1, first), _ -> null),
+            QueryMemory.UNCOUNTED);
     List<TableView> tables =
         IntStream.range(0, names.length)
             .mapToObj(i -> new TableView(i + 1, names[i], SCHEMA, List.of()))
             .sorted(Comparator.comparing(TableView::name))
             .toList();
-    return new TimelineTables(Timeline.ofTables(1, 1, tables), _ -> null, Index.of(View.ORDER, List.of(bound)));
+    return new TimelineTables(
+        Timeline.ofTables(1, 1, tables), _ -> null, Index.of(View.ORDER, List.of(bound)));
   }
 
   @Test
@@ -58,8 +72,10 @@ class ViewPlansTest {
     Schemas schemas = with("SELECT __time, k, spend FROM t", "t");
     PlannedQuery first = planner.plan(lexed(DASHBOARD.formatted("v", 1)), schemas);
 
-    assertThat(first.stages()).isEqualTo(planner.plan(lexed(DASHBOARD.formatted("t", 1)), schemas).stages());
-    assertThat(planner.cached(lexed(DASHBOARD.formatted("v", 2)), schemas).stages()).isSameAs(first.stages());
+    assertThat(first.stages())
+        .isEqualTo(planner.plan(lexed(DASHBOARD.formatted("t", 1)), schemas).stages());
+    assertThat(planner.cached(lexed(DASHBOARD.formatted("v", 2)), schemas).stages())
+        .isSameAs(first.stages());
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.varve.router.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.query.sql.relation.TimelineTables;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
@@ -11,6 +10,7 @@ import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.TimelineTables;
 import io.varve.schema.Alteration;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;

@@ -6,16 +6,16 @@ import static io.varve.timeline.catalog.World.THE_HOUR;
 import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.timeline.Timeline;
-import io.varve.timeline.TableView;
-import io.varve.timeline.command.Outcome;
-import io.varve.timeline.JobSpec;
-import org.junit.jupiter.api.Test;
-import io.varve.timeline.Node;
 import io.varve.timeline.Delta;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
-import java.util.List;
+import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** {@link World} checks after each command that a follower of the deltas has the same timeline. */
 class RenameRulesTest {
@@ -49,7 +49,8 @@ class RenameRulesTest {
 
     assertThat(world.follower.requireTable(OTHER)).isEqualTo(table.named(OTHER));
     assertThat(world.follower.requireTable(OTHER).buckets()).isSameAs(table.buckets());
-    assertThat(Delta.between(before.outline(), world.follower.outline()).changesNothing()).isFalse();
+    assertThat(Delta.between(before.outline(), world.follower.outline()).changesNothing())
+        .isFalse();
     world.done(new Command.ReportTask(table.tasks().getFirst().id(), "heard"));
     assertThat(world.follower.requireTable(OTHER).tasks().getFirst().error()).isEqualTo("heard");
   }
@@ -80,7 +81,9 @@ class RenameRulesTest {
   void aRunningJobStartsAgainWithItsCutAndItsFirstNames() {
     createOther();
     world.push(H, ids(0, 2));
-    long id = world.done(new Command.SubmitJob(world.request(), new JobSpec(TABLE, THE_HOUR, "REPLACE", null)));
+    long id =
+        world.done(
+            new Command.SubmitJob(world.request(), new JobSpec(TABLE, THE_HOUR, "REPLACE", null)));
     long first = world.done(new Command.ClaimJob(world.request(), id, world.worker));
     world.push(H, ids(2, 4));
 
@@ -91,7 +94,8 @@ class RenameRulesTest {
     long second = world.done(new Command.ClaimJob(world.request(), id, world.worker));
     JobSpec spec = world.follower.job(id).spec();
     assertThat(List.of(spec.table(), spec.asSubmitted().table())).containsExactly("third", TABLE);
-    assertThat(world.rows(spec.asSubmitted(world.catalog.image().input(second)), THE_HOUR, false)).isEqualTo(ids(0, 2));
+    assertThat(world.rows(spec.asSubmitted(world.catalog.image().input(second)), THE_HOUR, false))
+        .isEqualTo(ids(0, 2));
   }
 
   @Test
@@ -102,6 +106,7 @@ class RenameRulesTest {
     world.done(rename(OTHER, "third"));
     world.restart();
 
-    assertThat(SnapshotRules.holding(world.catalog.image().thaw(), "third", Long.MAX_VALUE)).containsExactly("kept");
+    assertThat(SnapshotRules.holding(world.catalog.image().thaw(), "third", Long.MAX_VALUE))
+        .containsExactly("kept");
   }
 }

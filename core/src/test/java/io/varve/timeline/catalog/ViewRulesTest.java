@@ -3,21 +3,22 @@ package io.varve.timeline.catalog;
 import static io.varve.timeline.catalog.World.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.timeline.View;
-import org.junit.jupiter.api.Test;
-import io.varve.schema.ColumnChange;
-import io.varve.timeline.command.Command;
 import io.varve.schema.Column;
+import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
-import java.util.List;
+import io.varve.timeline.View;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome.Reason;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ViewRulesTest {
   private final World world = new World();
 
   private Command put(String name, String column, View.Input input) {
     var columns = List.of(new Column(column, ColumnType.LONG));
-    return new Command.PutView(world.request(), new View(name, "SELECT", columns, List.of(input), null, false));
+    return new Command.PutView(
+        world.request(), new View(name, "SELECT", columns, List.of(input), null, false));
   }
 
   private View.Input ofTable() {
@@ -29,7 +30,8 @@ class ViewRulesTest {
   }
 
   private Command dropColumn() {
-    return new Command.AlterColumns(world.request(), TABLE, List.of(new ColumnChange.Drop("id")), null, null, 0);
+    return new Command.AlterColumns(
+        world.request(), TABLE, List.of(new ColumnChange.Drop("id")), null, null, 0);
   }
 
   @Test
@@ -65,7 +67,8 @@ class ViewRulesTest {
   @Test
   void aStatementMakesAllItsChangesOnceOrNone() {
     Command missing = new Command.DropView(world.request(), "missing");
-    world.refuses(new Command.Once(1, 2, List.of(put("v", "id", ofTable()), missing)), Reason.NOT_FOUND);
+    world.refuses(
+        new Command.Once(1, 2, List.of(put("v", "id", ofTable()), missing)), Reason.NOT_FOUND);
     assertThat(world.follower.views()).isEmpty();
 
     Command statement = new Command.Once(1, 2, List.of(put("v", "id", ofTable())));

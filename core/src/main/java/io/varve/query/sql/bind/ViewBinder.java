@@ -1,12 +1,11 @@
 package io.varve.query.sql.bind;
 
-import io.varve.query.sql.operator.Operators;
-import io.varve.query.sql.operator.Operator;
-import io.varve.schema.ColumnType;
-import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.PendingComparison;
 import io.varve.query.exec.Limits;
 import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.PendingComparison;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.Parser;
@@ -17,6 +16,7 @@ import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnPast;
+import io.varve.schema.ColumnType;
 import io.varve.timeline.View;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -42,12 +42,14 @@ public record ViewBinder(Schemas schemas, Limits limits) {
     }
     Plan plan = planOf(binding);
 
-    boolean readsZone = plan.operators().stream().anyMatch(ViewBinder::convertsLater) || ZONES.stream()
-                .map(zone -> bindingOf(new SqlQuery(query.sql(), List.of(), zone, query.now())))
-                .map(other -> planOf(other).root())
-                .distinct()
-                .count()
-            > 1;
+    boolean readsZone =
+        plan.operators().stream().anyMatch(ViewBinder::convertsLater)
+            || ZONES.stream()
+                    .map(zone -> bindingOf(new SqlQuery(query.sql(), List.of(), zone, query.now())))
+                    .map(other -> planOf(other).root())
+                    .distinct()
+                    .count()
+                > 1;
     return new View(
         name,
         query.sql(),
@@ -58,12 +60,20 @@ public record ViewBinder(Schemas schemas, Limits limits) {
   }
 
   /** Text that comes of another part is read as a time only once that part has run. */
-private static boolean convertsLater(Operator operator) {
-  return (operator instanceof Operator.Join join && join.keys().stream().anyMatch(key -> key.left().type() != key.right().type()))
-    || Operators.exprsOf(operator).anyMatch(expr -> Exprs.contains(expr, part -> part instanceof PendingComparison && part.children().stream().anyMatch(side -> side.type() == ColumnType.TIMESTAMP)));
-}
+  private static boolean convertsLater(Operator operator) {
+    return (operator instanceof Operator.Join join
+            && join.keys().stream().anyMatch(key -> key.left().type() != key.right().type()))
+        || Operators.exprsOf(operator)
+            .anyMatch(expr ->
+                Exprs.contains(
+                    expr,
+                    part ->
+                        part instanceof PendingComparison
+                            && part.children().stream()
+                                .anyMatch(side -> side.type() == ColumnType.TIMESTAMP)));
+  }
 
-private Binding bindingOf(SqlQuery query) {
+  private Binding bindingOf(SqlQuery query) {
     return Binding.of(Lexed.of(query).within(limits), Coercion.Use.QUERY);
   }
 
