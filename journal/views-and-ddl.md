@@ -18,11 +18,12 @@ Only the last option of each table was built. The others were rejected on paper.
 A view's constants could have been further slots of each query, as a tenant's are. But the lexer cannot know which views a text names. Binding them as literals would change the dialect,
 since the binder knows a quoted or a mistyped constant by its slot. So they are bound as slots, and inlined before the rules run. The template then has the same stage as the query written out.
 
-The README had expected a barrier operator. None was needed: no rule moves an expression that can fail to rows which it would not meet, and the view's filter comes first. Reading turned up three other leaks.
+The README had expected a barrier operator. None was needed: no rule moves an expression that can fail to rows which it would not meet, and the view's filter comes first. Reading turned up four other leaks.
 
 - The view's own expressions can fail, and quote a hidden column. A tenant's errors of values now have no text.
 - A tenant chooses the zone and the clock, and so could move a view's bounds. A view is bound in two zones when it is made, and if the plans differ, tenants must keep to its zone.
   That missed a comparison with a subquery, which is bound only as it runs. A test found it.
+- Tokens go by names and views by ids, so renaming a table lifted a tenant's filter on it inside a view. A view now keeps every name that its table has had, and each one's filter applies.
 - An old snapshot's own views could show what has been hidden since. The past is read through today's views.
 
 ## Renaming tables

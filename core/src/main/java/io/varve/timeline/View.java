@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.varve.base.Since;
 import io.varve.schema.Column;
@@ -30,8 +31,18 @@ public record View(
    * A table or a view, under the name that the text has for it.
    *
    * @param table its id, or 0 for a view
+   * @param laterNames those that renames have given the table since
    */
-  public record Input(String name, long table, List<Field> fields) {
+  public record Input(String name, long table, List<Field> fields, List<String> laterNames) {
+public Input(String name, long table, List<Field> fields) {
+  this(name, table, fields, List.of());
+}
+
+/** All that it has had for this view. */
+public List<String> names() {
+  return Stream.concat(Stream.of(name), laterNames.stream()).distinct().toList();
+}
+
     @JsonIgnore
     public boolean isView() {
       return table == 0;
@@ -50,7 +61,11 @@ public record View(
     return inputs.stream().filter(input -> input.name().equals(written)).findAny().orElse(null);
   }
 
-  public List<String> columnNames() {
+  public boolean readsView(String other) {
+  return inputs.stream().anyMatch(input -> input.isView() && input.name().equals(other));
+}
+
+public List<String> columnNames() {
     return columns.stream().map(Column::name).toList();
   }
 

@@ -34,7 +34,8 @@ public record JobNames(List<View> views, Map<Long, List<Integer>> columns) {
         plan.root().input() instanceof Operator.Scan && Stages.onlyProjects(plan.root().select());
     if (!copies) {
       for (String name : plan.tables()) {
-        if (!(timeline.table(name) instanceof TableView table)) {
+        TableView table = timeline.table(name);
+if (table == null) {
           continue; // Only a snapshot has it.
         }
         columns.put(

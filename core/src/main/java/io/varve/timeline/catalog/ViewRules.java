@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.TableView;
@@ -77,9 +79,8 @@ record ViewRules(State state) {
     if (!state.views.has(name)) {
       throw Refusal.notFound("There is no view named " + name);
     }
-    for (View reader : readersOf(name)) {
-      throw needed("View " + name, reader);
-    }
+    List<View> readers = readersOf(name);
+if (!readers.isEmpty()) { throw needed("View " + name, readers.getFirst()); }
     state.views = state.views.without(name);
     return state.done();
   }
@@ -108,20 +109,26 @@ record ViewRules(State state) {
                 }));
   }
 
-  /** Has the views of each of two tables read the other, whose columns they find by name. */
+  /** Notes the name under which tenants may have filters on a table from now on. */
+void renamed(TableView table, String to) {
+  for (View view : state.views) {
+    update(view, input -> input.table() != table.id() || input.names().contains(to) ? input
+      : new View.Input(input.name(), input.table(), input.fields(), Stream.concat(input.laterNames().stream(), Stream.of(to)).toList()));
+  }
+}
+
+private void update(View view, UnaryOperator<View.Input> change) {
+  List<View.Input> inputs = view.inputs().stream().map(change).toList();
+  if (!inputs.equals(view.inputs())) {
+    state.views = state.views.with(view.withInputs(inputs));
+  }
+}
+
+/** Has the views of each of two tables read the other, whose columns they find by name. */
   void swap(TableView one, TableView other) {
-    Map<Long, TableView> both = Map.of(one.id(), one, other.id(), other);
+    
     for (View view : state.views) {
-      List<View.Input> inputs =
-          view.inputs().stream()
-              .map(input ->
-                  both.get(input.table()) instanceof TableView from
-                      ? moved(view, input, from, from.id() == one.id() ? other : one)
-                      : input)
-              .toList();
-      if (!inputs.equals(view.inputs())) {
-        state.views = state.views.with(view.withInputs(inputs));
-      }
+      update(view, input -> input.table() == one.id() ? moved(view, input, one, other) : input.table() == other.id() ? moved(view, input, other, one) : input);
     }
   }
 
@@ -138,7 +145,7 @@ record ViewRules(State state) {
       }
       fields.add(new View.Field(field.name(), fits ? id : -1, field.needed()));
     }
-    return new View.Input(input.name(), to.id(), List.copyOf(fields));
+    return new View.Input(input.name(), to.id(), List.copyOf(fields), input.laterNames());
   }
 
   /** As a column is before and after it is widened. */
@@ -168,7 +175,7 @@ record ViewRules(State state) {
 
   private List<View> readersOf(String name) {
     return state.views.stream()
-        .filter(view -> view.input(name) instanceof View.Input input && input.isView())
+        .filter(view -> view.readsView(name))
         .toList();
   }
 

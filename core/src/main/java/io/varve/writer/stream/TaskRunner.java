@@ -215,12 +215,10 @@ public final class TaskRunner implements AutoCloseable {
     return running.values().stream()
         .filter(each -> each.source().struggles())
         .findAny()
-        .map(each ->
-            new StreamName(
-                timeline.tableWithId(each.tableId()) instanceof TableView now
-                    ? now.name()
-                    : each.table(),
-                each.task().stream()));
+        .map(each -> {
+TableView now = timeline.tableOnceNamed(each.table(), each.tableId());
+return new StreamName(now == null ? each.table() : now.name(), each.task().stream());
+});
   }
 
   /** Whether the timeline shows that a draining writer has handed all its tasks over. */

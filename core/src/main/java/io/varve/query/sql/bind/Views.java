@@ -1,5 +1,7 @@
 package io.varve.query.sql.bind;
 
+import java.util.stream.Stream;
+import io.varve.query.sql.operator.Operator;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
@@ -57,9 +59,7 @@ public final class Views {
   }
 
   boolean isView(String written, Schemas schemas) {
-    return within == null
-        ? schemas.view(written) != null
-        : within.view.input(written) instanceof View.Input input && input.isView();
+    return within == null ? schemas.view(written) != null : within.view.readsView(written);
   }
 
   /** A hidden table is refused at once, since later errors would tell of its columns. */
@@ -71,9 +71,9 @@ public final class Views {
       throw RowFilters.notFound(source);
     }
     named.add(source);
-    if (source instanceof Source.Table table && schemas.view(table.table()) instanceof View view) {
-      return expanded(new Reading(view, table.snapshot()), binding, schemas, qualifier);
-    }
+    if (source instanceof Source.Table table) {
+View view = schemas.view(table.table());
+if (view != null) { return expanded(new Reading(view, table.snapshot()), binding, schemas, qualifier); } }
     List<Column> columns = schemas.columns(source);
     if (columns == null) {
       throw RowFilters.notFound(source);
@@ -103,10 +103,15 @@ public final class Views {
       throw SqlErrors.invalid("The table that it calls " + written + " is not among those read");
     }
     tables.put(name, input.table());
-    Source table = new Source.Table(name);
+    Source.Table table = new Source.Table(name);
     List<Column> columns = Objects.requireNonNull(schemas.columns(table));
     List<Expr> values = input.fields().stream().map(field -> valueOf(field, columns)).toList();
-    return Relation.of(new Scan(table, columns), new Scope(qualifier, names, values));
+    Scan scan = new Scan(table, columns);
+// The plan adds a tenant's filter under the scan's own name. No rename may lift another.
+List<Expr> filters = input.names().stream().filter(other -> !other.equals(table.table()))
+   .flatMap(other -> Stream.ofNullable(new RowFilters(binding).under(other, scan))).toList();
+Operator rows = filters.isEmpty() ? scan : Operator.Stage.projecting(scan, Exprs.and(filters), scan.columns());
+return Relation.of(rows, new Scope(qualifier, names, values));
   }
 
   private static Expr valueOf(View.Field field, List<Column> columns) {
