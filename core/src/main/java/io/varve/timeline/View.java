@@ -1,11 +1,11 @@
 package io.varve.timeline;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.varve.base.Since;
 import io.varve.schema.Column;
 import io.varve.timeline.index.Order;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +34,14 @@ public record View(
    * @param laterNames those that renames have given the table since
    */
   public record Input(String name, long table, List<Field> fields, List<String> laterNames) {
-public Input(String name, long table, List<Field> fields) {
-  this(name, table, fields, List.of());
-}
+    public Input(String name, long table, List<Field> fields) {
+      this(name, table, fields, List.of());
+    }
 
-/** All that it has had for this view. */
-public List<String> names() {
-  return Stream.concat(Stream.of(name), laterNames.stream()).distinct().toList();
-}
+    /** All that it has had for this view. */
+    public List<String> names() {
+      return Stream.concat(Stream.of(name), laterNames.stream()).distinct().toList();
+    }
 
     @JsonIgnore
     public boolean isView() {
@@ -62,10 +62,10 @@ public List<String> names() {
   }
 
   public boolean readsView(String other) {
-  return inputs.stream().anyMatch(input -> input.isView() && input.name().equals(other));
-}
+    return inputs.stream().anyMatch(input -> input.isView() && input.name().equals(other));
+  }
 
-public List<String> columnNames() {
+  public List<String> columnNames() {
     return columns.stream().map(Column::name).toList();
   }
 

@@ -35,7 +35,7 @@ public record JobNames(List<View> views, Map<Long, List<Integer>> columns) {
     if (!copies) {
       for (String name : plan.tables()) {
         TableView table = timeline.table(name);
-if (table == null) {
+        if (table == null) {
           continue; // Only a snapshot has it.
         }
         columns.put(

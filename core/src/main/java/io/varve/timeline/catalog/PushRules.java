@@ -78,7 +78,7 @@ final class PushRules {
 
   private void requireSameTable(String table, long id) {
     TableView now = state.timeline().tableOnceNamed(table, id);
-if (now != null && !now.name().equals(table)) {
+    if (now != null && !now.name().equals(table)) {
       // Its router then sends it to the table that has the name, if there is one.
       throw Refusal.notFound("Table " + table + " was renamed during the append");
     }

@@ -40,9 +40,10 @@ record RenameRules(State state, LockRules locks, RollupRules rollups) {
     List<String> moved = command.swap() ? List.of(from, to) : List.of(from);
     moved.forEach(name -> quiet(state.table(name)));
     if (command.swap()) {
-      leaveToNames(state.table(from), state.table(to)); } else {
-new ViewRules(state).renamed(state.table(from), to);
-}
+      leaveToNames(state.table(from), state.table(to));
+    } else {
+      new ViewRules(state).renamed(state.table(from), to);
+    }
     UnaryOperator<String> names = name -> name.equals(from) ? to : name.equals(to) ? from : name;
     noteFormerNames(moved, names);
     moveTables(moved, names);
@@ -120,7 +121,7 @@ new ViewRules(state).renamed(state.table(from), to);
       String name = names.apply(table.name());
       state.put(table.named(name));
       TableHistory history = state.histories.find(table.id());
-if (history != null) {
+      if (history != null) {
         state.histories = state.histories.with(history.named(name));
       }
     }

@@ -1,7 +1,5 @@
 package io.varve.timeline.catalog;
 
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.TableView;
@@ -12,11 +10,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Keeps views whole: nothing that one needs can go, and none reads itself. */
 record ViewRules(State state) {
@@ -80,7 +79,9 @@ record ViewRules(State state) {
       throw Refusal.notFound("There is no view named " + name);
     }
     List<View> readers = readersOf(name);
-if (!readers.isEmpty()) { throw needed("View " + name, readers.getFirst()); }
+    if (!readers.isEmpty()) {
+      throw needed("View " + name, readers.getFirst());
+    }
     state.views = state.views.without(name);
     return state.done();
   }
@@ -110,25 +111,38 @@ if (!readers.isEmpty()) { throw needed("View " + name, readers.getFirst()); }
   }
 
   /** Notes the name under which tenants may have filters on a table from now on. */
-void renamed(TableView table, String to) {
-  for (View view : state.views) {
-    update(view, input -> input.table() != table.id() || input.names().contains(to) ? input
-      : new View.Input(input.name(), input.table(), input.fields(), Stream.concat(input.laterNames().stream(), Stream.of(to)).toList()));
-  }
-}
-
-private void update(View view, UnaryOperator<View.Input> change) {
-  List<View.Input> inputs = view.inputs().stream().map(change).toList();
-  if (!inputs.equals(view.inputs())) {
-    state.views = state.views.with(view.withInputs(inputs));
-  }
-}
-
-/** Has the views of each of two tables read the other, whose columns they find by name. */
-  void swap(TableView one, TableView other) {
-    
+  void renamed(TableView table, String to) {
     for (View view : state.views) {
-      update(view, input -> input.table() == one.id() ? moved(view, input, one, other) : input.table() == other.id() ? moved(view, input, other, one) : input);
+      update(
+          view,
+          input ->
+              input.table() != table.id() || input.names().contains(to)
+                  ? input
+                  : new View.Input(
+                      input.name(),
+                      input.table(),
+                      input.fields(),
+                      Stream.concat(input.laterNames().stream(), Stream.of(to)).toList()));
+    }
+  }
+
+  private void update(View view, UnaryOperator<View.Input> change) {
+    List<View.Input> inputs = view.inputs().stream().map(change).toList();
+    if (!inputs.equals(view.inputs())) {
+      state.views = state.views.with(view.withInputs(inputs));
+    }
+  }
+
+  /** Has the views of each of two tables read the other, whose columns they find by name. */
+  void swap(TableView one, TableView other) {
+
+    for (View view : state.views) {
+      update(
+          view,
+          input ->
+              input.table() == one.id()
+                  ? moved(view, input, one, other)
+                  : input.table() == other.id() ? moved(view, input, other, one) : input);
     }
   }
 
@@ -174,9 +188,7 @@ private void update(View view, UnaryOperator<View.Input> change) {
   }
 
   private List<View> readersOf(String name) {
-    return state.views.stream()
-        .filter(view -> view.readsView(name))
-        .toList();
+    return state.views.stream().filter(view -> view.readsView(name)).toList();
   }
 
   private static Refusal needed(String what, View reader) {

@@ -216,9 +216,9 @@ public final class TaskRunner implements AutoCloseable {
         .filter(each -> each.source().struggles())
         .findAny()
         .map(each -> {
-TableView now = timeline.tableOnceNamed(each.table(), each.tableId());
-return new StreamName(now == null ? each.table() : now.name(), each.task().stream());
-});
+          TableView now = timeline.tableOnceNamed(each.table(), each.tableId());
+          return new StreamName(now == null ? each.table() : now.name(), each.task().stream());
+        });
   }
 
   /** Whether the timeline shows that a draining writer has handed all its tasks over. */

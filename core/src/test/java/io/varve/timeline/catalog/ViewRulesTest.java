@@ -3,16 +3,15 @@ package io.varve.timeline.catalog;
 import static io.varve.timeline.catalog.World.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.query.sql.relation.TimelineTables;
-import io.varve.query.sql.parse.Lexed;
-import io.varve.query.sql.SqlPlanner;
-import io.varve.query.plan.Value;
-import java.util.Map;
-import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.sql.parse.SqlQuery;
 import io.varve.base.Tenant;
-import io.varve.query.plan.Expr;
 import io.varve.query.exec.QueryMemory;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.TimelineTables;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
@@ -20,6 +19,7 @@ import io.varve.timeline.View;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome.Reason;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ViewRulesTest {
@@ -90,19 +90,31 @@ class ViewRulesTest {
     world.refuses(new Command.Once(1, 3, List.of()), Reason.CONFLICT);
   }
 
-@Test
-void noRenameLiftsATenantsFilterInsideAView() {
-  var text = new SqlQuery("SELECT id FROM " + TABLE, List.of(), "UTC", 0);
-  world.done(new Command.PutView(world.request(), SqlPlanner.planView("v", List.of(), text, new TimelineTables(world.follower, _ -> null), QueryMemory.UNCOUNTED)));
-  world.done(new Command.RenameTable(world.request(), TABLE, "second", false));
-  world.done(new Command.RenameTable(world.request(), "second", "third", false));
+  @Test
+  void noRenameLiftsATenantsFilterInsideAView() {
+    var text = new SqlQuery("SELECT id FROM " + TABLE, List.of(), "UTC", 0);
+    world.done(
+        new Command.PutView(
+            world.request(),
+            SqlPlanner.planView(
+                "v",
+                List.of(),
+                text,
+                new TimelineTables(world.follower, _ -> null),
+                QueryMemory.UNCOUNTED)));
+    world.done(new Command.RenameTable(world.request(), TABLE, "second", false));
+    world.done(new Command.RenameTable(world.request(), "second", "third", false));
 
-  for (String name : List.of(TABLE, "second", "third")) {
-    Lexed query = Lexed.of(text.withSql("SELECT * FROM v"), new Tenant("acme", Map.of("v", "TRUE", name, "id = 7")));
-    PlannedQuery plan = new SqlPlanner().plan(query, new TimelineTables(world.follower, _ -> null));
+    for (String name : List.of(TABLE, "second", "third")) {
+      Lexed query =
+          Lexed.of(
+              text.withSql("SELECT * FROM v"),
+              new Tenant("acme", Map.of("v", "TRUE", name, "id = 7")));
+      PlannedQuery plan =
+          new SqlPlanner().plan(query, new TimelineTables(world.follower, _ -> null));
 
-    assertThat(plan.stages().getFirst().filter()).as(name).isInstanceOf(Expr.Compare.class);
-    assertThat(plan.params().values()).containsExactly(Value.ofLong(7));
+      assertThat(plan.stages().getFirst().filter()).as(name).isInstanceOf(Expr.Compare.class);
+      assertThat(plan.params().values()).containsExactly(Value.ofLong(7));
+    }
   }
-}
 }

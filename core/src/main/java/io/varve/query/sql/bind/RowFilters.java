@@ -70,11 +70,11 @@ record RowFilters(Binding query) {
   }
 
   /** The filter that the tenant has under another of a table's names, if any. */
-@Nullable Expr under(String name, Scan scan) {
-  return of(new Source.Table(name), () -> scopeOf(scan.definition()));
-}
+  @Nullable Expr under(String name, Scan scan) {
+    return of(new Source.Table(name), () -> scopeOf(scan.definition()));
+  }
 
-/** The same for a table or a view that has some columns. */
+  /** The same for a table or a view that has some columns. */
   @Nullable Expr of(Source source, Supplier<Scope> columns) {
     Lexed filter =
         source instanceof Source.Table table ? query.statement().filters.get(table.table()) : null;

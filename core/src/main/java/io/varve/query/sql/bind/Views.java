@@ -1,7 +1,5 @@
 package io.varve.query.sql.bind;
 
-import java.util.stream.Stream;
-import io.varve.query.sql.operator.Operator;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
@@ -9,6 +7,7 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator;
 import io.varve.query.sql.operator.Operator.Scan;
 import io.varve.query.sql.parse.Parser;
 import io.varve.query.sql.parse.SqlErrors;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves one statement's names of tables, and puts the query of each view in its place. */
@@ -72,8 +72,11 @@ public final class Views {
     }
     named.add(source);
     if (source instanceof Source.Table table) {
-View view = schemas.view(table.table());
-if (view != null) { return expanded(new Reading(view, table.snapshot()), binding, schemas, qualifier); } }
+      View view = schemas.view(table.table());
+      if (view != null) {
+        return expanded(new Reading(view, table.snapshot()), binding, schemas, qualifier);
+      }
+    }
     List<Column> columns = schemas.columns(source);
     if (columns == null) {
       throw RowFilters.notFound(source);
@@ -107,11 +110,17 @@ if (view != null) { return expanded(new Reading(view, table.snapshot()), binding
     List<Column> columns = Objects.requireNonNull(schemas.columns(table));
     List<Expr> values = input.fields().stream().map(field -> valueOf(field, columns)).toList();
     Scan scan = new Scan(table, columns);
-// The plan adds a tenant's filter under the scan's own name. No rename may lift another.
-List<Expr> filters = input.names().stream().filter(other -> !other.equals(table.table()))
-   .flatMap(other -> Stream.ofNullable(new RowFilters(binding).under(other, scan))).toList();
-Operator rows = filters.isEmpty() ? scan : Operator.Stage.projecting(scan, Exprs.and(filters), scan.columns());
-return Relation.of(rows, new Scope(qualifier, names, values));
+    // The plan adds a tenant's filter under the scan's own name. No rename may lift another.
+    List<Expr> filters =
+        input.names().stream()
+            .filter(other -> !other.equals(table.table()))
+            .flatMap(other -> Stream.ofNullable(new RowFilters(binding).under(other, scan)))
+            .toList();
+    Operator rows =
+        filters.isEmpty()
+            ? scan
+            : Operator.Stage.projecting(scan, Exprs.and(filters), scan.columns());
+    return Relation.of(rows, new Scope(qualifier, names, values));
   }
 
   private static Expr valueOf(View.Field field, List<Column> columns) {
