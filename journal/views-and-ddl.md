@@ -20,7 +20,7 @@ since the binder knows a quoted or a mistyped constant by its slot. So they are 
 
 The README had expected a barrier operator. None was needed: no rule moves an expression that can fail to rows which it would not meet, and the view's filter comes first. Reading turned up four other leaks.
 
-- The view's own expressions can fail, and quote a hidden column. A tenant's errors of values now have no text.
+- The view's own expressions can fail, and quote a hidden column. A tenant's errors of values now have no text. That at first missed `PARSE_JSON`, whose error has another code.
 - A tenant chooses the zone and the clock, and so could move a view's bounds. A view is bound in two zones when it is made, and if the plans differ, tenants must keep to its zone.
   That missed a comparison with a subquery, which is bound only as it runs. A test found it.
 - Tokens go by names and views by ids, so renaming a table lifted a tenant's filter on it inside a view. A view now keeps every name that its table has had, and each one's filter applies.
@@ -49,6 +49,21 @@ Producers at first were to move with the table. Then each running pusher would g
 
 `SELECT DISTINCT *` gave fewer rows if a column was dropped while its job waited. Keeping the column for the job is not possible, since merges erase its values. The request now lists the columns that its plan reads,
 unless it only copies rows, and the job fails if one has gone.
+
+## Measured
+
+One router and one store on eight cores of a 32-core virtual machine whose load average was over 100, with 400,000 rows of 2,000 skewed advertisers and an hourly projection. One client asked for an advertiser's hourly sums,
+through a view with a filter and with that filter written out, in turn, 700 times each in a round. All answers were equal, and both read only the projection. Figures are p50 / p99 in ms.
+
+| Round | Written out | Through the view |
+| --- | --- | --- |
+| 1, cold | 5.04 / 27.3 | 5.37 / 32.1 |
+| 2 | 2.29 / 12.5 | 2.31 / 13.9 |
+| 3 | 1.49 / 9.9 | 1.45 / 8.8 |
+| 4 | 1.50 / 14.4 | 1.45 / 11.2 |
+| 5 | 1.13 / 7.2 | 1.11 / 8.5 |
+
+Four swaps of that table took 346, 111, 135 and 126 ms.
 
 ## Left
 

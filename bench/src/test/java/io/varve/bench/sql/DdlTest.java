@@ -50,7 +50,7 @@ class DdlTest {
   private static final String TENANTS =
       """
       {"admin": ["token-of-the-admin"], "write": ["token-of-the-writer"], "read": ["token-of-the-reader"],
-       "named": [{"name": "acme", "tokens": ["token-of-the-tenant"], "exportTo": ["%s"],
+       "named": [{"name": "acme", "tokens": ["token-of-the-tenant"], "exportTo": ["LAKE"],
                   "tables": {"report": "advertiser = 1", "recent": "TRUE", "daily": "advertiser = 1"}}]}
       """;
 
@@ -63,7 +63,7 @@ class DdlTest {
     folder = dir;
     SecretsCommand.create(dir.resolve("secrets"));
     Files.writeString(
-        dir.resolve("secrets/tokens.json"), TENANTS.formatted(dir.resolve("lake").toUri()));
+        dir.resolve("secrets/tokens.json"), TENANTS.replace("LAKE", dir.resolve("lake").toUri().toString()));
     var shape =
         new LocalCluster.Shape(
             1,
@@ -139,20 +139,21 @@ class DdlTest {
         "CREATE TABLE bills (__time TIMESTAMP, advertiser BIGINT, note VARCHAR, fee VARCHAR, shown BOOLEAN)",
         "INSERT INTO bills VALUES (%1$s, 1, '7', 'secret-1', TRUE), (%1$s, 1, 'secret-2', '0', FALSE), (%1$s, 2, 'secret-3', '0', TRUE), (%1$s, NULL, 'secret-4', '0', TRUE), (%1$s, 1, 'secret-5', '0', NULL)"
             .formatted(DAY),
-        "CREATE VIEW report AS SELECT advertiser, note, CAST(fee AS BIGINT) AS net FROM bills WHERE shown",
+        "CREATE VIEW report AS SELECT advertiser, note, PARSE_JSON(fee) AS net FROM bills WHERE shown",
         "CREATE VIEW recent AS SELECT note FROM bills WHERE __time > CURRENT_TIMESTAMP",
         "CREATE VIEW daily AS SELECT advertiser, TIME_FLOOR(__time, 'P1D') AS d, MAX(note) AS note FROM bills WHERE shown GROUP BY 1, 2");
     VarveClient tenant = as("tenant");
+    // Each hidden note has eight letters, and would fail these.
     List<Reply> replies = new ArrayList<>();
     for (String view : List.of("report", "daily")) {
       for (String sql :
           List.of(
-              "SELECT SUM(CAST(note AS BIGINT)) FROM %s",
-              "SELECT 7 FROM %s WHERE CAST(note AS BIGINT) > 0",
-              "SELECT 7 FROM %1$s a JOIN %1$s b ON CAST(a.note AS BIGINT) = CAST(b.note AS BIGINT)",
-              "SELECT 7 FROM (SELECT 7 AS n) LEFT JOIN %s ON n = CAST(note AS BIGINT)",
-              "SELECT n FROM (SELECT 7 AS n) WHERE n IN (SELECT CAST(note AS BIGINT) FROM %s)",
-              "SELECT SUM(CAST(note AS BIGINT)) OVER () FROM %s")) {
+              "SELECT SUM(-49 / (LENGTH(note) - 8)) FROM %s",
+              "SELECT 7 FROM %s WHERE -49 / (LENGTH(note) - 8) > 0",
+              "SELECT 7 FROM %1$s a JOIN %1$s b ON -49 / (LENGTH(a.note) - 8) = -49 / (LENGTH(b.note) - 8)",
+              "SELECT 7 FROM (SELECT 7 AS n) LEFT JOIN %s ON n = -49 / (LENGTH(note) - 8)",
+              "SELECT n FROM (SELECT 7 AS n) WHERE n IN (SELECT -49 / (LENGTH(note) - 8) FROM %s)",
+              "SELECT SUM(-49 / (LENGTH(note) - 8)) OVER () FROM %s")) {
         assertThat(values(tenant, sql.formatted(view))).as(sql).isEqualTo("[[7]]");
         replies.add(tenant.sql("EXPLAIN " + sql.formatted(view), Map.of()).orThrow());
       }
@@ -161,7 +162,7 @@ class DdlTest {
     for (String sql :
         List.of(
             "SELECT net FROM report",
-            "SELECT SUM(net) FROM report JOIN daily USING (advertiser)",
+            "SELECT MAX(net) FROM report JOIN daily USING (advertiser)",
             "SELECT LOOKUP(1, 'report')",
             "SHOW CREATE VIEW report")) {
       replies.add(tenant.sql(sql, Map.of()));

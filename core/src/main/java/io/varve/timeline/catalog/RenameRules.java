@@ -157,7 +157,7 @@ record RenameRules(State state, LockRules locks, RollupRules rollups) {
       }
     }
     for (Timeline pinned : state.pinned) {
-      state.pinned = state.pinned.with(pinned.renamed(names::apply));
+      state.pinned = state.pinned.with(pinned.renamed(names));
     }
     for (LockPositions positions : state.lockPositions) {
       if (positions.retainedFrom() != null) {

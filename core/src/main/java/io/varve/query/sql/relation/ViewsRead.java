@@ -59,7 +59,7 @@ public record ViewsRead(List<View> views, Map<String, Long> tables) {
 
   /** What a tenant is told of a failure, whose text may quote a value that a view hides. */
   public static VarveException withoutValues(VarveException failure) {
-    return failure.code().isOfValues()
+    return failure.code().isOfValues() || failure.code() == ErrorCode.BAD_INPUT
         ? new VarveException(
             failure.code(),
             "A value could not be computed. A tenant is not told which, since the query reads a view")
