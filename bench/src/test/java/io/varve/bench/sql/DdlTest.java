@@ -63,7 +63,8 @@ class DdlTest {
     folder = dir;
     SecretsCommand.create(dir.resolve("secrets"));
     Files.writeString(
-        dir.resolve("secrets/tokens.json"), TENANTS.replace("LAKE", dir.resolve("lake").toUri().toString()));
+        dir.resolve("secrets/tokens.json"),
+        TENANTS.replace("LAKE", dir.resolve("lake").toUri().toString()));
     var shape =
         new LocalCluster.Shape(
             1,
