@@ -35,7 +35,7 @@ The README had expected a barrier operator. None was needed: no rule moves an ex
 | Exchange the two names in all of the catalog | Chosen. A permutation keeps every invariant of what is filed by name. A delta finds the table by its id, and so carries no segment. |
 
 A running attempt is started again, since a worker that had read the job before the swap and its input after it would read the other table. That loses the attempt's work, and is the price.
-Seals and replays of rejected records named a table without its id, which was safe only while a name's next table was always younger. They now give the id.
+A seal names its table without an id, which was safe only while a name's next table was always younger. One that was probed before the rename is now refused.
 
 Producers at first were to move with the table. Then each running pusher would get 409 after a swap, and a repeat of a first batch would land in both. They stay with the name.
 

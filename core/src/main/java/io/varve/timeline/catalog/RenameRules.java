@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Digests;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
@@ -29,7 +30,17 @@ record RenameRules(State state, LockRules locks, RollupRules rollups) {
         Stream.ofNullable(state.formerNames.find(table)).flatMap(former -> former.names.stream()));
   }
 
-  Outcome rename(Command.RenameTable command) {
+  /** The commit from which a name has been its table's, if a recent rename made it so, or 0. */
+static long takenAt(State state, String name) {
+  Memory.Memo memo = state.definitions.find(keyOf(name));
+  return memo == null ? 0 : memo.seq();
+}
+
+private static long keyOf(String name) {
+  return Digests.of("renamed", name);
+}
+
+Outcome rename(Command.RenameTable command) {
     String from = command.table();
     String to = command.to();
     Definitions.requireName("table", to);
@@ -120,6 +131,7 @@ record RenameRules(State state, LockRules locks, RollupRules rollups) {
     for (TableView table : tables) {
       String name = names.apply(table.name());
       state.put(table.named(name));
+state.definitions = state.definitions.with(keyOf(name), state.commit, state.done());
       TableHistory history = state.histories.find(table.id());
       if (history != null) {
         state.histories = state.histories.with(history.named(name));

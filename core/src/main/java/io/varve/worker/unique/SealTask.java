@@ -203,7 +203,7 @@ final class SealTask {
     List<Entry> checked =
         inputs.stream().filter(each -> !plan.closed.containsKey(plan.bucketOf(each))).toList();
     return context
-        .settle(seal.meantFor(table))
+        .settle(seal)
         .thenApply(outcome -> {
           if (outcome instanceof Outcome.Done) {
             context.metrics().rowsSealed().increment((double) Run.rowsOf(checked));

@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -109,16 +108,7 @@ final class RejectRewriter {
       }
     }
     var _ =
-        swap(
-            requests.getAsLong(),
-            table,
-            UnaryOperator.identity(),
-            stream,
-            inputs,
-            recordsOf(loaded),
-            List.of(),
-            null,
-            0);
+        swap(requests.getAsLong(), table, stream, inputs, recordsOf(loaded), List.of(), null, 0);
     return true;
   }
 
@@ -227,17 +217,7 @@ final class RejectRewriter {
                 BucketedRows.of(rows, schema.segmentGranularity()),
                 HeapBudget.unlimited()));
     long request = requests.getAsLong();
-    long commit =
-        swap(
-            request,
-            table.name(),
-            command -> command.meantFor(table),
-            stream,
-            inputs,
-            left,
-            segments,
-            refills,
-            filtered);
+    long commit = swap(request, table.name(), stream, inputs, left, segments, refills, filtered);
     if (schema.hasIdentity() && !segments.isEmpty()) {
       var asked = new Receipt.Request(table.name(), table.id(), commit, commit, request);
       commit = new Receipts(Clock.SYSTEM, env.metadata()).await(asked).join().commit();
@@ -306,7 +286,6 @@ final class RejectRewriter {
   private long swap(
       long request,
       String table,
-      UnaryOperator<Command> guard,
       String stream,
       List<RejectFile> inputs,
       List<RejectedRecord> left,
@@ -317,6 +296,6 @@ final class RejectRewriter {
     var command =
         new Command.RewriteRejects(
             request, table, stream, inputs, output, left.size(), segments, heeded, filtered);
-    return env.metadata().submit(guard.apply(command), Outcome.Done.class).join().commit();
+    return env.metadata().submit(command, Outcome.Done.class).join().commit();
   }
 }
