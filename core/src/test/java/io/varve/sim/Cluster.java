@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.api.ScanRequest;
+import io.varve.cluster.api.Traffic;
 import io.varve.objects.MemoryLake;
 import io.varve.objects.MemoryObjectStore;
+import io.varve.store.warm.SavedScans;
 import io.varve.timeline.Node;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
@@ -61,6 +64,12 @@ final class Cluster {
 
   private final Map<String, Member> members = new TreeMap<>();
 
+  /** Whether the next store to start does. */
+  boolean storesWarmUp;
+
+  /** What the next store to start finds on its disk. */
+  Traffic<ScanRequest> savedScans = SavedScans.NONE;
+
   /** Returns once every node has its session and the stream is being read. */
   Cluster(World world, Shape shape) {
     this(world, shape, false);
@@ -74,6 +83,7 @@ final class Cluster {
   Cluster(World world, Shape shape, boolean hastyRollups, List<Integer> outputSizes) {
     this.hastyRollups = hastyRollups;
     this.world = world;
+    storesWarmUp = world.seed > 0 && (world.seed & Simulation.WARMING) != 0;
     this.shape = shape;
     network = new Network(world);
     ledger = new Ledger(world);

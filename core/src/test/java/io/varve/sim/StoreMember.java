@@ -13,6 +13,7 @@ import io.varve.store.scheduler.CoreShares;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.timeline.Node;
 import io.varve.worker.FallbackMerger;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -68,6 +69,9 @@ final class StoreMember extends Member {
             bounds);
     var room = new Layouts.Bounds(cramped ? 20_000 : ROOMY_BYTES, ROOMY_BYTES, 2);
     store = new Store(name, env, new Layouts(host, host, room), host);
+    if (cluster.storesWarmUp) {
+      var _ = store.warmUp(host, name, cluster.savedScans, Duration.ofSeconds(30));
+    }
     feed.subscribe(store::accept);
     store.requestRollups(metadata);
     feed.subscribe(

@@ -60,7 +60,7 @@ public final class NodeMain {
       NativeCodecs.load();
     }
     Secrets secrets = file.loadSecrets();
-    NodeServer node = NodeServer.start(config, secrets, new WarmUp(secrets)::startRole);
+    NodeServer node = NodeServer.start(config, secrets, new Rehearsals(secrets)::startRole);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     SessionShare.restore();
     LOG.info("{} is listening on {}", config.name(), config.httpAddress());

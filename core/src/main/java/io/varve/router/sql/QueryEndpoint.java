@@ -3,6 +3,7 @@ package io.varve.router.sql;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
+import io.varve.cluster.warm.RecentTraffic;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
@@ -33,15 +34,14 @@ final class QueryEndpoint {
   private final QueryMetrics metrics;
   private final TenantCores cores;
   private final HttpRoutes routes;
+  private final RecentTraffic<QueryCopies.Asked> recent;
   private final RunningQueries running = new RunningQueries();
 
   QueryEndpoint(
       SqlService service,
-      DdlService statements,
-      QueryMetrics metrics,
-      TenantCores cores,
-      HttpRoutes routes) {
-    this.statements = statements;
+DdlService statements, QueryMetrics metrics, TenantCores cores, HttpRoutes routes, RecentTraffic<QueryCopies.Asked> recent) {
+this.statements = statements;
+this.recent = recent;
     this.service = service;
     this.metrics = metrics;
     this.cores = cores;
@@ -49,6 +49,7 @@ final class QueryEndpoint {
   }
 
   private record Call(
+      QueryCopies.@Nullable Asked repeatable,
       SqlQuery query,
       @Nullable Tenant tenant,
       ResultWriter.Layout layout,
@@ -93,9 +94,10 @@ final class QueryEndpoint {
   private CompletableFuture<HttpResponse> answer(
       HttpRequest http, SqlRequest request, String id, QueryMetrics.Sample sample) {
     QueryContext context = request.queryContext();
-
+    QueryOptions options = context.options(http.abandoned());
     Call call =
         new Call(
+            options.readsThePast() ? null : QueryCopies.Asked.of(http),
             request.toQuery(System.currentTimeMillis()),
             http.tenant(),
             request.layout(),
@@ -107,7 +109,7 @@ final class QueryEndpoint {
           () -> define(http, request, call), Thread::startVirtualThread);
     }
     return context.queryId() == null
-        ? execute(call, context.options(http.abandoned()))
+        ? execute(call, options)
         : executeNamed(call, context, id, http.abandoned());
   }
 
@@ -161,7 +163,9 @@ final class QueryEndpoint {
     if (call.refusesMarked()) {
       result.requireUnmarked();
     }
-    return written(call, result, memory);
+    HttpResponse response = written(call, result, memory);
+if (call.repeatable() != null) { recent.add(call.repeatable(), call.repeatable().bytes(), call.sample().startNanos); }
+return response;
   }
 
   private static HttpResponse written(Call call, SqlResult result, QueryMemory memory) {
@@ -204,6 +208,7 @@ final class QueryEndpoint {
                 Times.zone(call.query().zone()),
                 memory));
     call.sample().answered(result);
+    
     return response;
   }
 }

@@ -157,6 +157,8 @@ final class QueryLog {
   private final AtomicLong lastLineNanos;
   private List<Job> jobs = List.of();
 
+  private volatile Runnable onErasure = () -> {};
+
   QueryLog(Clock clock, Duration slow, MeterRegistry registry) {
     this.costs = new QueryCosts(clock);
     this.meters = new CostMeters(registry);
@@ -218,6 +220,11 @@ final class QueryLog {
         new Outcome(nanosOf(entry), failure.code(), message, 0, 0, 0, false, false, false));
   }
 
+  /** For whatever else may quote erased rows. */
+  void onErasure(Runnable forget) {
+    onErasure = forget;
+  }
+
   /**
    * Forgets all queries' texts when an erasure commits, and again when it ends, since people check
    * it by asking for the value. One thread calls it.
@@ -228,6 +235,7 @@ final class QueryLog {
       if (!erasuresIn(jobs).containsAll(erasuresIn(timeline.jobs()))) {
         visibleTo("").forEach(Entry::forget);
         costs.forgetShapes();
+        onErasure.run();
       }
       jobs = timeline.jobs();
     }

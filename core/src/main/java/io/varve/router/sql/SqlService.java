@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.timeline.Entry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
@@ -44,8 +45,8 @@ import org.jspecify.annotations.Nullable;
 final class SqlService {
   private static final long MAX_STAGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  private final SqlPlanner planner = new SqlPlanner();
-  private final LookupCache lookups = new LookupCache();
+  private final SqlPlanner planner;
+  private final LookupCache lookups;
   private final CompoundPermits compounds = new CompoundPermits();
   private final QueryRunner runner;
   private final TenantCores cores;
@@ -58,11 +59,29 @@ final class SqlService {
 
   SqlService(
       QueryRunner runner, TenantCores cores, MemoryPool memory, QueryLog log, PeerCosts peers) {
+    this(runner, cores, memory, log, peers, new SqlPlanner(), new LookupCache());
+  }
+
+  private SqlService(
+      QueryRunner runner,
+      TenantCores cores,
+      MemoryPool memory,
+      QueryLog log,
+      PeerCosts peers,
+      SqlPlanner planner,
+      LookupCache lookups) {
+    this.planner = planner;
+    this.lookups = lookups;
     this.peers = peers;
     this.log = log;
     this.memory = memory;
     this.runner = runner;
     this.cores = cores;
+  }
+
+  /** One that fills the same caches. */
+  SqlService loggingTo(QueryLog other) {
+    return new SqlService(runner, cores, memory, other, peers, planner, lookups);
   }
 
   /** Runs a query and then {@code use}, until the end of which the query is charged for memory. */

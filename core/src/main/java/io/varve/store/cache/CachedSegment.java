@@ -137,6 +137,29 @@ public final class CachedSegment {
     }
   }
 
+  /** Gives the uses of a whole segment to the pages that they may have read. */
+  void creditUses() {
+    Segment whole = segment;
+    if (whole != null) {
+      BitSet read = whole.takePagesRead();
+      for (int uses = takeUses(); uses > 0; uses--) {
+        pages().noteUse(read);
+      }
+    }
+  }
+
+  /** See {@link CachedPages#rereadPages}. */
+  int rereadPages(boolean forget) {
+    if (fileUses > 0) {
+      creditUses();
+    }
+    CachedPages known;
+    synchronized (this) {
+      known = pages;
+    }
+    return known == null ? 0 : known.rereadPages(forget);
+  }
+
   int takeUses() {
     int uses = fileUses;
     fileUses = 0;
