@@ -48,7 +48,14 @@ public final class RouterNode implements RoleNode {
     ConsoleRoutes.install(node.routes(), meta.feed());
     warm =
         SqlRoutes.install(
-                node, queries, meta.feed(), meta.metadata(), meta.session(), unread, appends, warming)
+                node,
+                queries,
+                meta.feed(),
+                meta.metadata(),
+                meta.session(),
+                unread,
+                appends,
+                warming)
             .thenRun(warming::close);
   }
 

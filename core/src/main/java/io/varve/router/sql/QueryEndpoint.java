@@ -39,9 +39,13 @@ final class QueryEndpoint {
 
   QueryEndpoint(
       SqlService service,
-DdlService statements, QueryMetrics metrics, TenantCores cores, HttpRoutes routes, RecentTraffic<QueryCopies.Asked> recent) {
-this.statements = statements;
-this.recent = recent;
+      DdlService statements,
+      QueryMetrics metrics,
+      TenantCores cores,
+      HttpRoutes routes,
+      RecentTraffic<QueryCopies.Asked> recent) {
+    this.statements = statements;
+    this.recent = recent;
     this.service = service;
     this.metrics = metrics;
     this.cores = cores;
@@ -164,8 +168,10 @@ this.recent = recent;
       result.requireUnmarked();
     }
     HttpResponse response = written(call, result, memory);
-if (call.repeatable() != null) { recent.add(call.repeatable(), call.repeatable().bytes(), call.sample().startNanos); }
-return response;
+    if (call.repeatable() != null) {
+      recent.add(call.repeatable(), call.repeatable().bytes(), call.sample().startNanos);
+    }
+    return response;
   }
 
   private static HttpResponse written(Call call, SqlResult result, QueryMemory memory) {
@@ -208,7 +214,7 @@ return response;
                 Times.zone(call.query().zone()),
                 memory));
     call.sample().answered(result);
-    
+
     return response;
   }
 }

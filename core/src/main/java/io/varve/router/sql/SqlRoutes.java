@@ -56,7 +56,8 @@ public final class SqlRoutes {
       Metadata metadata,
       Session session,
       UnreadRecords unread,
-Appends appends, Loop warming) {
+      Appends appends,
+      Loop warming) {
     Executor pool = pool();
     TenantCores cores = new TenantCores(pool);
     MemoryPool memory = QueryLimits.pool(node, Budget.ROUTER_QUERIES);
@@ -78,7 +79,7 @@ Appends appends, Loop warming) {
     log.onErasure(recent::forget);
     node.rpcServer()
         .serve(QueryCopies.RECENT, ask -> CompletableFuture.completedFuture(recent.get(ask)));
-    
+
     TaskEndpoint tasks =
         new TaskEndpoint(
             metadata,
@@ -96,7 +97,8 @@ Appends appends, Loop warming) {
             tasks,
             new Inserts(service, metadata, feed, appends, memory),
             memory);
-    QueryEndpoint queries = new QueryEndpoint(service, statements, metrics, cores, node.routes(), recent);
+    QueryEndpoint queries =
+        new QueryEndpoint(service, statements, metrics, cores, node.routes(), recent);
     HttpRoutes routes = node.routes();
     routes.add("POST", "/v1/sql", Access.TENANT, http -> queries.query(http, ErrorStyle.VARVE));
     // Druid's console marks its first query so, and expects nothing of the mark.

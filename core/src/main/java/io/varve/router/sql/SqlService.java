@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.timeline.Entry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;

@@ -132,7 +132,8 @@ record InboxRules(State state, FileRules files) {
     // The appends through a commit only ever get fewer.
     boolean sameAppends = appends.size() == command.repeated().size();
     boolean changed = probedAt < table.inbox().changedAt();
-    if (probedAt < Math.max(table.id(), state.restoredAt) || probedAt < RenameRules.takenAt(state, table.name())
+    if (probedAt < Math.max(table.id(), state.restoredAt)
+        || probedAt < RenameRules.takenAt(state, table.name())
         || (changed && !(sameAppends && state.rules.since(Rules.V5)))) {
       throw Refusal.conflict("The table's rows have changed since commit " + probedAt);
     }

@@ -31,16 +31,16 @@ record RenameRules(State state, LockRules locks, RollupRules rollups) {
   }
 
   /** The commit from which a name has been its table's, if a recent rename made it so, or 0. */
-static long takenAt(State state, String name) {
-  Memory.Memo memo = state.definitions.find(keyOf(name));
-  return memo == null ? 0 : memo.seq();
-}
+  static long takenAt(State state, String name) {
+    Memory.Memo memo = state.definitions.find(keyOf(name));
+    return memo == null ? 0 : memo.seq();
+  }
 
-private static long keyOf(String name) {
-  return Digests.of("renamed", name);
-}
+  private static long keyOf(String name) {
+    return Digests.of("renamed", name);
+  }
 
-Outcome rename(Command.RenameTable command) {
+  Outcome rename(Command.RenameTable command) {
     String from = command.table();
     String to = command.to();
     Definitions.requireName("table", to);
@@ -131,7 +131,7 @@ Outcome rename(Command.RenameTable command) {
     for (TableView table : tables) {
       String name = names.apply(table.name());
       state.put(table.named(name));
-state.definitions = state.definitions.with(keyOf(name), state.commit, state.done());
+      state.definitions = state.definitions.with(keyOf(name), state.commit, state.done());
       TableHistory history = state.histories.find(table.id());
       if (history != null) {
         state.histories = state.histories.with(history.named(name));

@@ -73,9 +73,11 @@ public final class RejectService implements AutoCloseable {
         () -> {
           TableView table = meta.latest().join().requireTable(replay.table());
           StreamProgress kept = meta.progress(replay.table(), replay.stream()).join();
-if (meta.latest().join().requireTable(replay.table()).id() != table.id()) {
-  throw new VarveException(ErrorCode.CONFLICT, "Another table has taken the name " + replay.table() + " meanwhile");
-}
+          if (meta.latest().join().requireTable(replay.table()).id() != table.id()) {
+            throw new VarveException(
+                ErrorCode.CONFLICT,
+                "Another table has taken the name " + replay.table() + " meanwhile");
+          }
           if (table.stream(replay.stream()) == null) {
             throw new VarveException(
                 ErrorCode.NOT_FOUND,
