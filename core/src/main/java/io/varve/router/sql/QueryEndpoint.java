@@ -30,7 +30,10 @@ final class QueryEndpoint {
   static final String QUERY_ID_HEADER = "X-Druid-SQL-Query-Id";
 
   private final SqlService service;
-  private final DdlService statements;
+  
+/** Null where only queries may run, as when a router warms up. */
+private final @Nullable DdlService statements;
+
   private final QueryMetrics metrics;
   private final TenantCores cores;
   private final HttpRoutes routes;
@@ -38,8 +41,7 @@ final class QueryEndpoint {
   private final RunningQueries running = new RunningQueries();
 
   QueryEndpoint(
-      SqlService service,
-      DdlService statements,
+      SqlService service, @Nullable DdlService statements,
       QueryMetrics metrics,
       TenantCores cores,
       HttpRoutes routes,
@@ -108,16 +110,16 @@ final class QueryEndpoint {
             context.refusesMarked(http.grant()),
             new QueryLog.Caller(id, http.askedBy(), sample::reads),
             sample);
-    if (DdlParser.takes(call.query().sql())) {
+    if (statements != null && DdlParser.takes(call.query().sql())) {
       return CompletableFuture.supplyAsync(
-          () -> define(http, request, call), Thread::startVirtualThread);
+          () -> define(statements, http, request, call), Thread::startVirtualThread);
     }
     return context.queryId() == null
         ? execute(call, options)
         : executeNamed(call, context, id, http.abandoned());
   }
 
-  private HttpResponse define(HttpRequest http, SqlRequest request, Call call) {
+  private static HttpResponse define(DdlService statements, HttpRequest http, SqlRequest request, Call call) {
     var sent =
         new DdlCall(
             call.query(),
