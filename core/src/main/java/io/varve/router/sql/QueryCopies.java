@@ -86,7 +86,8 @@ record QueryCopies(String name, Rpc rpc, QueryRunner runner, QueryEndpoint endpo
     SqlService unlogged = service.loggingTo(new QueryLog(Clock.SYSTEM, Duration.ofDays(1), unseen));
     var endpoint =
         new QueryEndpoint(
-            unlogged, null,
+            unlogged,
+            null,
             new QueryMetrics(unseen, unlogged),
             cores,
             node.routes(),

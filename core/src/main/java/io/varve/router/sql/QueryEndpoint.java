@@ -30,9 +30,9 @@ final class QueryEndpoint {
   static final String QUERY_ID_HEADER = "X-Druid-SQL-Query-Id";
 
   private final SqlService service;
-  
-/** Null where only queries may run, as when a router warms up. */
-private final @Nullable DdlService statements;
+
+  /** Null where only queries may run, as when a router warms up. */
+  private final @Nullable DdlService statements;
 
   private final QueryMetrics metrics;
   private final TenantCores cores;
@@ -41,7 +41,8 @@ private final @Nullable DdlService statements;
   private final RunningQueries running = new RunningQueries();
 
   QueryEndpoint(
-      SqlService service, @Nullable DdlService statements,
+      SqlService service,
+      @Nullable DdlService statements,
       QueryMetrics metrics,
       TenantCores cores,
       HttpRoutes routes,
@@ -119,7 +120,8 @@ private final @Nullable DdlService statements;
         : executeNamed(call, context, id, http.abandoned());
   }
 
-  private static HttpResponse define(DdlService statements, HttpRequest http, SqlRequest request, Call call) {
+  private static HttpResponse define(
+      DdlService statements, HttpRequest http, SqlRequest request, Call call) {
     var sent =
         new DdlCall(
             call.query(),
