@@ -347,7 +347,7 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Workload workload() {
-    if ((variant == Variant.WIDE || variant.outgrowsStores())
+    if (List.of(Variant.WIDE, Variant.COLD, Variant.MONTH).contains(variant)
         && data.workload != Workloads.CLICKS) {
       throw new IllegalArgumentException("the " + variant + " variant's queries are on clicks");
     }
@@ -408,6 +408,7 @@ final class BenchCommand implements Callable<Integer> {
                 Variant.CATCH_UP,
                 Variant.COLD,
                 Variant.MONTH,
+                Variant.THIN,
                 Variant.RESTARTS)
             .contains(variant)
         && !startsCluster()) {

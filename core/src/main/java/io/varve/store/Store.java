@@ -114,7 +114,7 @@ public final class Store {
 
   /** From now on, it sends the catalog its {@link RollupRequests}. */
   public void requestRollups(CommandSink catalog) {
-    new RollupRequests(loop, catalog, this::timeline, cache, layouts).start();
+    new RollupRequests(loop, catalog, this::timeline, cache, scans.demand()).start();
   }
 
   /**

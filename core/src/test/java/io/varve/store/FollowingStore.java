@@ -55,10 +55,14 @@ final class FollowingStore {
   private long commit;
 
   FollowingStore(Rig rig) {
+    this(rig, ROOMY);
+  }
+
+  FollowingStore(Rig rig, long cacheBytes) {
     this.rig = rig;
     var storage =
         new StoreRig.Storage(rig.objects, new HeapCopies(rig.objects), ROOMY, Runnable::run);
-    cache = new SegmentCache(storage.copies(), Runnable::run, loop, ROOMY);
+    cache = new SegmentCache(storage.copies(), Runnable::run, loop, cacheBytes);
     Layouts layouts = new Layouts(rig.loop, Runnable::run, new Layouts.Bounds(ROOMY, ROOMY, 1));
     service =
         new ScanService(
@@ -71,7 +75,7 @@ final class FollowingStore {
             command -> CompletableFuture.completedFuture(rig.apply(command)),
             rig::timeline,
             cache,
-            layouts)
+            service.demand())
         .start();
   }
 
