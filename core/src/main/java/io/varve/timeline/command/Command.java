@@ -995,6 +995,7 @@ public sealed interface Command {
       return projection == null ? this : new ChooseProjection(table, projection, times.start());
     }
   }
+
   /** Creates or replaces a view. Send it in a {@link Define}. {@link Outcome.Done}. */
   @Since(6)
   record PutView(long request, View view) implements Identified {}
