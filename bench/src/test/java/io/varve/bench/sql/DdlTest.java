@@ -137,12 +137,12 @@ class DdlTest {
   @Test
   void aTenantLearnsNothingOfWhatAViewHides() {
     run(
-        "CREATE TABLE bills (__time TIMESTAMP, advertiser BIGINT, note VARCHAR, fee VARCHAR, shown BOOLEAN)",
+        "CREATE TABLE bills (__time TIMESTAMP, advertiser BIGINT, note VARCHAR, fee VARCHAR, vetted BOOLEAN)",
         "INSERT INTO bills VALUES (%1$s, 1, '7', 'secret-1', TRUE), (%1$s, 1, 'secret-2', '0', FALSE), (%1$s, 2, 'secret-3', '0', TRUE), (%1$s, NULL, 'secret-4', '0', TRUE), (%1$s, 1, 'secret-5', '0', NULL)"
             .formatted(DAY),
-        "CREATE VIEW report AS SELECT advertiser, note, PARSE_JSON(fee) AS net FROM bills WHERE shown",
+        "CREATE VIEW report AS SELECT advertiser, note, PARSE_JSON(fee) AS net FROM bills WHERE vetted",
         "CREATE VIEW recent AS SELECT note FROM bills WHERE __time > CURRENT_TIMESTAMP",
-        "CREATE VIEW daily AS SELECT advertiser, TIME_FLOOR(__time, 'P1D') AS d, MAX(note) AS note FROM bills WHERE shown GROUP BY 1, 2");
+        "CREATE VIEW daily AS SELECT advertiser, TIME_FLOOR(__time, 'P1D') AS d, MAX(note) AS note FROM bills WHERE vetted GROUP BY 1, 2");
     VarveClient tenant = as("tenant");
     // Each hidden note has eight letters, and would fail these.
     List<Reply> replies = new ArrayList<>();
@@ -187,7 +187,7 @@ class DdlTest {
     assertThat(tenant.job(job).toString()).doesNotContain("secret");
     assertThat(replies)
         .allSatisfy(
-            reply -> assertThat(reply.body()).doesNotContain("secret", "bills", "fee", "shown"));
+            reply -> assertThat(reply.body()).doesNotContain("secret", "bills", "fee", "vetted"));
     assertThat(tenant.sql("DESCRIBE bills", Map.of()).body()).contains("Table bills not found");
     assertThat(tenant.sql("SELECT 1 FROM bills", Map.of()).body())
         .contains("Table bills not found");
@@ -209,7 +209,7 @@ class DdlTest {
         "ALTER TABLE bills RENAME TO old_bills");
     assertThat(values(tenant, "SELECT note FROM report")).isEqualTo("[[7]]");
     run(
-        "CREATE OR REPLACE VIEW report AS SELECT advertiser, fee AS kept FROM old_bills WHERE shown");
+        "CREATE OR REPLACE VIEW report AS SELECT advertiser, fee AS kept FROM old_bills WHERE vetted");
     assertThat(values(tenant, "SELECT * FROM report AT SNAPSHOT 'bills'")).isEqualTo("[[1, 7]]");
     assertThat(values(tenant.sql("SELECT * FROM report", Map.of("snapshot", "bills"))))
         .isEqualTo("[[1, 7]]");
