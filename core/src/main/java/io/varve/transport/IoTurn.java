@@ -3,6 +3,7 @@ package io.varve.transport;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far the calling I/O thread is into one round of its connections. It sends nothing until the
@@ -25,8 +26,10 @@ public final class IoTurn implements Runnable {
 
   private static final long BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
+  private @Nullable EventLoop loop;
   private int requests;
   private long startNanos;
+  private long lastNanos;
   private int largeRounds;
   private long largeSinceNanos;
   private boolean backlogged;
@@ -37,9 +40,15 @@ public final class IoTurn implements Runnable {
   public static void noteRequest(EventLoop loop) {
     IoTurn turn = CURRENT.get();
     if (turn.requests++ == 0) {
+      turn.loop = loop;
       turn.startNanos = System.nanoTime();
       loop.execute(turn);
     }
+  }
+
+  /** The calling thread's loop, if it has ever read a request. */
+  public static @Nullable EventLoop loop() {
+    return CURRENT.get().loop;
   }
 
   /** How many this round has had. */
@@ -53,6 +62,13 @@ public final class IoTurn implements Runnable {
     return turn.requests == 0 ? 0 : System.nanoTime() - turn.startNanos;
   }
 
+  /**
+   * How long the calling thread may itself have held up a call: this round, and two like the last.
+   */
+  public static long lagNanos() {
+    return nanos() + 2 * CURRENT.get().lastNanos;
+  }
+
   /** Whether requests keep coming faster than the calling thread reads them. */
   public static boolean backlogged() {
     return CURRENT.get().backlogged;
@@ -64,6 +80,7 @@ public final class IoTurn implements Runnable {
     largeSinceNanos = largeRounds == 0 ? startNanos : largeSinceNanos;
     largeRounds = requests < LARGE_ROUND ? 0 : Math.min(largeRounds + 1, BACKLOG_ROUNDS);
     backlogged = largeRounds == BACKLOG_ROUNDS && startNanos - largeSinceNanos > BACKLOG_NANOS;
+    lastNanos = System.nanoTime() - startNanos;
     requests = 0;
   }
 }

@@ -50,9 +50,6 @@ final class RunningQuery {
   private List<Long> lostRollups = List.of();
   private @Nullable VarveException lastFailure;
 
-  /** Since when it has had a store to ask. Time without one is no sign of a queue. */
-  private long queuedAtNanos;
-
   /** That of the last attempt. */
   private @Nullable ScanPlan sent;
 
@@ -73,7 +70,6 @@ final class RunningQuery {
     this.limits = limits;
     casualties = new Casualties(context.suspects());
     startedAtNanos = context.loop().nanos();
-    queuedAtNanos = startedAtNanos;
     this.readsThePast = readsThePast;
   }
 
@@ -136,17 +132,12 @@ final class RunningQuery {
               .awaitSlots(plan.table().id(), plan.anchors(), left)
               .whenComplete((_, failure) -> {
                 if (failure == null) {
-                  attemptAfresh(reason);
+                  attempt(reason);
                 } else {
                   fail(failure);
                 }
               });
     }
-  }
-
-  private synchronized void attemptAfresh(Reason reason) {
-    queuedAtNanos = context.loop().nanos();
-    attempt(reason);
   }
 
   private void attemptAfter(Duration pause, Reason reason) {
@@ -224,8 +215,7 @@ final class RunningQuery {
       return false;
     }
     Attempt attempt =
-        new Attempt(
-            context, plan, legs, needsView(plan), limits, queuedAtNanos, casualties, this::hedge);
+        new Attempt(context, plan, legs, needsView(plan), limits, casualties, this::hedge);
 
     sent = plan;
     attempts.add(attempt);
@@ -283,7 +273,9 @@ final class RunningQuery {
         avoided.add(failed.store());
       }
       case Setback.Failed(StoreLink store, VarveException cause) -> {
-        boolean overloaded = refused() || store.refusedSince(startedAtNanos);
+        // A store that cannot even give its status in time says nothing of the query.
+        boolean overloaded =
+            refused() || store.refusedSince(startedAtNanos) || store.statusOverdue();
         fail(cause.code() == ErrorCode.TIMEOUT && overloaded ? Refusal.STORES.forFuture() : cause);
       }
     }
@@ -305,7 +297,6 @@ final class RunningQuery {
       fail(refusal == null ? cause : refusal.forFuture());
     } else {
       avoided.clear();
-      queuedAtNanos = context.loop().nanos();
       attemptAfter(RETRY, reason);
     }
   }
