@@ -200,6 +200,12 @@ public record Job(
     return copy.toJob();
   }
 
+  public Job with(JobSpec other) {
+    Copy copy = new Copy(this);
+    copy.spec = other;
+    return copy.toJob();
+  }
+
   public Job skipping(int files) {
     Copy copy = new Copy(this);
     copy.skippedFiles = files;

@@ -9,6 +9,8 @@ import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.function.Times;
+import io.varve.query.sql.parse.Ddl;
+import io.varve.query.sql.parse.DdlParser;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
 import java.util.Arrays;
@@ -28,6 +30,10 @@ final class QueryEndpoint {
   static final String QUERY_ID_HEADER = "X-Druid-SQL-Query-Id";
 
   private final SqlService service;
+
+  /** Null where only queries may run, as when a router warms up. */
+  private final @Nullable DdlService statements;
+
   private final QueryMetrics metrics;
   private final TenantCores cores;
   private final HttpRoutes routes;
@@ -36,10 +42,12 @@ final class QueryEndpoint {
 
   QueryEndpoint(
       SqlService service,
+      @Nullable DdlService statements,
       QueryMetrics metrics,
       TenantCores cores,
       HttpRoutes routes,
       RecentTraffic<QueryCopies.Asked> recent) {
+    this.statements = statements;
     this.recent = recent;
     this.service = service;
     this.metrics = metrics;
@@ -103,9 +111,33 @@ final class QueryEndpoint {
             context.refusesMarked(http.grant()),
             new QueryLog.Caller(id, http.askedBy(), sample::reads),
             sample);
+    if (statements != null && DdlParser.takes(call.query().sql())) {
+      return CompletableFuture.supplyAsync(
+          () -> define(statements, http, request, call), Thread::startVirtualThread);
+    }
     return context.queryId() == null
         ? execute(call, options)
         : executeNamed(call, context, id, http.abandoned());
+  }
+
+  private static HttpResponse define(
+      DdlService statements, HttpRequest http, SqlRequest request, Call call) {
+    var sent =
+        new DdlCall(
+            call.query(),
+            request.queryContext(),
+            request.givenRequestId(),
+            http.grant(),
+            http.abandoned());
+    SqlResult result =
+        switch (DdlParser.parse(call.query())) {
+          case Ddl.Show show -> statements.show(show, sent);
+          case Ddl.Change change -> {
+            request.checkAsWrite();
+            yield statements.change(change, sent).asResult();
+          }
+        };
+    return written(call, result, QueryMemory.UNCOUNTED);
   }
 
   /** Nobody can cancel by this id, so it need not be secret, and a secure one would take a lock. */
@@ -139,6 +171,14 @@ final class QueryEndpoint {
     if (call.refusesMarked()) {
       result.requireUnmarked();
     }
+    HttpResponse response = written(call, result, memory);
+    if (call.repeatable() != null) {
+      recent.add(call.repeatable(), call.repeatable().bytes(), call.sample().startNanos);
+    }
+    return response;
+  }
+
+  private static HttpResponse written(Call call, SqlResult result, QueryMemory memory) {
     Map<String, String> headers = new HashMap<>();
     headers.put("X-Varve-Commit", Long.toString(result.commit()));
     headers.put("X-Varve-Age", result.age().spelled());
@@ -178,9 +218,7 @@ final class QueryEndpoint {
                 Times.zone(call.query().zone()),
                 memory));
     call.sample().answered(result);
-    if (call.repeatable() != null) {
-      recent.add(call.repeatable(), call.repeatable().bytes(), call.sample().startNanos);
-    }
+
     return response;
   }
 }
