@@ -128,7 +128,7 @@ final class S3Ranges implements ExecutionInterceptor {
   CompletableFuture<byte[]> tryRead(String key, long offset, int length, Duration limit) {
     Route known = route;
     long now = clock.nanos();
-    if (io.varve.base.Trial.sdk || known == null || length == 0 || now - restUntilNanos < 0 || takeRenewal(now)) {
+    if (known == null || length == 0 || now - restUntilNanos < 0 || takeRenewal(now)) {
       return DECLINED;
     }
     HttpRequest request = signed(known, key);

@@ -167,7 +167,7 @@ final class PagedFile extends EvictionOrder.Item {
   private synchronized long fill(long first, long last) {
     int page = Presence.pageOf(first);
     int end = Presence.pageOf(last) + 1;
-    int ahead = !io.varve.base.Trial.exact && page > 0 && Presence.has(presence, page - 1) ? READ_AHEAD_PAGES : 0;
+    int ahead = page > 0 && Presence.has(presence, page - 1) ? READ_AHEAD_PAGES : 0;
     int limit = Math.min(checksums.pages(), end + ahead);
     while (page < end) {
       int runEnd = page;

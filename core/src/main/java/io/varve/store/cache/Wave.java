@@ -22,13 +22,6 @@ public record Wave(List<@Nullable Segment> segments, Runnable unpin) implements 
      */
     void addPages(Segment segment, WantedPages pages);
 
-    default boolean isRollup() { return false; }
-
-    /** Whether a long scan has not looked. Finding all its pages cached is then no use of them. */
-    default boolean mayBeCached() {
-      return false;
-    }
-
     /** Whether the pages are for queries that have yet to come. */
     default boolean isAhead() {
       return false;

@@ -60,7 +60,7 @@ final class Waves {
       List<? extends Wave.Need> needs, String tenant, int lacking, Runnable checkWanted) {
     return new Fetch(
             FetchQueue.shareOf(tenant, lacking),
-            lacking <= BRIEF_FILES, lacking <= 32,
+            lacking <= BRIEF_FILES,
             checkWanted,
             Math.min(MAX_WAVE_BYTES, room.open()))
         .run(needs);
@@ -83,16 +83,16 @@ final class Waves {
   /** A wave on its way. */
   private final class Fetch {
     private final List<?> share;
-    private final boolean brief, few;
+    private final boolean brief;
     private final Runnable checkWanted;
     private final long maxBytes;
     private final AtomicLong takenBytes = new AtomicLong();
     private final List<Part> parts = new ArrayList<>();
     private volatile @Nullable Throwable failure;
 
-    Fetch(List<?> share, boolean brief, boolean few, Runnable checkWanted, long maxBytes) {
+    Fetch(List<?> share, boolean brief, Runnable checkWanted, long maxBytes) {
       this.share = share;
-      this.brief = brief; this.few = few;
+      this.brief = brief;
       this.checkWanted = checkWanted;
       this.maxBytes = maxBytes;
     }
@@ -173,9 +173,6 @@ final class Waves {
       }
       part.pin.pages = wanted.all();
       BitSet missing = wanted.missing();
-      if (missing.isEmpty() && stepsLeft == MAX_STEPS && part.need.mayBeCached()) {
-        return CompletableFuture.<@Nullable Segment>completedFuture(open.segment());
-      }
       if (missing.isEmpty() || stepsLeft == 0) {
         return ready(part, open, wanted.all());
       }
@@ -192,14 +189,13 @@ final class Waves {
     private CompletableFuture<?> fetchPages(Part part, PagedCopy copy, BitSet missing) {
       CachedSegment file = part.file;
       CachedPages pages = file.pages();
-      boolean widens = part.need.isRollup() || !(io.varve.base.Trial.rollups || (io.varve.base.Trial.few && !few));
-      if (widens) pages.noteMiss(missing, part.missedRegions);
+      pages.noteMiss(missing, part.missedRegions);
       List<CompletableFuture<?>> runs = new ArrayList<>();
       for (PageSets.Run run : PageSets.runs(missing, BRIDGED_GAP, Loads.LONGEST_RUN)) {
         runs.add(
             inTurn(
-                () -> (widens ? pages.widen(run) : run).bytes(file.file.length()),
-                () -> loads.fetch(file, copy, widens ? pages.widen(run) : run, CacheSpace.Reason.QUERY)));
+                () -> pages.widen(run).bytes(file.file.length()),
+                () -> loads.fetch(file, copy, pages.widen(run), CacheSpace.Reason.QUERY)));
       }
       return Futures.allOf(runs);
     }

@@ -46,12 +46,6 @@ final class Pieces {
 
   private static final int FEW_FILES = 8;
 
-  /**
-   * A scan that lacks more files than this, and most of those so far, looks into no more partial
-   * ones. That reads their indexes, and the scan may yet be refused. Its waves look instead.
-   */
-  private static final int LOOKED_AT_FILES = 32;
-
   private static final Piece NOTHING = _ -> {};
 
   /** A result that was found earlier. */
@@ -84,8 +78,6 @@ final class Pieces {
     /** To run with the file's pieces. Until then it keeps their recording open. */
     private Piece end = NOTHING;
 
-    private boolean unseen;
-
     PartRead(CachedSegment copy, Function<RowSet, S> view, Span times, Consumer<S> use) {
       this.copy = copy;
       this.view = view;
@@ -98,24 +90,13 @@ final class Pieces {
       return copy;
     }
 
-    private @Nullable Recording into;
-    private final boolean rollup = !raw;
-    @Override public boolean isRollup() { return rollup; }
-
     @Override
     public void addPages(Segment segment, WantedPages pages) {
-      if (!rollup && apart()) { segment.readOnce(own -> estimator.want(view.apply(own), times, pages)); return; }
       estimator.want(viewOf(segment), times, pages);
-    }
-
-    @Override
-    public boolean mayBeCached() {
-      return unseen;
     }
 
     /** Prefetching would touch pages that the read does not. */
     void addPieces(Segment segment) {
-      if (!rollup && apart()) { addApart(segment, view, times, into); return; }
       long before = knownRows;
       prefetches = false;
       use.accept(viewOf(segment));
@@ -185,13 +166,6 @@ final class Pieces {
     boolean wide = Long.bitCount(slots) > 1 && (layout == null || !layout.seeks());
     largeRows = wide ? LARGE_ROWS_IF_WIDE : LARGE_ROWS;
     this.estimator = estimator;
-  }
-
-  private boolean raw, cold;
-  private boolean apart() { return cold |= io.varve.base.Trial.ring && missing.size() > 8; }
-  private void addApart(Segment segment, Function<RowSet, ? extends RollupSet> view, Span times, @Nullable Recording into) {
-    segments++;
-    add(scan -> segment.readOnce(own -> scan.add((RowSet) view.apply(own), times, 0, 1)), into);
   }
 
   List<Piece> list() {
@@ -290,9 +264,7 @@ final class Pieces {
    * of the query's keys.
    */
   void open(HeldFile file, Span times, @Nullable Recording into, Consumer<RowSet> use) {
-    raw = true;
     this.<RowSet>open(file, file::inItsSlots, times, into, use);
-    raw = false;
   }
 
   /** The same for a file that is read through a view of its segment. */
@@ -307,14 +279,12 @@ final class Pieces {
       return;
     }
     Segment segment = copy.segment;
-    if (segment != null && raw && apart()) { addApart(segment, view, times, into); } else if (segment != null) {
+    if (segment != null) {
       use.accept(view.apply(withLayout(copy, segment)));
     } else {
       metParts = true;
       PartRead<S> read = new PartRead<>(copy, view, times, use);
-      read.into = into;
-      read.unseen = io.varve.base.Trial.deep && missing.size() > Math.max(LOOKED_AT_FILES, files.size());
-      segment = read.unseen ? null : copy.readyFor(read, pageUses);
+      segment = copy.readyFor(read, pageUses);
       if (segment == null) {
         read.end = into == null ? NOTHING : into.include(NOTHING);
         missing.add(read);
