@@ -53,8 +53,14 @@ final class Simulation {
   /** With this added to any seed, columns are renamed, dropped, widened and added. */
   static final long ALTERING = 1L << 35;
 
+  /** With this added to a seed, rollups keep the table's rows. */
+  static final long KEEPING_ROWS = 1L << 41;
+
   /** With this added to a seed that is not negative, the upgrade from 0.5.0 is never finalized. */
   static final long UNFINALIZED = 1L << 32;
+
+  /** With this added, stores warm up as they start. */
+  static final long WARMING = 1L << 44;
 
   /** With this added to any seed, the run is a storm with {@link Backlogs}. */
   static final long BACKLOGGED = 1L << 31;
