@@ -83,7 +83,7 @@ final class CacheSpace {
     return List.copyOf(open);
   }
 
-  /** Ends when the room may be used. It must then be given up. */
+  /** Ends when the room may be used. It must then be given up. What follows must not block. */
   CompletableFuture<?> reserve(long bytes, Reason reason) {
     CompletableFuture<Boolean> room = new CompletableFuture<>();
     boolean begins;
@@ -91,8 +91,9 @@ final class CacheSpace {
       reservedBytes += bytes;
       long promised = owedBytes() - waitingBytes;
       // A commit's rows are not visible until they are loaded, so queries must not hold them up.
+      // Nor does it wait for its own room.
       if (reason == Reason.LIKELY_USE
-          ? promised <= 2 * mayOweBytes()
+          ? promised - bytes <= 2 * mayOweBytes()
           : promised <= mayOweBytes() && waiting.isEmpty()) {
         room.complete(true);
       } else {
@@ -155,7 +156,7 @@ final class CacheSpace {
         waitingBytes -= released.getLast().bytes;
       }
     }
-    released.forEach(waiter -> threads.execute(() -> waiter.room.complete(true)));
+    released.forEach(waiter -> waiter.room.complete(true));
   }
 
   private synchronized @Nullable CachedSegment nextInTurn() {
