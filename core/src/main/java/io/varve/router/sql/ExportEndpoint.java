@@ -10,6 +10,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.ExportRequest;
+import io.varve.cluster.api.JobNames;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Repeats;
 import io.varve.cluster.metadata.Session;
@@ -38,6 +39,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.transport.Protocols;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -58,12 +60,23 @@ record ExportEndpoint(
     Lake lake,
     ReaderExports readers,
     TenantCores cores,
-    MemoryPool memory) {
+    MemoryPool memory,
+    Protocols protocols) {
   private static final Set<String> CONTEXT_KEYS =
       Set.of("sqlTimeZone", "sqlCurrentTimestamp", "minCommit");
 
   /** Finds the URI in its job's statement. */
   static final Pattern STATEMENT = Pattern.compile("To (.*?): ");
+
+  private record Planned(Plan plan, Timeline timeline) {
+    List<TableView> tables() {
+      return plan.tables().stream().map(timeline::requireTable).toList();
+    }
+
+    @Nullable JobNames names() {
+      return JobNames.of(plan, timeline);
+    }
+  }
 
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest body = http.json(SqlRequest.class);
@@ -94,18 +107,19 @@ record ExportEndpoint(
                                 metadata, admitting(http, body, timeline), snapshotsOf(request)),
                         cores.poolOf(http.tenant()))
                     .thenApplyAsync(
-                        read ->
-                            tablesOf(request, read).stream().map(read.all()::requireTable).toList(),
+                        read -> new Planned(planOf(request, read), read.all()),
                         cores.poolOf(http.tenant()))
                     .thenApplyAsync(
-                        tables ->
+                        planned ->
                             commandOf(
-                                    request,
-                                    tables.stream().map(TableView::name).toList(),
+                                    protocols.finalized() >= 6
+                                        ? request.with(planned.names())
+                                        : request,
+                                    planned.plan.tables(),
                                     requestId,
                                     contents,
                                     http)
-                                .meantFor(tables),
+                                .meantFor(planned.tables()),
                         Thread::startVirtualThread)
                     .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
                     .thenApply(Outcome.Done::commit))
@@ -152,7 +166,7 @@ record ExportEndpoint(
     return Lexed.of(request.query()).snapshots;
   }
 
-  private List<String> tablesOf(ExportRequest request, SnapshotTables read) {
+  private Plan planOf(ExportRequest request, SnapshotTables read) {
     Tenant tenant = request.tenant();
     if (tenant != null && !read.snapshots().isEmpty()) {
       tenant = SnapshotFilters.checked(tenant, read.all());
@@ -168,7 +182,7 @@ record ExportEndpoint(
     if (plan.tables().isEmpty()) {
       throw VarveException.badInput("An export's query must read a table");
     }
-    return plan.tables();
+    return plan;
   }
 
   /** Spark and DuckDB take names in any case for the same. */

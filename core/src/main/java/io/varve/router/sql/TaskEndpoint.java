@@ -10,6 +10,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.RetentionGuard;
 import io.varve.cluster.SnapshotTables;
+import io.varve.cluster.api.JobNames;
 import io.varve.cluster.api.JobRequest;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Repeats;
@@ -24,6 +25,7 @@ import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.timeline.FileRef;
@@ -79,20 +81,13 @@ record TaskEndpoint(
     String queryId =
         Objects.requireNonNullElseGet(request.queryContext().queryId(), QueryEndpoint::newQueryId);
     SqlQuery query = request.toQuery(System.currentTimeMillis());
-    boolean acceptsLoss = request.queryContext().isOn("acceptLoss");
-    String requestId = requestIdOf(request);
+
+    String requestId = request.givenRequestId();
     long contents = contentsOf(request, requestId);
     return metadata
         .latest(feed)
-        .thenComposeAsync(
-            timeline ->
-                SnapshotTables.load(
-                    metadata, reaching(minCommit, timeline), Lexed.ofJob(query).snapshots),
-            pool)
-        .thenApplyAsync(tables -> plan(query, tables), pool)
         .thenCompose(
-            planned -> acceptsLoss ? CompletableFuture.completedFuture(planned) : guarded(planned))
-        .thenCompose(planned -> catchUp(planned, request.queryContext()).thenApply(_ -> planned))
+            timeline -> checked(query, request.queryContext(), reaching(minCommit, timeline)))
         .thenApplyAsync(
             planned ->
                 new Command.SubmitJob(
@@ -112,6 +107,49 @@ record TaskEndpoint(
         .thenApply(job -> submitted(job, queryId));
   }
 
+  private CompletableFuture<Planned> checked(
+      SqlQuery query, QueryContext context, Timeline timeline) {
+    boolean acceptsLoss = context.isOn("acceptLoss");
+    return CompletableFuture.completedFuture(query)
+        .thenComposeAsync(
+            text -> SnapshotTables.load(metadata, timeline, Lexed.ofJob(text).snapshots), pool)
+        .thenApplyAsync(tables -> plan(query, tables), pool)
+        .thenCompose(
+            planned -> acceptsLoss ? CompletableFuture.completedFuture(planned) : guarded(planned))
+        .thenCompose(planned -> catchUp(planned, context).thenApply(_ -> planned));
+  }
+
+  /**
+   * Waits for the command that queues a REPLACE into a table, which its own commit is to create.
+   */
+  Command filling(
+      TableView created,
+      SqlQuery replace,
+      QueryContext context,
+      Timeline timeline,
+      String askedBy) {
+    var tables =
+        new Timeline(
+            timeline.commit(),
+            timeline.nextOrigin(),
+            timeline.tableIndex().with(created),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            timeline.views());
+    Planned planned = checked(replace, context, tables).join();
+    if (planned.plan().rows().plan().tables().contains(created.name())) {
+      throw SqlErrors.invalid("Table " + created.name() + " not found");
+    }
+    return new Command.SubmitJob(
+            ThreadLocalRandom.current().nextLong(),
+            job(planned, replace, context, null, askedBy),
+            0,
+            planned.reads())
+        .meantFor(planned.tables().stream().filter(table -> table.id() != created.id()).toList());
+  }
+
   /** A part's rows may narrow another part's scan, so only the worker can judge a compound plan. */
   private CompletableFuture<Planned> guarded(Planned planned) {
     ReplacePlan plan = planned.plan();
@@ -120,7 +158,7 @@ record TaskEndpoint(
     return plan.compound()
         ? CompletableFuture.completedFuture(planned)
         : guard
-            .learn(metadata, plan, planned.read())
+            .learn(metadata::retainedFrom, plan, planned.read())
             .thenRunAsync(() -> guard.checkLast(plan.query(), target, plan.interval()), pool)
             .thenApply(_ -> planned);
   }
@@ -153,16 +191,6 @@ record TaskEndpoint(
                   "No job was started. %s What it has yet to read could be missing from the result, or be added to it a second time. To go ahead, give \"caughtUp\": false in the context."
                       .formatted(behind.why()));
             }));
-  }
-
-  private static @Nullable String requestIdOf(SqlRequest request) {
-    String inContext = request.queryContext().text("requestId");
-    if (inContext != null
-        && request.requestId() != null
-        && !inContext.equals(request.requestId())) {
-      throw VarveException.badInput("The body and its context give different values of requestId");
-    }
-    return inContext != null ? inContext : request.requestId();
   }
 
   /** The same for each sending of a request, whenever it is made. */
@@ -220,7 +248,14 @@ record TaskEndpoint(
                 ? JobSpec.Kind.REPLACE
                 : edit.deletes() ? JobSpec.Kind.DELETE : JobSpec.Kind.UPDATE,
             mode,
-            upload(new JobRequest(query, context.isOn("acceptLoss"), protocols.finalized() >= 6)),
+            upload(
+                new JobRequest(
+                    query,
+                    context.isOn("acceptLoss"),
+                    protocols.finalized() >= 6,
+                    protocols.finalized() >= 6
+                        ? JobNames.of(plan.rows().plan(), planned.timeline())
+                        : null)),
             Texts.abbreviate(
                 erases ? Lexed.withoutValues(query) : query.sql(), JobSpec.MAX_STATEMENT_CHARS),
             askedBy,

@@ -13,6 +13,7 @@ import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.PackedCodec;
 import java.io.IOException;
@@ -136,6 +137,8 @@ final class StateCodec {
       state.takenFiles = channel.index(state.takenFiles, TakenFiles.class);
       state.permits = channel.index(state.permits, ClosingRules.Permit.class);
       state.reopenings = channel.index(state.reopenings, Reopening.class);
+      state.views = channel.index(state.views, View.class);
+      state.formerNames = channel.index(state.formerNames, RenameRules.FormerNames.class);
     }
     return state;
   }
