@@ -59,7 +59,7 @@ One background task now evicts while the pages are on their way. Requests wait o
 In eight dumps of an overloaded store's threads, five had nobody waiting for the cache's lock, and the others 1, 12 and 113. The task was running in six, so it may be a limit on a slow disk.
 Each dump had about 16 threads waiting for their wave's own lock, under which pages are loaded.
 
-At first a commit's load waited for its own room. In the simulation, where that task is as slow as a request, a backlog then missed its minute. Now it waits only if a sixteenth is owed without it.
+At first a commit's load waited for its own room. In the simulation, where that task is as slow as a request, a backlog then missed its minute. Now it waits only if a sixteenth is owed without it. That seed is close to its limit: it had 4 s to spare before this work, and has 3 now.
 
 ## `month`
 
