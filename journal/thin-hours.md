@@ -49,9 +49,14 @@ In the last run the median was 15 ms and the p99 521 ms. Half of the queries fet
 A layout used to become a stored projection after ten minutes of use, for all days from the first that it read. That was too late for a burst of refusals, and could build 400 dense days for one old week.
 Now a store charges each query's fetches, buckets and rows to what would have spared them, by day, and asks for the run of days whose charges exceed the cost of the build by most. Layouts no longer take part.
 
-**`cold`'s goal was not shown.** One run had 360 hours of 300,000 rows, one store, and 70 s between bursts, beside the whole test suite. The projection by advertiser and publisher was chosen in the first burst,
-for all 15 days. But 537, 568 and 520 of about 600 old weeks were refused in the three bursts. We did not record how many days had been built by the third, 160 s later. By itself a day's layer takes 5.5 s and 4 bytes a row,
-and that worker had two or three threads. A third of old weeks also start at any millisecond, and still read 24 hours' segments at their ends. Those are the two things to look at first.
+**`cold` came near its goal, and missed it.** Both runs had one store, hours of 300,000 rows, about 600 old weeks in each burst, and the whole test suite beside them. The projection by advertiser and publisher was chosen for all days in the first burst.
+
+| Hours | Seconds between bursts | Old weeks refused in each burst | Builds |
+| --- | --- | --- | --- |
+| 240 | 60 | 474, 22, 12 | They ended 55 s after the choice, before the second burst, and took 87 core-seconds. |
+| 360, with three times the events | 70 | 537, 568, 520 | Not recorded. We guess that they had not ended. |
+
+The last refusals came within 23 ms, so not after a wait for storage. A third of old weeks start at any millisecond, and still read 24 hours' segments at their ends. Those are the two things to look at first.
 
 ## Wrong guesses
 
