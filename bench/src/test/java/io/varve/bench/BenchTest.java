@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -98,13 +99,17 @@ class BenchTest {
 
   @Test
   void aBatchStoredTwiceFailsTheRun() throws IOException {
+    AtomicBoolean doubled = new AtomicBoolean();
     Run run =
         tampered((request, router) -> {
-          if (request.path().endsWith("producer=producer-1&seq=3")) {
-            request.with(request.path().replaceAll("\\?.*", ""), request.body()).sendTo(router);
+          // A slow machine sends fewer batches, and may refuse a copy.
+          if (request.path().contains("producer=producer-1&") && !doubled.get()) {
+            var copy = request.with(request.path().replaceAll("\\?.*", ""), request.body());
+            doubled.set(copy.sendTo(router).ok());
           }
           return request.sendTo(router);
         });
+    assertThat(doubled).as("whether a batch was stored twice").isTrue();
     assertThat(run.exit()).isEqualTo(1);
     assertThat(run.report().counts()).isFalse();
     assertThat(run.report().wrongExamples())
