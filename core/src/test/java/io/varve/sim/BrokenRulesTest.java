@@ -66,8 +66,8 @@ final class BrokenRulesTest {
     RULE_3_MISSING_LIVE_ROWS_ARE_NOT_MARKED(
         Promise.MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL,
         "router/scatter/Attempt",
-        "replies.stream().anyMatch(Scanned::partial)",
-        "false"),
+        "plan.marked() || all.partial()",
+        "plan.marked()"),
     RULE_4_A_REPEATED_PART_IS_STAGED_AGAIN(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/catalog/ReplaceRules",
