@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A table, its events and its dashboards. The generator and the checker know nothing else.
@@ -38,13 +39,18 @@ public record Workload(
   public record Measure(String name, double median, double sigma) {}
 
   /** A projection of the measure. With {@code ownKey}, it is clustered by its first dimension. */
-  public record Rollup(Grain grain, List<Dimension> dimensions, boolean ownKey) {
+  public record Rollup(Grain grain, List<Dimension> dimensions, boolean ownKey, List<Dimension> summed) {
     public static Rollup of(Grain grain, Dimension... dimensions) {
-      return new Rollup(grain, List.of(dimensions), false);
+      return new Rollup(grain, List.of(dimensions), false, List.of());
     }
 
     public Rollup withOwnKey() {
-      return new Rollup(grain, dimensions, true);
+      return new Rollup(grain, dimensions, true, summed);
+    }
+
+    /** With these long columns as further measures. No query of the bench reads their sums. */
+    public Rollup alsoSumming(Dimension... columns) {
+      return new Rollup(grain, dimensions, ownKey, List.of(columns));
     }
   }
 
@@ -111,7 +117,10 @@ public record Workload(
     Map<String, Object> spec = new LinkedHashMap<>();
     spec.put("granularity", rollup.grain().name().toLowerCase(Locale.ROOT));
     spec.put("dimensions", rollup.dimensions().stream().map(Dimension::name).toList());
-    spec.put("measures", List.of(measure.name()));
+    spec.put(
+        "measures",
+        Stream.concat(Stream.of(measure.name()), rollup.summed().stream().map(Dimension::name))
+            .toList());
     if (rollup.ownKey()) {
       spec.put("clusterBy", List.of(rollup.dimensions().getFirst().name()));
     }

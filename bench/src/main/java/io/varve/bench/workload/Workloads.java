@@ -37,7 +37,9 @@ public enum Workloads {
    */
   PAYMENTS,
   /** Video plays: very many long string keys, and dashboards over weeks of local days. */
-  PLAYS;
+  PLAYS,
+  /** Vans' trips: many keys in even use, five measures, and late rows in each of 72 hours. */
+  TRIPS;
 
   private static final long BANK_GAP = 100_000;
 
@@ -54,6 +56,7 @@ public enum Workloads {
       case ORDERS -> orders();
       case PAYMENTS -> payments();
       case PLAYS -> plays();
+      case TRIPS -> trips(numericKeyType);
     };
   }
 
@@ -268,6 +271,34 @@ public enum Workloads {
                 .by(DAY)
                 .by(muted),
             QueryShape.of("network", 10, last(ofDays(7), DAY)).forOne(network).by(channel).top(5)));
+  }
+
+  private static Workload trips(String keyType) {
+    var van = Dimension.key("van_id", keyType, zipf(120_000, 0), Workloads::number);
+    var depot = Dimension.of("depot", "string", zipf(300, 0.5), i -> "depot-" + letters(i));
+    var load = choice("cargo", "string", weighted(5, 3, 2), "parcels", "food", "freight");
+    var seconds = Dimension.of("seconds", "long", zipf(7_200, 0.3), Workloads::number);
+    var fuel = Dimension.of("fuel_ml", "long", zipf(20_000, 0.2), Workloads::number);
+    var stops = Dimension.of("stops", "long", zipf(40, 1), Workloads::number);
+    var tolls = Dimension.of("toll_cents", "long", zipf(2_000, 1.2), Workloads::number);
+    var empty = flag("is_empty", 0.1);
+    return new Workload(
+        "trips",
+        new Columns("ended", "trip_id", "driver_id", 400_000, empty, "revision"),
+        List.of(van, depot, load, seconds, fuel, stops, tolls, empty),
+        new Measure("meters", 9_000, 0.8),
+        new Lateness(ofSeconds(5), 0.05, ofHours(36), ofHours(72), 0, 0),
+        true,
+        List.of(
+            Rollup.of(HOUR, van).alsoSumming(seconds, fuel, stops, tolls),
+            Rollup.of(MINUTE, depot, load).alsoSumming(seconds, fuel, stops, tolls)),
+        List.of(
+            QueryShape.of("van-days", 40, last(ofDays(7), DAY)).forOne(van).by(DAY),
+            QueryShape.of("van-hours", 35, last(ofDays(1), HOUR)).forOne(van).by(HOUR),
+            QueryShape.of("depot", 20, last(ofHours(2), FIVE_MINUTES))
+                .forOne(depot)
+                .by(FIVE_MINUTES),
+            QueryShape.of("cargo", 5, last(ofHours(6), HOUR)).by(load)));
   }
 
   private static Dimension flag(String name, double share) {
