@@ -38,9 +38,14 @@ final class ConnectEnvelopes {
     payload = record.member("payload");
   }
 
+  /** Whether no record can declare a type for any column. */
+  boolean declareNothing() {
+    return payload == null || payload.column() != FieldPaths.NO_COLUMN;
+  }
+
   /** The types that a record declares for the table's columns. */
   Map<Integer, ConnectType> typesIn(byte[] bytes, int offset, int length) {
-    if (payload == null || payload.column() != FieldPaths.NO_COLUMN) {
+    if (payload == null || declareNothing()) {
       return Map.of();
     }
     String record = new String(bytes, offset, length, ISO_8859_1);

@@ -8,6 +8,7 @@ import io.varve.schema.Nested;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
 import io.varve.values.Numbers;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -37,6 +38,12 @@ final class JsonRowReader {
   private static final int BYTE_ORDER_MARK_BYTES = 3;
   private static final int SHORT_TEXT_BYTES = 4 << 10;
 
+  /** A scan that finds few records alike is wasted, so the next waits for so many. */
+  private static final int RECORDS_BETWEEN_SHAPES = 2_048;
+
+  /** Fewer records repay no scan, and tell little about a shape. */
+  private static final int MIN_SCANNED = 16;
+
   private final RowAssembler row;
 
   private final PlainJsonReader plain;
@@ -46,6 +53,11 @@ final class JsonRowReader {
 
   /** What the current record's own schema says about its columns. */
   private Map<Integer, ConnectType> declared = Map.of();
+
+  private @Nullable ShapeScanner scanner;
+  private boolean scanned;
+  private boolean wantsShape;
+  private int untilNextShape;
 
   /** For records that are judged one by one. */
   JsonRowReader(RowAssembler row) {
@@ -71,12 +83,60 @@ final class JsonRowReader {
         : addAlone(bytes, offset, length);
   }
 
+  /** Looks ahead at up to {@link ShapeScanner#MAX_RECORDS}, for {@link #addScanned}. */
+  void scan(List<byte[]> records) {
+    scanned = false;
+    if (records.size() < MIN_SCANNED) {
+      return;
+    }
+    if (scanner == null) {
+      untilNextShape = Math.max(0, untilNextShape - records.size());
+      wantsShape = untilNextShape == 0 && envelopes.declareNothing();
+    } else if (2 * scanner.scan(records) >= records.size()) {
+      scanned = true;
+    } else {
+      scanner = null;
+    }
+  }
+
+  /** Adds the row of the last scan's nth record, or leaves that to {@link #add}. */
+  boolean addScanned(int nth) {
+    if (!scanned || scanner == null) {
+      return false;
+    }
+    try {
+      if (scanner.read(nth)) {
+        row.end();
+        return true;
+      }
+    } catch (BadValue _) {
+      // The full parser gives the reason.
+    }
+    row.discard();
+    return false;
+  }
+
+  private void learn(JsonShape shape) {
+    untilNextShape = RECORDS_BETWEEN_SHAPES;
+    if (shape.gaps().size() <= ShortTexts.MAX_PLACES) {
+      scanner = new ShapeScanner(shape, row, plain);
+    }
+  }
+
   /** Whatever this does not take is judged by {@link #addAlone}. */
   private boolean addPlain(byte[] bytes, int offset, int length) {
     keys.startRecord();
+    JsonShape shape =
+        wantsShape && length <= ShapeScanner.MAX_RECORD_BYTES
+            ? new JsonShape(bytes, offset, length)
+            : null;
+    wantsShape = false;
     try {
-      if (plain.read(bytes, offset, length)) {
+      if (plain.read(bytes, offset, length, shape)) {
         row.end();
+        if (shape != null) {
+          learn(shape);
+        }
         return true;
       }
     } catch (BadValue _) {

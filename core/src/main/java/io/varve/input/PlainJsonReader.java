@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * followed the same name last time. Each step takes a position and returns the next one.
  */
 final class PlainJsonReader {
-  private static final int GIVE_UP = Integer.MAX_VALUE;
+  static final int GIVE_UP = Integer.MAX_VALUE;
   private static final int MAX_DEPTH = 64;
   private static final int MAX_NUMBER_BYTES = 100;
   private static final int MAX_NAME_CHARS = 200;
@@ -77,6 +77,7 @@ final class PlainJsonReader {
 
   private byte[] bytes = {};
   private int end;
+  private @Nullable JsonShape shape;
   private char[] text = new char[64];
   private int textLength;
 
@@ -86,8 +87,13 @@ final class PlainJsonReader {
     top = new Members(row.paths());
   }
 
-  /** Fills the row's cells, and says whether that is all of it. It may throw {@link BadValue}. */
-  boolean read(byte[] record, int offset, int length) {
+  /**
+   * Fills the row's cells, and says whether that is all of it. It may throw {@link BadValue}.
+   *
+   * @param itsShape hears where the values are
+   */
+  boolean read(byte[] record, int offset, int length, @Nullable JsonShape itsShape) {
+    shape = itsShape;
     bytes = record;
     end = offset + length;
     strays.clear();
@@ -96,6 +102,20 @@ final class PlainJsonReader {
       plain = keys.passesAtAGlance(strays.get(i), row);
     }
     return plain;
+  }
+
+  /** Where a value of a record that ends at {@code limit} ends, or {@link #GIVE_UP}. */
+  int endOfValue(byte[] record, int from, int limit) {
+    bytes = record;
+    end = limit;
+    return skipValue(from, 0);
+  }
+
+  /** As {@link #read}, for one value whose column has been claimed. */
+  boolean readValue(byte[] record, int from, int limit, int column) {
+    bytes = record;
+    end = limit;
+    return readValue(from, column) != GIVE_UP;
   }
 
   private int readObject(int from, Members object) {
@@ -117,7 +137,7 @@ final class PlainJsonReader {
         }
       }
       field = next;
-      at = field.column < 0 ? readOther(at, field) : readValue(at, field.column);
+      at = field.column < 0 ? readOther(at, field) : readColumn(at, field.column);
     }
     return GIVE_UP;
   }
@@ -125,10 +145,13 @@ final class PlainJsonReader {
   /** Paths into arrays are left to the full parser. */
   private int readOther(int from, Field field) {
     if (field.place == null) {
-      if (field.stray != null && (byteAt(from) == '{' || !field.stray.misses().isEmpty())) {
+      boolean judged =
+          field.stray != null && (byteAt(from) == '{' || !field.stray.misses().isEmpty());
+      if (judged) {
         strays.add(field.stray);
       }
-      return strays.size() > MAX_REMEMBERED_NAMES ? GIVE_UP : skipValue(from, 0);
+      int to = strays.size() > MAX_REMEMBERED_NAMES ? GIVE_UP : skipValue(from, 0);
+      return noteGap(from, to, FieldPaths.NO_COLUMN, judged || field.stray == null);
     }
     return field.members != null && byteAt(from) == '{'
         ? readObject(from, field.members)
@@ -169,8 +192,19 @@ final class PlainJsonReader {
     return plain ? skipSpace(colon + 1) : GIVE_UP;
   }
 
-  private int readValue(int from, int column) {
+  private int readColumn(int from, int column) {
     row.claim(column);
+    return noteGap(from, readValue(from, column), column, true);
+  }
+
+  private int noteGap(int from, int to, int column, boolean takesObject) {
+    if (shape != null && to != GIVE_UP) {
+      shape.addGap(from, to, column, takesObject);
+    }
+    return to;
+  }
+
+  private int readValue(int from, int column) {
     Nested nested = row.nested(column);
     if (nested != null) {
       return readNested(from, column, nested);

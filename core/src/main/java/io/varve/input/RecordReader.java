@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecordReader {
   public static final long NO_TIME = Long.MIN_VALUE;
 
+  public static final int MAX_SCANNED = ShapeScanner.MAX_RECORDS;
+
   /** Buffers grow to several times the longest record, and every task has its own. */
   private static final int LONG_RECORD_BYTES = 32 << 10;
 
@@ -58,6 +60,19 @@ public final class RecordReader {
       objection = row.objection();
     }
     return problem;
+  }
+
+  /** Looks ahead at the next records, which is quicker than reading them one by one. */
+  public void scan(List<byte[]> records) {
+    json.scan(records);
+  }
+
+  /**
+   * Does what {@link #add} would for the last scan's nth record, if that is JSON like the others
+   * and a row. Otherwise it adds nothing, and says so.
+   */
+  public boolean addScanned(int nth) {
+    return json.addScanned(nth);
   }
 
   private @Nullable String read(byte[] record, @Nullable WriterSchema schema) {

@@ -80,6 +80,7 @@ final class RowAssembler {
   private long filtered;
   private @Nullable NestedWriter open;
   private long attempt = 1;
+  private long piece = 1;
 
   /** The text that was made for this piece, also for rows that were dropped or bad. */
   private long chars;
@@ -280,6 +281,15 @@ final class RowAssembler {
     return chars;
   }
 
+  int rowsOfPiece() {
+    return builder.rows();
+  }
+
+  /** The current piece's number, from 1 on. Each has its own codes for strings. */
+  long piece() {
+    return piece;
+  }
+
   private boolean inJson() {
     return open != null && open.isJson();
   }
@@ -399,6 +409,23 @@ final class RowAssembler {
         parse(column, value);
       }
     }
+  }
+
+  /** For a string column that is not nested. See {@link RowBatchBuilder#putStringOnce}. */
+  int setAscii(int column, Object giver, String text, int length) {
+    charge(length);
+    return builder.putStringOnce(column, giver, text, length);
+  }
+
+  /** For a text of that length, to which {@link #setAscii} gave that code in this piece. */
+  void setCode(int column, int code, int length) {
+    charge(length);
+    builder.putLong(column, code);
+  }
+
+  /** For a column that {@link #takesAnyLong}. */
+  void setAnyLong(int column, long value) {
+    builder.putLong(column, value);
   }
 
   void setText(int column, String text) {
@@ -739,13 +766,14 @@ final class RowAssembler {
 
   /** {@code filled} rows have cells, of which the last may not have been ended. */
   private void endPiece(int filled) {
-    RowBatch piece = transformer == null ? builder.build() : stored(builder.build());
+    RowBatch ended = transformer == null ? builder.build() : stored(builder.build());
     builder.moveTo(filled);
     builder.clear();
     chars = 0;
     derivedChars = 0;
-    if (keep.test(piece)) {
-      pieces.add(piece);
+    piece++;
+    if (keep.test(ended)) {
+      pieces.add(ended);
     }
   }
 

@@ -3,6 +3,7 @@ package io.varve.segment.column;
 import io.varve.base.Texts;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers strings as they come. It can look up a parser's characters without making a string. */
 public final class DictionaryBuilder {
@@ -16,10 +17,15 @@ public final class DictionaryBuilder {
 
   private TextHash hashing = TextHash.PLAIN;
   private int size;
+
+  /** Who has given all the strings so far, each once. Then none of them is in the table. */
+  private @Nullable Object soleGiver;
+
   private long heapBytes;
 
   /** A string's code, or -1. */
   public int find(String value) {
+    requireIndex();
     for (int at = home(hashing.of(value)); table[at] != 0; at = next(at)) {
       if (values[table[at] - 1].equals(value)) {
         return table[at] - 1;
@@ -47,6 +53,7 @@ public final class DictionaryBuilder {
   }
 
   int add(char[] text, int offset, int length) {
+    requireIndex();
     if (hashing != TextHash.PLAIN) {
       return add(new String(text, offset, length));
     }
@@ -66,19 +73,53 @@ public final class DictionaryBuilder {
     return mayHaveSurrogates ? add(value) : append(value);
   }
 
+  /**
+   * For a giver that keeps track of its strings, and gives none twice. While nobody else adds any,
+   * they are not even read.
+   */
+  int addOnce(Object giver, String storable, int length) {
+    if (size == 0) {
+      soleGiver = giver;
+    } else if (!giver.equals(soleGiver)) {
+      return add(storable);
+    }
+    if (size == values.length) {
+      values = Arrays.copyOf(values, 2 * size);
+    }
+    values[size] = storable;
+    heapBytes += STRING_OVERHEAD_BYTES + length;
+    return size++;
+  }
+
+  private void requireIndex() {
+    if (soleGiver != null) {
+      soleGiver = null;
+      int given = size;
+      table = new int[2 * values.length];
+      for (size = 0; size < given; ) {
+        indexNext();
+      }
+    }
+  }
+
   /** Adds a string that is known to be new. */
   public int append(String value) {
+    requireIndex();
     if (size == values.length) {
       values = Arrays.copyOf(values, 2 * size);
       reindex();
     }
     values[size] = value;
     heapBytes += STRING_OVERHEAD_BYTES + value.length();
+    indexNext();
+    return size - 1;
+  }
+
+  private void indexNext() {
     if (index(size++) > TextHash.LONG_CHAIN && hashing == TextHash.PLAIN) {
       hashing = TextHash.KEYED;
       reindex();
     }
-    return size - 1;
   }
 
   private void reindex() {
@@ -94,6 +135,7 @@ public final class DictionaryBuilder {
     values = new String[capacity];
     table = new int[2 * capacity];
     hashing = TextHash.PLAIN;
+    soleGiver = null;
     size = 0;
     heapBytes = 0;
   }

@@ -58,6 +58,16 @@ public final class RowBatchBuilder {
     putLong(column, strings[column].add(text, offset, length));
   }
 
+  /**
+   * Puts a string of whole characters that this giver has not put in this column since the last
+   * {@link #clear}, and gives the code with which {@link #putLong} puts it again.
+   */
+  public int putStringOnce(int column, Object giver, String value, int length) {
+    int code = strings[column].addOnce(giver, value, length);
+    putLong(column, code);
+    return code;
+  }
+
   public void putNull(int column) {
     values[column][rows] = 0;
     present[column][rows] = false;

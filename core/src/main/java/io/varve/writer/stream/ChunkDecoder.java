@@ -170,14 +170,19 @@ final class ChunkDecoder {
     List<RejectedRecord> rejects = new ArrayList<>();
     LatestEvents latest = new LatestEvents();
 
-    for (SourceRecord record : records) {
+    for (int nth = 0; nth < records.size(); nth++) {
+      int scanned = nth % RecordReader.MAX_SCANNED;
+      if (scanned == 0) {
+        scan(records, nth, reader);
+      }
+      SourceRecord record = records.get(nth);
       if (reader.madeBytes() > room) {
         var _ = reader.finish();
         return Optional.empty();
       }
       cursor.moveTo(record);
       String blame = suspects.blameOf(record);
-      String problem = blame != null ? blame : addRow(record, reader);
+      String problem = blame != null ? blame : addRow(record, scanned, reader);
       if (problem == null) {
         latest.add(record.partition(), reader.lastTime());
       } else {
@@ -200,14 +205,25 @@ final class ChunkDecoder {
     return Optional.of(new Slice(reader.finish(), rejects, reader.filtered(), latest));
   }
 
+  private static void scan(List<SourceRecord> records, int from, RecordReader reader) {
+    byte[][] values = new byte[Math.min(RecordReader.MAX_SCANNED, records.size() - from)][];
+    for (int nth = 0; nth < values.length; nth++) {
+      values[nth] = records.get(from + nth).value();
+    }
+    reader.scan(Arrays.asList(values));
+  }
+
   /** Returns null, or why the record is not a row. */
-  private static @Nullable String addRow(SourceRecord record, RecordReader reader) {
+  private static @Nullable String addRow(SourceRecord record, int scanned, RecordReader reader) {
     if (record.problem() != null) {
       return record.problem();
     }
     reader.setStamp(record.timestamp());
-    return record.size() > BatchReader.MAX_ROW_BYTES
-        ? BatchReader.ROW_TOO_LONG
+    if (record.size() > BatchReader.MAX_ROW_BYTES) {
+      return BatchReader.ROW_TOO_LONG;
+    }
+    return record.schema() == null && reader.addScanned(scanned)
+        ? null
         : reader.add(
             record.value(), record.schema(), record.offset() ^ ((long) record.partition() << 48));
   }
