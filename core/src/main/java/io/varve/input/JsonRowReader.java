@@ -8,7 +8,6 @@ import io.varve.schema.Nested;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
 import io.varve.values.Numbers;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -84,15 +83,16 @@ final class JsonRowReader {
   }
 
   /** Looks ahead at up to {@link ShapeScanner#MAX_RECORDS}, for {@link #addScanned}. */
-  void scan(List<byte[]> records) {
+  void scan(byte[][] records) {
+    int count = records.length;
     scanned = false;
-    if (records.size() < MIN_SCANNED) {
+    if (count < MIN_SCANNED) {
       return;
     }
     if (scanner == null) {
-      untilNextShape = Math.max(0, untilNextShape - records.size());
+      untilNextShape = Math.max(0, untilNextShape - count);
       wantsShape = untilNextShape == 0 && envelopes.declareNothing();
-    } else if (2 * scanner.scan(records) >= records.size()) {
+    } else if (2 * scanner.scan(records) >= count) {
       scanned = true;
     } else {
       scanner = null;

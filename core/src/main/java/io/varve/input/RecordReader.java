@@ -63,7 +63,7 @@ public final class RecordReader {
   }
 
   /** Looks ahead at the next records, which is quicker than reading them one by one. */
-  public void scan(List<byte[]> records) {
+  public void scan(byte[][] records) {
     json.scan(records);
   }
 
@@ -76,6 +76,7 @@ public final class RecordReader {
   }
 
   private @Nullable String read(byte[] record, @Nullable WriterSchema schema) {
+    row.discardWhatIsAhead();
     if (schema == null) {
       String problem = json.add(record, 0, record.length);
       return problem != null && WriterSchema.idOf(record) >= 0

@@ -281,10 +281,6 @@ final class RowAssembler {
     return chars;
   }
 
-  int rowsOfPiece() {
-    return builder.rows();
-  }
-
   /** The current piece's number, from 1 on. Each has its own codes for strings. */
   long piece() {
     return piece;
@@ -409,23 +405,6 @@ final class RowAssembler {
         parse(column, value);
       }
     }
-  }
-
-  /** For a string column that is not nested. See {@link RowBatchBuilder#putStringOnce}. */
-  int setAscii(int column, Object giver, String text, int length) {
-    charge(length);
-    return builder.putStringOnce(column, giver, text, length);
-  }
-
-  /** For a text of that length, to which {@link #setAscii} gave that code in this piece. */
-  void setCode(int column, int code, int length) {
-    charge(length);
-    builder.putLong(column, code);
-  }
-
-  /** For a column that {@link #takesAnyLong}. */
-  void setAnyLong(int column, long value) {
-    builder.putLong(column, value);
   }
 
   void setText(int column, String text) {
@@ -640,6 +619,23 @@ final class RowAssembler {
     return builder;
   }
 
+  /**
+   * For a reader that {@link RowBatchBuilder#putAhead puts some cells ahead}, and then sets the
+   * others and ends each row as usual, after {@link #adopt}.
+   */
+  RowBatchBuilder builderToPutAhead() {
+    return builder;
+  }
+
+  /** The current row names just these columns, and so much text was put ahead for it. */
+  void adopt(int[] columns, int textLength) {
+    chargeRow(textLength);
+    // Only a transform asks what a row names.
+    for (int i = 0; transformer != null && i < columns.length; i++) {
+      claimedBy[columns[i]] = attempt;
+    }
+  }
+
   /** Whether {@link #setInteger} would put any value as it is. */
   boolean takesAnyLong(int column) {
     return types[column] == ColumnType.LONG && decimals[column] == null;
@@ -744,6 +740,13 @@ final class RowAssembler {
     open = null;
     builder.rollbackRow();
     startRow();
+  }
+
+  /** For a row that is not the one that cells were put ahead for. */
+  void discardWhatIsAhead() {
+    if (builder.isPutAhead()) {
+      builder.rollbackRow();
+    }
   }
 
   /** Forgets rows that were filled column by column, and goes back to the first of them. */

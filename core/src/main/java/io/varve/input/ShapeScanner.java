@@ -1,8 +1,10 @@
 package io.varve.input;
 
 import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatchBuilder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -12,8 +14,8 @@ import java.util.stream.Stream;
  * <p>A scan changes no row, and any record may still be read in the plain way instead.
  */
 final class ShapeScanner {
-  /** So many fit the processor's first cache. */
-  static final int MAX_RECORDS = 64;
+  /** So many fit the processor's first cache, and a word has a bit for each. */
+  static final int MAX_RECORDS = Long.SIZE;
 
   static final int MAX_RECORD_BYTES = 2 << 10;
 
@@ -27,22 +29,6 @@ final class ShapeScanner {
   private static final long[] TENS = {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
   };
-
-  // What a cell holds.
-  /** A number that its column takes as it is. */
-  private static final byte LONG = 0;
-
-  /** A number that its column must convert or check. */
-  private static final byte INTEGER = 1;
-
-  /** A slot of {@link ShortTexts}, above a length. */
-  private static final byte SHORT_TEXT = 2;
-
-  /** Where text without escapes starts, above its length. */
-  private static final byte ASCII = 3;
-
-  /** Where any other value starts. */
-  private static final byte OTHER = 4;
 
   /** Up to two words of a lead, with their masks. */
   private record Part(long one, long maskOne, long two, long maskTwo, int length) {
@@ -65,90 +51,153 @@ final class ShapeScanner {
     }
   }
 
+  /** What most values of a field are expected to be. */
+  private enum Usual {
+    /** A number that its column takes as it is. */
+    LONG,
+    /** A number that its column must convert or check. */
+    INTEGER,
+    /** One of the {@link ShortTexts}. */
+    TEXT,
+    /** Anything, for a nested column. */
+    NESTED,
+    /** Anything, since no column reads it. */
+    UNREAD
+  }
+
+  /** One gap of the shape, and what each record has there. */
+  private static final class Field {
+    final JsonShape.Gap gap;
+    final List<Part> lead;
+    final Usual usual;
+
+    /** A usual value is a number or a slot. Another is where it starts, above where it ends. */
+    final long[] cells = new long[MAX_RECORDS];
+
+    /** A bit for each record whose value is not of the usual sort. */
+    long unusual;
+
+    /** A bit for each of those that is ASCII text without escapes. */
+    long ascii;
+
+    Field(JsonShape.Gap gap, Usual usual) {
+      this.gap = gap;
+      this.usual = usual;
+      lead = Part.of(gap.lead());
+    }
+
+    boolean isPutAhead() {
+      return usual == Usual.LONG || usual == Usual.TEXT;
+    }
+  }
+
   private final RowAssembler row;
+  private final RowBatchBuilder builder;
   private final PlainJsonReader plain;
   private final ShortTexts texts;
-  private final List<JsonShape.Gap> gaps;
-
-  /** One for each gap, and then the tail. */
-  private final List<List<Part>> leads;
-
+  private final Field[] fields;
+  private final List<Part> tail;
+  private final Field[] ofColumns;
+  private final Field[] putOneByOne;
   private final int[] columns;
-  private final int textColumns;
+  private final int textFields;
+
   private final int[] positions = new int[MAX_RECORDS];
   private final int[] ends = new int[MAX_RECORDS];
-  private final int[] cellsOfTexts = new int[MAX_RECORDS];
-
-  /** Those of the first record, then those of the second, and so on. */
-  private final long[] cells;
-
-  private final byte[] kinds;
+  private final int[] textLengths = new int[MAX_RECORDS];
+  private final int[] found = new int[MAX_RECORDS];
+  private final int[] slots = new int[MAX_RECORDS];
+  private final long[] codes = new long[MAX_RECORDS];
 
   /** The records, with a zero after each, at which every step stops. */
   private byte[] bytes = new byte[2 * MARGIN];
 
   private int count;
 
+  /** A bit for each record that has the shape. */
+  private long alike;
+
+  /** A bit for each record with an unusual value where cells are put ahead. */
+  private long mended;
+
+  /** The record whose cells the current row has, if any were put ahead. */
+  private int nextRecord;
+
   /** The shape must have at most {@link ShortTexts#MAX_PLACES} gaps. */
   ShapeScanner(JsonShape shape, RowAssembler row, PlainJsonReader plain) {
     this.row = row;
     this.plain = plain;
+    builder = row.builderToPutAhead();
     texts = new ShortTexts(row);
-    gaps = shape.gaps();
-    leads =
-        Stream.concat(gaps.stream().map(JsonShape.Gap::lead), Stream.of(shape.tail()))
-            .map(Part::of)
-            .toList();
-    columns = gaps.stream().mapToInt(JsonShape.Gap::column).toArray();
-    textColumns = (int) Arrays.stream(columns).filter(this::isText).count();
-    cells = new long[MAX_RECORDS * columns.length];
-    kinds = new byte[cells.length];
+    fields =
+        shape.gaps().stream().map(gap -> new Field(gap, usualIn(gap.column()))).toArray(Field[]::new);
+    tail = Part.of(shape.tail());
+    ofColumns = Stream.of(fields).filter(each -> each.usual != Usual.UNREAD).toArray(Field[]::new);
+    putOneByOne = Stream.of(ofColumns).filter(each -> !each.isPutAhead()).toArray(Field[]::new);
+    columns = Stream.of(ofColumns).mapToInt(each -> each.gap.column()).toArray();
+    textFields = (int) Stream.of(fields).filter(each -> each.usual == Usual.TEXT).count();
   }
 
-  private boolean isText(int column) {
-    return column >= 0 && row.type(column) == ColumnType.STRING && row.nested(column) == null;
+  private Usual usualIn(int column) {
+    if (column < 0) {
+      return Usual.UNREAD;
+    } else if (row.nested(column) != null) {
+      return Usual.NESTED;
+    } else if (row.type(column) == ColumnType.STRING) {
+      return Usual.TEXT;
+    }
+    return row.takesAnyLong(column) ? Usual.LONG : Usual.INTEGER;
   }
 
   /** Says how many of these have the shape. */
-  int scan(List<byte[]> records) {
+  int scan(byte[][] records) {
+    count = records.length;
     copy(records);
-    texts.makeRoom(count * textColumns);
-    for (int gap = 0; gap < columns.length; gap++) {
-      leads.get(gap).forEach(this::pass);
-      int column = columns[gap];
-      if (column >= 0 && row.nested(column) != null) {
-        for (int record = 0; record < count; record++) {
-          scanOther(record, gap);
-        }
-      } else if (isText(column)) {
-        scanTexts(gap);
-      } else {
-        byte kind = column >= 0 && row.takesAnyLong(column) ? LONG : INTEGER;
-        scanNumbers(gap, kind, (byte) leads.get(gap + 1).getFirst().one());
+    texts.makeRoom(count * textFields);
+    Arrays.fill(textLengths, 0);
+    mended = 0;
+    for (int place = 0; place < fields.length; place++) {
+      Field field = fields[place];
+      pass(field.lead);
+      field.unusual = 0;
+      field.ascii = 0;
+      List<Part> after = place + 1 < fields.length ? fields[place + 1].lead : tail;
+      switch (field.usual) {
+        case LONG, INTEGER, UNREAD -> scanNumbers(field, (byte) after.getFirst().one());
+        case TEXT -> scanTexts(field, place);
+        case NESTED -> IntStream.range(0, count).forEach(record -> scanUnusual(field, record));
       }
+      mended |= field.isPutAhead() ? field.unusual : 0;
     }
-    leads.getLast().forEach(this::pass);
-    int alike = 0;
+    pass(tail);
+    alike = 0;
     for (int record = 0; record < count; record++) {
-      alike += positions[record] == ends[record] ? 1 : 0;
+      alike |= positions[record] == ends[record] ? 1L << record : 0;
     }
-    return alike;
+    nextRecord = MAX_RECORDS;
+    return Long.bitCount(alike);
   }
 
-  private void copy(List<byte[]> records) {
-    count = records.size();
+  private void copy(byte[][] records) {
     int at = MARGIN;
     for (int nth = 0; nth < count; nth++) {
-      byte[] record = records.get(nth);
-      int length = record.length > MAX_RECORD_BYTES ? 0 : record.length;
-      if (at + length + MARGIN >= bytes.length) {
-        bytes = Arrays.copyOf(bytes, 2 * (at + length + MARGIN));
-      }
-      System.arraycopy(record, 0, bytes, at, length);
+      int length = records[nth].length > MAX_RECORD_BYTES ? 0 : records[nth].length;
       positions[nth] = at;
-      at += length;
-      ends[nth] = at;
-      bytes[at++] = 0;
+      ends[nth] = at + length;
+      at += length + 1;
+    }
+    if (at + MARGIN > bytes.length) {
+      bytes = new byte[(at + MARGIN) / 2 * 3];
+    }
+    for (int nth = 0; nth < count; nth++) {
+      System.arraycopy(records[nth], 0, bytes, positions[nth], ends[nth] - positions[nth]);
+      bytes[ends[nth]] = 0;
+    }
+  }
+
+  private void pass(List<Part> lead) {
+    for (Part part : lead) {
+      pass(part);
     }
   }
 
@@ -164,11 +213,12 @@ final class ShapeScanner {
     }
   }
 
-  /** Quickest for up to 16 digits with no sign. {@code stop} is the byte that follows a value. */
-  private void scanNumbers(int gap, byte kind, byte stop) {
+  /** Up to 16 digits with no sign are usual. {@code stop} is the byte that follows a value. */
+  private void scanNumbers(Field field, byte stop) {
     byte[] in = bytes;
     int[] next = positions;
-    for (int record = 0, all = count, cell = gap; record < all; record++, cell += columns.length) {
+    long[] cells = field.cells;
+    for (int record = 0, all = count; record < all; record++) {
       int at = next[record];
       long word = Words.at(in, at);
       int digits = Words.count(Words.digits(word));
@@ -182,101 +232,133 @@ final class ShapeScanner {
       // It is negative if there is no digit, or a zero comes before others.
       int wrong = (digits - 1) | (((((int) word & 0xff) ^ '0') - 1) & (1 - digits));
       if (wrong >= 0 && in[at + digits] == stop) {
-        cells[cell] = value;
-        kinds[cell] = kind;
+        cells[record] = value;
         next[record] = at + digits;
       } else {
-        scanAny(record, gap);
+        scanUnusual(field, record);
       }
     }
   }
 
-  private void scanTexts(int gap) {
+  private void scanTexts(Field field, int place) {
     byte[] in = bytes;
     int[] next = positions;
-    int found = 0;
-    for (int record = 0, all = count, cell = gap; record < all; record++, cell += columns.length) {
+    int wanted = 0;
+    for (int record = 0, all = count; record < all; record++) {
       int from = next[record] + 1;
       long one = Words.at(in, from);
-      long two = Words.at(in, from + Long.BYTES);
-      long three = Words.at(in, from + 2 * Long.BYTES);
       long ofOne = Words.plainText(one);
+      long two = Words.at(in, from + Long.BYTES);
       long ofTwo = Words.plainText(two) & (ofOne >> (Long.SIZE - 1));
+      long three = Words.at(in, from + 2 * Long.BYTES);
       long ofThree = Words.plainText(three) & (ofTwo >> (Long.SIZE - 1));
       int length = Words.count(ofOne) + Words.count(ofTwo) + Words.count(ofThree);
       if (in[from - 1] == '"' && in[from + length] == '"' && length <= ShortTexts.MAX_BYTES) {
-        texts.want(found, gap, one & ofOne, two & ofTwo, three & ofThree);
-        cellsOfTexts[found++] = cell;
-        cells[cell] = (long) from << Integer.SIZE | length;
-        kinds[cell] = SHORT_TEXT;
+        texts.want(wanted, place, one & ofOne, two & ofTwo, three & ofThree);
+        found[wanted++] = record;
+        field.cells[record] = length;
         next[record] = from + length + 1;
       } else {
-        scanAny(record, gap);
+        scanUnusual(field, record);
       }
     }
-    findTexts(found);
+    findTexts(field, wanted);
   }
 
-  private void findTexts(int found) {
-    texts.prefetch(found);
-    for (int nth = 0; nth < found; nth++) {
-      long text = cells[cellsOfTexts[nth]];
-      long slot = texts.find(nth, bytes, (int) (text >>> Integer.SIZE), (int) text);
-      cells[cellsOfTexts[nth]] = slot << Integer.SIZE | (int) text;
+  private void findTexts(Field field, int wanted) {
+    texts.prefetch(wanted);
+    for (int nth = 0; nth < wanted; nth++) {
+      int record = found[nth];
+      int length = (int) field.cells[record];
+      slots[nth] = texts.find(nth, bytes, positions[record] - 1 - length, length);
+      field.cells[record] = slots[nth];
+      textLengths[record] += length;
     }
+    texts.prefetchStrings(slots, wanted);
   }
 
-  private void scanAny(int record, int gap) {
-    int from = positions[record] + 1;
-    if (bytes[from - 1] == '"') {
-      int to = from;
-      for (int step = Long.BYTES; step == Long.BYTES; to += step) {
-        step = Words.count(Words.plainText(Words.at(bytes, to)));
-      }
-      if (bytes[to] == '"') {
-        cells[record * columns.length + gap] = (long) from << Integer.SIZE | (to - from);
-        kinds[record * columns.length + gap] = ASCII;
-        positions[record] = to + 1;
-        return;
-      }
-    }
-    scanOther(record, gap);
-  }
-
-  private void scanOther(int record, int gap) {
+  private void scanUnusual(Field field, int record) {
     int from = positions[record];
-    boolean readable = from != LOST && (bytes[from] != '{' || gaps.get(gap).takesObject());
-    int to = readable ? plain.endOfValue(bytes, from, ends[record]) : PlainJsonReader.GIVE_UP;
-    cells[record * columns.length + gap] = from;
-    kinds[record * columns.length + gap] = OTHER;
+    int to = bytes[from] == '"' && field.usual != Usual.NESTED ? endOfAscii(from + 1) : LOST;
+    if (to != LOST) {
+      field.ascii |= 1L << record;
+    } else if (from != LOST && (bytes[from] != '{' || field.gap.takesObject())) {
+      to = plain.endOfValue(bytes, from, ends[record]);
+    }
+    field.unusual |= 1L << record;
+    field.cells[record] = (long) from << Integer.SIZE | to;
     positions[record] = to == PlainJsonReader.GIVE_UP ? LOST : to;
   }
 
-  /** As {@link PlainJsonReader#read}, for the nth record of the last scan. */
+  /** Just after the closing quote, or {@link #LOST}. */
+  private int endOfAscii(int from) {
+    int to = from;
+    for (int step = Long.BYTES; step == Long.BYTES; to += step) {
+      step = Words.count(Words.plainText(Words.at(bytes, to)));
+    }
+    return bytes[to] == '"' ? to + 1 : LOST;
+  }
+
+  /**
+   * As {@link PlainJsonReader#read}, for the nth record of the last scan. It leaves cells in the
+   * rows that follow, which must be discarded unless the next records are read here too.
+   */
   boolean read(int record) {
-    if (positions[record] != ends[record]) {
+    if (!has(alike, record)) {
       return false;
     }
-    for (int gap = 0, at = record * columns.length; gap < columns.length; gap++, at++) {
-      int column = columns[gap];
-      if (column < 0) {
-        continue;
-      }
-      long cell = cells[at];
-      byte kind = kinds[at];
-      row.claim(column);
-      if (kind == LONG) {
-        row.setAnyLong(column, cell);
-      } else if (kind == SHORT_TEXT) {
-        texts.put(column, (int) (cell >>> Integer.SIZE), (int) cell);
-      } else if (kind == INTEGER) {
-        row.setInteger(column, cell);
-      } else if (kind == ASCII) {
-        row.setUtf8(column, bytes, (int) (cell >>> Integer.SIZE), (int) cell);
-      } else if (!plain.readValue(bytes, (int) cell, ends[record], column)) {
-        return false;
+    if (record != nextRecord || !builder.isPutAhead()) {
+      putAhead(record);
+    }
+    nextRecord = record + 1;
+    row.adopt(columns, textLengths[record]);
+    for (Field field : has(mended, record) ? ofColumns : putOneByOne) {
+      if (has(field.unusual, record)) {
+        if (!setUnusual(field, record)) {
+          return false;
+        }
+      } else if (field.usual == Usual.INTEGER) {
+        row.setInteger(field.gap.column(), field.cells[record]);
       }
     }
     return true;
+  }
+
+  /** Fills a row for each record from this one on, until one of another shape. */
+  private void putAhead(int first) {
+    row.discardWhatIsAhead();
+    int rows = Long.numberOfTrailingZeros(~(alike >>> first));
+    for (Field field : ofColumns) {
+      if (field.usual == Usual.LONG) {
+        builder.putAhead(field.gap.column(), field.cells, first, rows);
+      } else if (field.usual == Usual.TEXT) {
+        findCodes(field, first, first + rows);
+        builder.putAhead(field.gap.column(), codes, first, rows);
+      }
+    }
+  }
+
+  private void findCodes(Field field, int from, int to) {
+    int column = field.gap.column();
+    for (int record = from; record < to; record++) {
+      if (!has(field.unusual, record)) {
+        codes[record] = texts.codeOf(column, (int) field.cells[record]);
+      }
+    }
+  }
+
+  private boolean setUnusual(Field field, int record) {
+    int column = field.gap.column();
+    int from = (int) (field.cells[record] >>> Integer.SIZE);
+    builder.putNull(column);
+    if (has(field.ascii, record)) {
+      row.setUtf8(column, bytes, from + 1, (int) field.cells[record] - from - 2);
+      return true;
+    }
+    return plain.readValue(bytes, from, ends[record], column);
+  }
+
+  private static boolean has(long bits, int record) {
+    return (bits >>> record & 1) != 0;
   }
 }

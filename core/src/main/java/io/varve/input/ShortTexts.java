@@ -2,6 +2,7 @@ package io.varve.input;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.varve.segment.column.RowBatchBuilder;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -30,6 +31,7 @@ final class ShortTexts {
   private static final long THIRD = ThreadLocalRandom.current().nextLong() | 1;
 
   private final RowAssembler row;
+  private final RowBatchBuilder builder;
 
   /** Three words, of which the last is 0 in a free slot, and then a piece's number above a code. */
   private long[] slots = {};
@@ -43,15 +45,19 @@ final class ShortTexts {
   private int size;
   private int mostRows;
   private long firstPiece;
+
+  /** Keeps the compiler from leaving out loads that only fill the processor's cache. */
+  @SuppressWarnings("UnusedVariable")
   private long touched;
 
   ShortTexts(RowAssembler row) {
     this.row = row;
+    builder = row.builderToPutAhead();
   }
 
   /** Lets so many more be found. It may forget all, so earlier slots mean nothing afterwards. */
   void makeRoom(int count) {
-    mostRows = Math.max(mostRows, row.rowsOfPiece());
+    mostRows = Math.max(mostRows, builder.rows());
     if (2 * (size + count) > strings.length || row.piece() - firstPiece > MAX_PIECES) {
       int grown = Math.min(4 * strings.length, Math.min(SLOTS_A_ROW * mostRows, MAX_SLOTS));
       int length = Integer.highestOneBit(Math.max(grown, 4 * count + 2));
@@ -87,6 +93,15 @@ final class ShortTexts {
     touched += sum;
   }
 
+  /** The same for the strings of slots that were found. */
+  void prefetchStrings(int[] found, int count) {
+    long sum = 0;
+    for (int nth = 0; nth < count; nth++) {
+      sum += strings[found[nth]].length();
+    }
+    touched += sum;
+  }
+
   /** The slot of the nth wanted text, which lies in these bytes too. */
   int find(int nth, byte[] text, int from, int length) {
     long one = wanted[WORDS * nth];
@@ -109,16 +124,16 @@ final class ShortTexts {
     }
   }
 
-  /** Puts a slot's text in the current row. */
-  void put(int column, int slot, int length) {
+  /** The code of a slot's text in the current piece. */
+  int codeOf(int column, int slot) {
     long known = slots[WORDS * slot + 3];
-    int piece = (int) (row.piece() - firstPiece) + 1;
+    long piece = row.piece() - firstPiece + 1;
     if (known >>> Integer.SIZE == piece) {
-      row.setCode(column, (int) known, length);
-    } else {
-      // Once this has forgotten its strings, it is another giver.
-      int code = row.setAscii(column, slots, strings[slot], length);
-      slots[WORDS * slot + 3] = (long) piece << Integer.SIZE | code;
+      return (int) known;
     }
+    // Once this has forgotten its strings, it is another giver.
+    int code = builder.addStringOnce(column, slots, strings[slot]);
+    slots[WORDS * slot + 3] = piece << Integer.SIZE | code;
+    return code;
   }
 }

@@ -122,7 +122,7 @@ class DecoderFuzzTest {
     PlainJsonReader plain = new PlainJsonReader(row, MisspelledKeys.ofRecords(row.layout()));
     for (String record : RECORDS) {
       byte[] bytes = record.getBytes(UTF_8);
-      assertThat(plain.read(bytes, 0, bytes.length)).as(record).isTrue();
+      assertThat(plain.read(bytes, 0, bytes.length, null)).as(record).isTrue();
       row.end();
     }
   }

@@ -75,9 +75,9 @@ public final class DictionaryBuilder {
 
   /**
    * For a giver that keeps track of its strings, and gives none twice. While nobody else adds any,
-   * they are not even read.
+   * none is hashed or compared.
    */
-  int addOnce(Object giver, String storable, int length) {
+  int addOnce(Object giver, String storable) {
     if (size == 0) {
       soleGiver = giver;
     } else if (!giver.equals(soleGiver)) {
@@ -87,7 +87,7 @@ public final class DictionaryBuilder {
       values = Arrays.copyOf(values, 2 * size);
     }
     values[size] = storable;
-    heapBytes += STRING_OVERHEAD_BYTES + length;
+    heapBytes += STRING_OVERHEAD_BYTES + storable.length();
     return size++;
   }
 
@@ -145,7 +145,7 @@ public final class DictionaryBuilder {
   }
 
   Dictionary build() {
-    return new HeapDictionary(Arrays.copyOf(values, size));
+    return new HeapDictionary(Arrays.copyOf(values, size), heapBytes);
   }
 
   private static boolean matches(String value, char[] text, int offset, int length) {

@@ -17,8 +17,20 @@ public final class HeapDictionary implements Dictionary {
   /** 0 until it is known. */
   private int longest;
 
+  /** 0 unless it was told. */
+  private final long knownHeapBytes;
+
   public HeapDictionary(String[] values) {
+    this(values, 0);
+  }
+
+  HeapDictionary(String[] values, long knownHeapBytes) {
     this.values = values;
+    this.knownHeapBytes = knownHeapBytes;
+  }
+
+  long knownHeapBytes() {
+    return knownHeapBytes;
   }
 
   @Override

@@ -21,6 +21,9 @@ public final class RowBatchBuilder {
   private int capacity;
   private int rows;
 
+  /** The rows before this one may have cells from {@link #putAhead}. */
+  private int aheadUntil;
+
   public RowBatchBuilder(List<ColumnType> types) {
     this(types, 0);
   }
@@ -59,13 +62,11 @@ public final class RowBatchBuilder {
   }
 
   /**
-   * Puts a string of whole characters that this giver has not put in this column since the last
-   * {@link #clear}, and gives the code with which {@link #putLong} puts it again.
+   * The code of a string of whole characters, which this giver has not given for this column since
+   * the last {@link #clear}.
    */
-  public int putStringOnce(int column, Object giver, String value, int length) {
-    int code = strings[column].addOnce(giver, value, length);
-    putLong(column, code);
-    return code;
+  public int addStringOnce(int column, Object giver, String value) {
+    return strings[column].addOnce(giver, value);
   }
 
   public void putNull(int column) {
@@ -93,6 +94,20 @@ public final class RowBatchBuilder {
     Arrays.fill(present[column], rows, rows + count, true);
   }
 
+  /** As {@link #putLongs}, for any rows. {@link #rollbackRow} forgets all that have not ended. */
+  public void putAhead(int column, long[] source, int from, int count) {
+    aheadUntil = Math.max(aheadUntil, rows + count);
+    if (aheadUntil >= capacity) {
+      grow(aheadUntil);
+    }
+    putLongs(column, source, from, count);
+  }
+
+  /** Whether the row that is being put has cells from {@link #putAhead}. */
+  public boolean isPutAhead() {
+    return rows < aheadUntil;
+  }
+
   public void endRow() {
     moveTo(rows + 1);
   }
@@ -104,12 +119,12 @@ public final class RowBatchBuilder {
   public void moveTo(int row) {
     rows = row;
     if (rows >= capacity) {
-      grow();
+      grow(rows);
     }
   }
 
-  private void grow() {
-    capacity = Math.max(rows + 1, Math.multiplyExact(capacity, 2));
+  private void grow(int lastRow) {
+    capacity = Math.max(lastRow + 1, Math.multiplyExact(capacity, 2));
     for (int column = 0; column < values.length; column++) {
       values[column] = Arrays.copyOf(values[column], capacity);
       present[column] = Arrays.copyOf(present[column], capacity);
@@ -118,9 +133,16 @@ public final class RowBatchBuilder {
 
   /** Forgets the cells put since the last {@link #endRow}. */
   public void rollbackRow() {
+    forgetFrom(rows);
+  }
+
+  private void forgetFrom(int first) {
+    int end = Math.max(rows + 1, aheadUntil);
     for (int column = 0; column < values.length; column++) {
-      putNull(column);
+      Arrays.fill(values[column], first, end, 0);
+      Arrays.fill(present[column], first, end, false);
     }
+    aheadUntil = 0;
   }
 
   /** Appends one row of a block with the same types. */
@@ -178,10 +200,9 @@ public final class RowBatchBuilder {
 
   /** Drops every row and string, and keeps the memory for the next batch. */
   public void clear() {
-    for (int column = 0; column < values.length; column++) {
-      Arrays.fill(values[column], 0, rows + 1, 0);
-      Arrays.fill(present[column], 0, rows + 1, false);
-      strings[column].clear();
+    forgetFrom(0);
+    for (DictionaryBuilder dictionary : strings) {
+      dictionary.clear();
     }
     rows = 0;
   }

@@ -218,6 +218,9 @@ public final class Vector {
 
   long heapBytes() {
     long bytes = (long) values.length * (nulls == null ? Long.BYTES : Long.BYTES + 1);
+    if (dictionary instanceof HeapDictionary heap && heap.knownHeapBytes() > 0) {
+      return bytes + heap.knownHeapBytes();
+    }
     for (int code = 0; code < dictionary.size(); code++) {
       bytes += DictionaryBuilder.STRING_OVERHEAD_BYTES + dictionary.lengthOf(code);
     }

@@ -210,7 +210,7 @@ final class ChunkDecoder {
     for (int nth = 0; nth < values.length; nth++) {
       values[nth] = records.get(from + nth).value();
     }
-    reader.scan(Arrays.asList(values));
+    reader.scan(values);
   }
 
   /** Returns null, or why the record is not a row. */
