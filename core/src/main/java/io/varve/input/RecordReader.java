@@ -35,7 +35,7 @@ public final class RecordReader {
     this.tally = tally;
     layout = InputLayout.ofEvents(schema);
     keys = MisspelledKeys.ofRecords(layout, tally);
-    row = new RowAssembler(layout, window, this::keep);
+    row = RowAssembler.ofChunks(layout, window, this::keep);
     json = new JsonRowReader(row, keys);
   }
 
@@ -150,7 +150,7 @@ public final class RecordReader {
     bytesOfPieces = 0;
     if (longest > LONG_RECORD_BYTES) {
       longest = 0;
-      row = new RowAssembler(layout, window, this::keep);
+      row = RowAssembler.ofChunks(layout, window, this::keep);
       json = new JsonRowReader(row, keys);
     }
     return rows;

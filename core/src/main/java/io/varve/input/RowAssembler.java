@@ -116,6 +116,11 @@ final class RowAssembler {
     this(layout, window, 0, PIECE_CELLS, PIECE_CHARS, keep);
   }
 
+  /** A stream's chunk is bounded, and is mostly one piece, which need not be joined. */
+  static RowAssembler ofChunks(InputLayout layout, TimeWindow window, Predicate<RowBatch> keep) {
+    return new RowAssembler(layout, window, 0, 2 * PIECE_CELLS, PIECE_CHARS, keep);
+  }
+
   private RowAssembler(
       InputLayout layout,
       TimeWindow window,

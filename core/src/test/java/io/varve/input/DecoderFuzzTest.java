@@ -137,7 +137,7 @@ class DecoderFuzzTest {
     }
   }
 
-  private static byte[] damage(byte[] clean, SplittableRandom random) {
+  static byte[] damage(byte[] clean, SplittableRandom random) {
     StringBuilder bytes = new StringBuilder(new String(clean, ISO_8859_1));
     for (int edits = random.nextInt(1, 4); edits > 0; edits--) {
       int at = random.nextInt(bytes.length());

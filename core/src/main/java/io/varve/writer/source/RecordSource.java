@@ -112,7 +112,13 @@ public interface RecordSource extends AutoCloseable {
    */
   record Records(
       List<SourceRecord> records, Map<Integer, LogPosition> next, Map<Integer, Long> ends)
-      implements Fetch {}
+      implements Fetch {
+    /** Whether a partition that they moved on has more to read. */
+    public boolean leaveSome() {
+      return next.entrySet().stream()
+          .anyMatch(each -> each.getValue().offset() < ends.getOrDefault(each.getKey(), 0L));
+    }
+  }
 
   /** These partitions no longer hold the offsets asked for, but the given ranges. */
   record OutOfRange(Map<Integer, OffsetRange> held) implements Fetch {}

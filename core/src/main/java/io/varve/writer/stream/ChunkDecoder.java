@@ -23,7 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a task's records into rows, in their order. A large chunk is parsed on several threads. */
+/** Turns a task's records into rows, in their order. A task that is behind parses on several threads. */
 final class ChunkDecoder {
   /** A thread takes several milliseconds for so many, which pays for joining the slices. */
   static final int MIN_SLICE_RECORDS = 4_096;
@@ -51,6 +51,7 @@ final class ChunkDecoder {
   private final List<RecordReader> readers = new ArrayList<>();
   private final NearKeyTally nearKeys = new NearKeyTally();
   private ErasedRows erased = ErasedRows.NONE;
+  private boolean hurried = true;
 
   ChunkDecoder(
       TableSchema schema, Executor helpers, int threads, SuspectRecords suspects, Clock clock) {
@@ -67,6 +68,11 @@ final class ChunkDecoder {
     erased = rows;
   }
 
+  /** Slices take a third more CPU time, which pays only while further records wait. */
+  void hurry(boolean moreWait) {
+    hurried = moreWait;
+  }
+
   /**
    * It parses one slice itself, and waits for the others.
    *
@@ -74,7 +80,7 @@ final class ChunkDecoder {
    *     time. One alone is always decoded.
    */
   @Nullable DecodedRecords decode(List<SourceRecord> records, long nowMillis) {
-    int count = Math.clamp(records.size() / MIN_SLICE_RECORDS, 1, threads);
+    int count = hurried ? Math.clamp(records.size() / MIN_SLICE_RECORDS, 1, threads) : 1;
     while (readers.size() < count) {
       readers.add(new RecordReader(schema, nearKeys));
     }
@@ -164,9 +170,7 @@ final class ChunkDecoder {
   private Optional<Slice> parse(
       List<SourceRecord> records, RecordReader reader, Suspects.Cursor<SourceRecord> cursor) {
     long room = SPARE_BYTES + (long) CELL_BYTES * schema.columns().size() * records.size();
-    for (SourceRecord record : records) {
-      room += (long) GROWTH * record.value().length;
-    }
+    int measured = 0;
     List<RejectedRecord> rejects = new ArrayList<>();
     LatestEvents latest = new LatestEvents();
 
@@ -176,6 +180,9 @@ final class ChunkDecoder {
         scan(records, nth, reader);
       }
       SourceRecord record = records.get(nth);
+      while (reader.madeBytes() > room && measured < records.size()) {
+        room += (long) GROWTH * records.get(measured++).value().length;
+      }
       if (reader.madeBytes() > room) {
         var _ = reader.finish();
         return Optional.empty();

@@ -282,6 +282,7 @@ public final class StreamTask {
       channel.execute(this::readOn);
       return;
     }
+    decoder.hurry(records.leaveSome());
     long cells = (long) records.records().size() * schema.columns().size();
     DecodedRecords chunk = cells > MAX_CHUNK_CELLS ? null : rowsOf(records.records());
     if (chunk != null && holdsBack(records)) {
