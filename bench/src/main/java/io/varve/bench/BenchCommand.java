@@ -347,7 +347,7 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Workload workload() {
-    if ((variant == Variant.WIDE || variant.outgrowsStores())
+    if (List.of(Variant.WIDE, Variant.COLD, Variant.MONTH).contains(variant)
         && data.workload != Workloads.CLICKS) {
       throw new IllegalArgumentException("the " + variant + " variant's queries are on clicks");
     }
@@ -402,7 +402,14 @@ final class BenchCommand implements Callable<Integer> {
             || (variant == Variant.NEIGHBOURS
                 && surges.neighbours.contains(SurgeOptions.Neighbour.TABLE));
     int small = requireNonNullElse(smallTables, variant.smallTables());
-    if (List.of(Variant.FAULTS, Variant.S3, Variant.CATCH_UP, Variant.COLD, Variant.MONTH)
+    if (List.of(
+                Variant.FAULTS,
+                Variant.S3,
+                Variant.CATCH_UP,
+                Variant.COLD,
+                Variant.MONTH,
+                Variant.THIN,
+                Variant.RESTARTS)
             .contains(variant)
         && !startsCluster()) {
       throw new IllegalArgumentException("the " + variant + " variant needs a cluster of its own");

@@ -24,6 +24,7 @@ enum Variant {
   S3,
   PUSH,
   FAULTS,
+  RESTARTS,
   SCATTERED,
   DENSE,
   SOAK,
@@ -32,10 +33,14 @@ enum Variant {
   CATCH_UP,
   COLD,
   MONTH,
-  RETRIES;
+  RETRIES,
+  THIN;
 
   /** What a stored click takes with its projections, in an hour of 2 million. */
   private static final int BYTES_PER_ROW = 26;
+
+  /** The same in an hour of 20,000. */
+  private static final int BYTES_PER_THIN_ROW = 52;
 
   /** The same in an hour of 60 million or more. */
   private static final int BYTES_PER_DENSE_ROW = 18;
@@ -46,11 +51,20 @@ enum Variant {
   }
 
   int queriesPerSecond() {
-    return this == WIDE ? 2_000 : 1_500;
+    return switch (this) {
+      case WIDE -> 2_000;
+      case RESTARTS -> 6_000;
+      case THIN -> 500;
+      default -> 1_500;
+    };
   }
 
   int historyHours() {
-    return this == WIDE ? 6 : 720;
+    return switch (this) {
+      case WIDE -> 6;
+      case THIN -> 4_400;
+      default -> 720;
+    };
   }
 
   /** An hour of clicks is divided among stores from 4.4 million rows. */
@@ -58,6 +72,7 @@ enum Variant {
     return switch (this) {
       case WIDE -> 5_000_000;
       case COLD -> 2_000_000;
+      case THIN -> 20_000;
       case MONTH -> 1_080_000_000;
       default -> 250_000;
     };
@@ -68,6 +83,7 @@ enum Variant {
       case DEEP -> 37_500;
       case SPREAD -> 68_000;
       case SOAK -> 50_000;
+      case THIN -> 1_000;
       default -> 300_000;
     };
   }
@@ -82,13 +98,14 @@ enum Variant {
   }
 
   int warmupSeconds() {
-    return this == BARE ? 180 : 60;
+    return this == BARE || this == THIN ? 180 : 60;
   }
 
   int timedSeconds() {
     return switch (this) {
-      case OVERLOAD, NEIGHBOURS -> 30;
+      case OVERLOAD, NEIGHBOURS, RESTARTS -> 30;
       case BARE -> 60;
+      case THIN -> 120;
       case SOAK -> 4_500;
       default -> 300;
     };
@@ -104,7 +121,7 @@ enum Variant {
 
   int surgeSeconds() {
     return switch (this) {
-      case BURST, COLD -> 10;
+      case BURST, COLD, RESTARTS -> 10;
       case S3, MONTH -> 60;
       case CATCH_UP -> 120;
       default -> 30;
@@ -116,23 +133,24 @@ enum Variant {
       case FLEET -> new Shape(5, 240, 45, 6, 4, Map.of());
       case WIDE -> new Shape(3, 48, 16, 4, 1, Map.of());
       case SHARDED -> new Shape(3, 48, 16, 1, 1, Map.of());
+      case THIN -> new Shape(3, 2, 2, 1, 1, Map.of());
       case MONTH -> new Shape(3, 48, 4, 1, 1, Map.of());
-      case FAULTS -> new Shape(3, 48, 2, 2, 1, Map.of());
+      case FAULTS, RESTARTS -> new Shape(3, 48, 2, 2, 1, Map.of());
       default -> new Shape(3, 48, filledMinutes() > 0 ? 1 : 2, 1, 1, Map.of());
     };
   }
 
   boolean usesS3() {
-    return this == S3 || outgrowsStores();
+    return this == S3 || this == RESTARTS || outgrowsStores();
   }
 
   boolean outgrowsStores() {
-    return this == COLD || this == MONTH;
+    return this == COLD || this == MONTH || this == THIN;
   }
 
   /**
    * For cold, the stores' disks together hold a fifth of history, and their memory a thirtieth. For
-   * month, the disks hold {@code diskHours}.
+   * month, the disks hold {@code diskHours}. For thin, disks and memory each hold a thirtieth.
    */
   Map<String, String> settings(Layout layout, double diskHours, int stores) {
     if (this == MONTH) {
@@ -141,6 +159,12 @@ enum Variant {
           "store.cacheBytes", Long.toString(disks / Math.max(1, stores)),
           "store.pageBytes", "6000000000",
           "store.layoutBytes", "2000000000");
+    } else if (this == THIN) {
+      long cache = (long) layout.historyRows() * BYTES_PER_THIN_ROW / 30 / Math.max(1, stores);
+      return Map.of(
+          "store.cacheBytes", Long.toString(cache),
+          "store.pageBytes", Long.toString(cache / 3 * 2),
+          "store.layoutBytes", Long.toString(cache / 3));
     } else if (this != COLD) {
       return Map.of();
     }
@@ -181,6 +205,7 @@ enum Variant {
       case BURST -> Mixes.recent(workload);
       case WIDE -> Mixes.wide(workload);
       case COLD -> Mixes.cold(workload);
+      case THIN -> Mixes.thin(workload);
       default -> workload;
     };
   }
@@ -188,6 +213,7 @@ enum Variant {
   ReplaceSchedule replaces(Duration every, Duration warmup) {
     return switch (this) {
       case SPREAD -> ReplaceSchedule.every(every, ReplaceSchedule.Reach.WIDE);
+      case THIN -> ReplaceSchedule.every(every, ReplaceSchedule.Reach.ANY_HOUR);
       case BURST, MONTH ->
           ReplaceSchedule.every(every, ReplaceSchedule.Reach.CURRENT)
               .only(Turn.Kind.COMPACT_CURRENT, Turn.Kind.BACKFILL);

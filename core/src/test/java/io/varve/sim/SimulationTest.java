@@ -55,6 +55,25 @@ final class SimulationTest {
             "undos");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      longs = {
+        0,
+        Simulation.FIRST_SPLITTING_SEED,
+        Simulation.FIRST_UNIQUE_SEED,
+        Simulation.ALTERING
+      })
+  void everyPromiseHoldsWhileRollupsKeepRows(long first) {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    Seeds.Report report = Seeds.run(first + Simulation.KEEPING_ROWS, 50);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally())
+        .containsKeys(
+            "commits with a rollup that has a hole",
+            "commits with the rows of a month's first days");
+  }
+
   @Test
   void everyPromiseHoldsOnRemoteStorage() {
     assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
@@ -236,6 +255,15 @@ final class SimulationTest {
   @ValueSource(longs = {-1688850783263982L, -1688850783262128L})
   void aBacklogIsSealedWithinAMinuteOfTheLastFault(long seed) {
     new Simulation(new World(seed)).run();
+  }
+
+  @Test
+  void everyPromiseHoldsWhileStoresWarmUp() {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+
+    assertThat(Seeds.run(Simulation.WARMING, 100).violations().values())
+        .map(Violation::getMessage)
+        .isEmpty();
   }
 
   @Test

@@ -65,6 +65,10 @@ final class Users {
     if (Setbacks.areIn(world)) {
       repeat(world.oneOf(List.of(100, 300)), setbacks::act);
     }
+    if ((Math.abs(world.seed) & Simulation.KEEPING_ROWS) != 0) {
+      repeat(1_000, this::chooseRows);
+      repeat(100, this::queryKeptRows);
+    }
     if (MislaidFiles.areIn(world)) {
       repeat(world.oneOf(List.of(300, 1_000)), cluster.mislaid::act);
     }
@@ -196,6 +200,25 @@ final class Users {
       }
     }
     rollups = built;
+  }
+
+  /** As a store would whose cache is too small. */
+  private void chooseRows() {
+    var _ = cluster.clientMetadata.submit(new Command.ChooseRollup(Table.NAME, null, Interval.ALL));
+  }
+
+  private void queryKeptRows() {
+    if (cluster.table().rollups().built().stream().anyMatch(StoredRollup::keepsRows)) {
+      Question any = Question.random(world);
+      if (any.kind() != Question.Kind.TOP_KEYS) {
+        var _ =
+            cluster
+                .any(RouterMember.class)
+                .ask(
+                    new Question(
+                        any.kind(), any.range(), world.between(1, Table.KEYS), any.live()));
+      }
+    }
   }
 
   private int anySource() {

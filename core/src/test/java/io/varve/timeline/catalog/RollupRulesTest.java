@@ -26,6 +26,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class RollupRulesTest {
@@ -230,6 +231,100 @@ final class RollupRulesTest {
 
     Projection unknown = new Projection(Granularity.HOUR, List.of("nothing"), List.of());
     world.refuses(new Command.ChooseProjection(TABLE, unknown, H), Reason.INVALID);
+  }
+
+  @Test
+  void aReplaceLeavesAHoleInKeptRowsUnlessItEmptiesTheBucket() {
+    String file = keepRows(THE_DAY, null);
+    replaceTheHour();
+    replaceTheHour();
+    world.compact(THE_HOUR);
+    world.restart();
+    assertThat(world.table().rollups().built().getFirst().holes()).containsExactly(H);
+
+    world.commit(world.lock(THE_HOUR));
+    world.collectAfterGrace();
+    assertThat(spans()).isEmpty();
+    assertThat(world.objects).doesNotContain(file);
+  }
+
+  @Test
+  void anErasureEndsARollupWithAHoleThoughItChangesNoSegment() {
+    String file = keepRows(THE_DAY, null);
+    replaceTheHour();
+    var spec =
+        new JobSpec(
+            TABLE,
+            Interval.ALL,
+            "sql",
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.FINAL,
+            null,
+            null,
+            null,
+            List.of());
+    long job = world.done(new Command.SubmitJob(world.request(), spec));
+    world.commit(world.done(new Command.ClaimJob(world.request(), job, world.worker)));
+
+    assertThat(spans()).isEmpty();
+    world.collectAfterGrace();
+    world.pass(Duration.ofMinutes(5));
+    world.collectAfterGrace();
+    assertThat(world.objects).doesNotContain(file);
+  }
+
+  @Test
+  void aMonthThatEndsEarlyIgnoresItsLaterDays() {
+    Interval month = Rollups.spanOf(H, Rollups.MONTH);
+    long later = THE_DAY.end();
+    world.push(later, ids(20, 30));
+    world.refuses(
+        new Command.BeginRollup(world.request(), TABLE, world.worker, month, 0, later + HOUR),
+        Reason.INVALID);
+    keepRows(month, later);
+    StoredRollup built = world.table().rollups().built().getFirst();
+
+    world.push(later, ids(30, 40));
+    world.submit(world.mergeOf(later, world.bucket(later).committed()));
+    assertThat(world.bucket(later).committed()).hasSize(1);
+    world.commit(world.lock(new Interval(later, later + HOUR)));
+    assertThat(world.table().rollups().built()).containsExactly(built);
+  }
+
+  @Test
+  void keptRowsMustHaveTheTotalsOfTheSegmentsAndGoWithAnyDroppedColumn() {
+    long cut = begin(THE_DAY);
+    Layer one = new Layer(Shape.ofRows(1), List.of(world.upload(H, ids(0, 10))));
+    world.done(new Command.StageRollup(world.request(), cut, List.of(one)));
+    world.refuses(
+        new Command.CommitRollup(world.request(), TABLE, cut, List.of(one.shape())),
+        Reason.MISMATCH);
+    world.done(new Command.DropRollup(TABLE, THE_DAY, cut));
+
+    TableSchema wider =
+        World.schema(null, new Column("id", ColumnType.LONG), new Column("more", ColumnType.LONG));
+    world.done(new Command.PutTable(world.request(), TABLE, wider));
+    keepRows(THE_DAY, null);
+    alter(new ColumnChange.Drop("more"));
+    assertThat(spans()).isEmpty();
+  }
+
+  private void replaceTheHour() {
+    long lock = world.lock(THE_HOUR);
+    world.stage(lock, 0, H, ids(0, 5));
+    world.commit(lock);
+  }
+
+  /** Copies the two hours that every test starts with. Gives the key of their object. */
+  private String keepRows(Interval span, @Nullable Long until) {
+    long cut =
+        world.done(new Command.BeginRollup(world.request(), TABLE, world.worker, span, 0, until));
+    StoredSegment first = world.upload(H, ids(0, 10));
+    Layer rows = new Layer(Shape.ofRows(1), List.of(first, world.upload(H + HOUR, ids(10, 20))));
+    world.done(new Command.StageRollup(world.request(), cut, List.of(rows)));
+    world.done(new Command.CommitRollup(world.request(), TABLE, cut, List.of(rows.shape())));
+    return first.file().key();
   }
 
   private List<Interval> spans() {
