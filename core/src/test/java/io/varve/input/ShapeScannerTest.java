@@ -77,10 +77,10 @@ class ShapeScannerTest {
     Transform transform =
         Transform.of(
             List.of(new Column("user_id", ColumnType.LONG)),
-            List.of(new Transform.Derived("name", "upper(name)"), new Transform.Derived("next", "user_id + 1")),
+            List.of(new Transform.Derived("loud", "upper(name)"), new Transform.Derived("next", "user_id + 1")),
             "user_id % 3 <> 0");
     assertAlike(
-        tableOf(new Column("name", ColumnType.STRING), new Column("next", ColumnType.LONG))
+        tableOf(new Column("name", ColumnType.STRING), new Column("loud", ColumnType.STRING), new Column("next", ColumnType.LONG))
             .transformedBy(transform),
         FLAT,
         "{\"ts\":#,\"user_id\":#,\"name\":$,\"next\":#}");
