@@ -130,7 +130,9 @@ final class ShapeScanner {
     builder = row.builderToPutAhead();
     texts = new ShortTexts(row);
     fields =
-        shape.gaps().stream().map(gap -> new Field(gap, usualIn(gap.column()))).toArray(Field[]::new);
+        shape.gaps().stream()
+            .map(gap -> new Field(gap, usualIn(gap.column())))
+            .toArray(Field[]::new);
     tail = Part.of(shape.tail());
     ofColumns = Stream.of(fields).filter(each -> each.usual != Usual.UNREAD).toArray(Field[]::new);
     putOneByOne = Stream.of(ofColumns).filter(each -> !each.isPutAhead()).toArray(Field[]::new);

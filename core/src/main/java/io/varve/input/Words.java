@@ -25,7 +25,10 @@ final class Words {
   /** A mask of the bytes before the first quote, backslash, control character or wide one. */
   static long plainText(long word) {
     return before(
-        word | (word - ' ' * ONES) | ((word ^ ('"' * ONES)) - ONES) | ((word ^ ('\\' * ONES)) - ONES));
+        word
+            | (word - ' ' * ONES)
+            | ((word ^ ('"' * ONES)) - ONES)
+            | ((word ^ ('\\' * ONES)) - ONES));
   }
 
   /** A mask of the bytes before the first whose high bit is set. */

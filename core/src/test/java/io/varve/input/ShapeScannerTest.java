@@ -31,10 +31,42 @@ class ShapeScannerTest {
 
   private static final List<String> ODD_VALUES =
       List.of(
-          "null", "true", "false", "-7", "-0", "007", "00", "1.5", "1e3", "12E+2", "-", "1.", "\"12\"",
-          "\" 12\"", "\"\"", "\"é\"", "\"a\\\"b\"", "\"\\u0061\"", "\"a\tb\"", "\"a\0\"", "\"\177\"",
-          "\"a", "12345678.5", "1234567890123456", "12345678901234567", "9223372036854775808",
-          "{}", "{\"userId\":1}", "{\"id\":1}", "[1,2]", "[\"a\"]", " 1", "1 ", "1:", "1/", "");
+          "null",
+          "true",
+          "false",
+          "-7",
+          "-0",
+          "007",
+          "00",
+          "1.5",
+          "1e3",
+          "12E+2",
+          "-",
+          "1.",
+          "\"12\"",
+          "\" 12\"",
+          "\"\"",
+          "\"é\"",
+          "\"a\\\"b\"",
+          "\"\\u0061\"",
+          "\"a\tb\"",
+          "\"a\0\"",
+          "\"\177\"",
+          "\"a",
+          "12345678.5",
+          "1234567890123456",
+          "12345678901234567",
+          "9223372036854775808",
+          "{}",
+          "{\"userId\":1}",
+          "{\"id\":1}",
+          "[1,2]",
+          "[\"a\"]",
+          " 1",
+          "1 ",
+          "1:",
+          "1/",
+          "");
 
   private static final String FLAT =
       "{\"ts\":#,\"user_id\":#,\"price\":#,\"name\":$,\"ok\":true,\"unread_and_with_a_long_name\":?}";
@@ -47,7 +79,8 @@ class ShapeScannerTest {
   @Test
   void withKeysThatMayBeSlips() {
     assertAlike(Inputs.SCHEMA, "{\"ts\":#,\"user\":#}", "{\"ts\":#,\"userId\":#,\"user_id\":#}");
-    assertAlike(Inputs.SCHEMA, "{\"ts\":#,\"user_ip\":#}", "{\"ts\":#,\"user_ip\":#,\"user_id\":#}");
+    assertAlike(
+        Inputs.SCHEMA, "{\"ts\":#,\"user_ip\":#}", "{\"ts\":#,\"user_ip\":#,\"user_id\":#}");
   }
 
   @Test
@@ -77,10 +110,15 @@ class ShapeScannerTest {
     Transform transform =
         Transform.of(
             List.of(new Column("user_id", ColumnType.LONG)),
-            List.of(new Transform.Derived("loud", "upper(name)"), new Transform.Derived("next", "user_id + 1")),
+            List.of(
+                new Transform.Derived("loud", "upper(name)"),
+                new Transform.Derived("next", "user_id + 1")),
             "user_id % 3 <> 0");
     assertAlike(
-        tableOf(new Column("name", ColumnType.STRING), new Column("loud", ColumnType.STRING), new Column("next", ColumnType.LONG))
+        tableOf(
+                new Column("name", ColumnType.STRING),
+                new Column("loud", ColumnType.STRING),
+                new Column("next", ColumnType.LONG))
             .transformedBy(transform),
         FLAT,
         "{\"ts\":#,\"user_id\":#,\"name\":$,\"next\":#}");

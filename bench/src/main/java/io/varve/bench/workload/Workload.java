@@ -39,7 +39,8 @@ public record Workload(
   public record Measure(String name, double median, double sigma) {}
 
   /** A projection of the measure. With {@code ownKey}, it is clustered by its first dimension. */
-  public record Rollup(Grain grain, List<Dimension> dimensions, boolean ownKey, List<Dimension> summed) {
+  public record Rollup(
+      Grain grain, List<Dimension> dimensions, boolean ownKey, List<Dimension> summed) {
     public static Rollup of(Grain grain, Dimension... dimensions) {
       return new Rollup(grain, List.of(dimensions), false, List.of());
     }

@@ -23,7 +23,10 @@ import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a task's records into rows, in their order. A task that is behind parses on several threads. */
+/**
+ * Turns a task's records into rows, in their order. A task that is behind parses on several
+ * threads.
+ */
 final class ChunkDecoder {
   /** A thread takes several milliseconds for so many, which pays for joining the slices. */
   static final int MIN_SLICE_RECORDS = 4_096;

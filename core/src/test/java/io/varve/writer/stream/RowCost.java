@@ -93,7 +93,8 @@ final class RowCost {
           }
         }
         for (List<Block> runs : hours.values()) {
-          written += SegmentWriter.writeWithoutRollups(schema, RowBatch.concat(runs)).summary().rows();
+          written +=
+              SegmentWriter.writeWithoutRollups(schema, RowBatch.concat(runs)).summary().rows();
         }
         note(3, round);
       }
@@ -155,7 +156,14 @@ final class RowCost {
 
   private static TableSchema schema() {
     List<Column> columns = new ArrayList<>(List.of(Column.TIME));
-    Stream.of("event_id", "advertiser_id", "campaign_id", "is_fraud", "user_id", "spend_micros", "gen")
+    Stream.of(
+            "event_id",
+            "advertiser_id",
+            "campaign_id",
+            "is_fraud",
+            "user_id",
+            "spend_micros",
+            "gen")
         .forEach(name -> columns.add(new Column(name, ColumnType.LONG)));
     Stream.of("publisher", "country", "device")
         .forEach(name -> columns.add(new Column(name, ColumnType.STRING)));
