@@ -288,7 +288,7 @@ final class ShapeScanner {
       to = plain.endOfValue(bytes, from, ends[record]);
     }
     field.unusual |= 1L << record;
-    field.cells[record] = (long) from << Integer.SIZE | to;
+    field.cells[record] = ((long) from << Integer.SIZE) | to;
     positions[record] = to == PlainJsonReader.GIVE_UP ? LOST : to;
   }
 
@@ -361,6 +361,6 @@ final class ShapeScanner {
   }
 
   private static boolean has(long bits, int record) {
-    return (bits >>> record & 1) != 0;
+    return ((bits >>> record) & 1) != 0;
   }
 }

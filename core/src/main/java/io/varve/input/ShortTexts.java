@@ -75,12 +75,12 @@ final class ShortTexts {
    * @param place tells one column from another
    */
   void want(int nth, int place, long one, long two, long three) {
-    long last = three | (place + 1L) << (Long.SIZE - Byte.SIZE);
+    long last = three | ((place + 1L) << (Long.SIZE - Byte.SIZE));
     long hash = one * FIRST + Long.rotateLeft(two * SECOND, 21) + Long.rotateLeft(last * THIRD, 42);
     wanted[WORDS * nth] = one;
     wanted[WORDS * nth + 1] = two;
     wanted[WORDS * nth + 2] = last;
-    wanted[WORDS * nth + 3] = (hash ^ hash >>> Integer.SIZE) * FIRST >>> shift;
+    wanted[WORDS * nth + 3] = ((hash ^ (hash >>> Integer.SIZE)) * FIRST) >>> shift;
   }
 
   /** Has the processor fetch the slots of so many wanted texts at once, and not one by one. */
@@ -133,7 +133,7 @@ final class ShortTexts {
     }
     // Once this has forgotten its strings, it is another giver.
     int code = builder.addStringOnce(column, slots, strings[slot]);
-    slots[WORDS * slot + 3] = piece << Integer.SIZE | code;
+    slots[WORDS * slot + 3] = (piece << Integer.SIZE) | code;
     return code;
   }
 }

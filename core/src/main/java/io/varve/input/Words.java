@@ -39,14 +39,14 @@ final class Words {
 
   /** How many bytes a mask has. The quick compiler knows no instruction that counts bits. */
   static int count(long mask) {
-    return (int) ((mask & ONES) * ONES >>> 56);
+    return (int) (((mask & ONES) * ONES) >>> 56);
   }
 
   /** The number in the first one to eight bytes. Digits join into pairs, fours, and the whole. */
   static long number(long word, int digits) {
     long value = (word & (0x0f * ONES)) << (Long.SIZE - Byte.SIZE * digits);
-    value = (value * (10 * 0x100 + 1) >>> 8) & 0x00ff00ff00ff00ffL;
-    value = (value * (100 * 0x10000 + 1) >>> 16) & 0x0000ffff0000ffffL;
-    return value * (10_000 * 0x100000000L + 1) >>> 32;
+    value = ((value * (10 * 0x100 + 1)) >>> 8) & 0x00ff00ff00ff00ffL;
+    value = ((value * (100 * 0x10000 + 1)) >>> 16) & 0x0000ffff0000ffffL;
+    return (value * (10_000 * 0x100000000L + 1)) >>> 32;
   }
 }
