@@ -1,11 +1,15 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
+import io.varve.base.Since;
 import io.varve.base.VarveException;
 import io.varve.timeline.index.Index;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes sorted by session
  * @param jobs unfinished jobs and the latest finished ones, sorted by id
  * @param placement sorted by store
+ * @param defined its {@link #views}, or null if it has none
  */
 public record Timeline(
     long commit,
@@ -26,7 +31,8 @@ public record Timeline(
     List<Node> nodes,
     List<Job> jobs,
     List<ReplaceLock> locks,
-    List<Assignment> placement) {
+    List<Assignment> placement,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<View> defined) {
   public static final Timeline EMPTY = ofTables(0, 1, List.of());
 
   public Timeline {
@@ -35,6 +41,19 @@ public record Timeline(
     jobs = Index.of(Job.ORDER, jobs);
     locks = Index.of(ReplaceLock.ORDER, locks);
     placement = Index.of(Assignment.ORDER, placement);
+    defined = defined == null || defined.isEmpty() ? null : Index.of(View.ORDER, defined);
+  }
+
+  /** One without views. */
+  public Timeline(
+      long commit,
+      long nextOrigin,
+      List<TableView> tables,
+      List<Node> nodes,
+      List<Job> jobs,
+      List<ReplaceLock> locks,
+      List<Assignment> placement) {
+    this(commit, nextOrigin, tables, nodes, jobs, locks, placement, null);
   }
 
   /** Tables alone, which is all that a query or a job reads. */
@@ -52,7 +71,17 @@ public record Timeline(
               new TableView(table.id(), name, table.schema(), table.buckets())
                   .withWidth(table.width()));
     }
-    return new Timeline(commit, nextOrigin, all, nodes, jobs, locks, placement);
+    return new Timeline(commit, nextOrigin, all, nodes, jobs, locks, placement, defined);
+  }
+
+  /** Its tables alone, under other names. One that gets none is left out. */
+  public Timeline renamed(Function<String, @Nullable String> names) {
+    List<TableView> all =
+        tables.stream()
+            .flatMap(table -> Stream.ofNullable(names.apply(table.name())).map(table::named))
+            .sorted(Comparator.comparing(TableView::name))
+            .toList();
+    return ofTables(commit, nextOrigin, all);
   }
 
   /** Its tables alone, but for one. */
@@ -62,6 +91,33 @@ public record Timeline(
 
   public @Nullable TableView table(String name) {
     return tableIndex().find(name);
+  }
+
+  /** The table with an id, which is found quickly unless it has been renamed. */
+  public @Nullable TableView tableOnceNamed(String name, long id) {
+    TableView table = table(name);
+    return table != null && table.id() == id ? table : tableWithId(id);
+  }
+
+  /** It takes time in proportion to the number of tables. */
+  public @Nullable TableView tableWithId(long id) {
+    return tableWithId(id, null);
+  }
+
+  /** The same among those that {@link #withTablesAt} has added for a snapshot, if one is given. */
+  public @Nullable TableView tableWithId(long id, @Nullable String snapshot) {
+    return tables.stream()
+        .filter(table -> table.id() == id)
+        .filter(table ->
+            snapshot == null
+                ? !table.name().contains(NamedSnapshot.AT)
+                : table.name().endsWith(NamedSnapshot.AT + snapshot))
+        .findAny()
+        .orElse(null);
+  }
+
+  public Index<String, View> views() {
+    return defined == null ? Index.empty(View.ORDER) : Index.of(View.ORDER, defined);
   }
 
   /** The table, or {@code NOT_FOUND}. */

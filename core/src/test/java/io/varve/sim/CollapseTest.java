@@ -154,7 +154,6 @@ final class CollapseTest {
 
   /** These take seconds over each message, and so cannot be told from stores that are paused. */
   @Test
-  @KnownBug(id = "N763", failsWith = "the failures", needs = LUCK)
   void norDoTheyTimeOutAtStoresThatAreTooBusyToSaySo() {
     start(1);
     stores.forEach(store -> store.host.core.weight = 3_200);

@@ -93,6 +93,7 @@ class ManualExamplesTest {
         "append-and-replace",
         "cli",
         "columns",
+        "ddl",
         "events",
         "ingestion",
         "lake",

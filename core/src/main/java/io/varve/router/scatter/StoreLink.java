@@ -15,10 +15,14 @@ import io.varve.rpc.Rpc;
 import io.varve.transport.IoTurn;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +33,24 @@ final class StoreLink {
   private static final int MAX_VIEWS = 256;
 
   /**
-   * A router's stores may hold this many legs between them before a young queue is braked. That is
-   * a fifth of a second at 30,000 queries a second, and four seconds at 1,500.
+   * A router's stores may hold this many legs between them before a young queue stands. That is a
+   * fifth of a second at 30,000 queries a second, and four seconds at 1,500.
    */
   private static final int CROWD = 6_144;
 
   private static final int LEAST_CROWD = 512;
 
+  /**
+   * A queue of at least that many stands once it has outlasted so many answers. That of a client
+   * which limits its connections gets neither huge nor old here, but does so in the client.
+   */
+  private static final int LASTING = 16_384;
+
   /** One call seems stuck, as on a slow disk, after this and a third of its time. */
   private static final Duration STUCK_CALL = Timeouts.STORE_WORKING;
 
+  private static final int RECENT_ANSWERS = 256;
+  private static final float FEW_LATE = 0.25f;
   private static final int WATCHES_A_SWEEP = 16;
   private static final int MAX_HANDICAP = 3;
   private static final int FAR_RANK = 1 << 30;
@@ -51,26 +63,47 @@ final class StoreLink {
     UNREACHABLE
   }
 
-  private static final class Call {
+  /** A scan, which may be held here for a while before it is sent. */
+  private static final class Call implements Credit.Waiter {
     final long sentAtNanos;
 
     /** From then on it is hedged even if the store answers all else. */
     final long stuckAtNanos;
 
-    final CompletableFuture<?> reply;
+    final CompletableFuture<ScanReply> reply = new CompletableFuture<>();
+
+    /** Null once it is sent, since it may hold a view. */
+    @Nullable ScanRequest request;
+
+    private final int key;
+    private final long deadlineNanos;
     private final Consumer<StoreLink> onSilence;
     private long reportedAtNanos;
 
     Call(
-        long sentAtNanos,
-        Duration timeout,
-        CompletableFuture<?> reply,
-        Consumer<StoreLink> onSilence) {
-      this.sentAtNanos = sentAtNanos;
-      stuckAtNanos = sentAtNanos + Math.max(STUCK_CALL.toNanos(), timeout.toNanos() / 3);
-      this.reply = reply;
+        ScanRequest request, int key, long now, long deadlineNanos, Consumer<StoreLink> onSilence) {
+      this.request = request;
+      this.key = key;
+      sentAtNanos = now;
+      this.deadlineNanos = deadlineNanos;
+      stuckAtNanos = now + Math.max(STUCK_CALL.toNanos(), (deadlineNanos - now) / 3);
       this.onSilence = onSilence;
-      reportedAtNanos = sentAtNanos;
+      reportedAtNanos = now;
+    }
+
+    @Override
+    public int key() {
+      return key;
+    }
+
+    @Override
+    public long sinceNanos() {
+      return sentAtNanos;
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return deadlineNanos;
     }
 
     /** Each report has its query planned again, so they get rarer as the call ages. */
@@ -91,8 +124,8 @@ final class StoreLink {
   private final Loop loop;
   private final Rpc rpc;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
-  private final FlowWindows windows;
-  private final Clog clog;
+  private final Map<Integer, Credit<Call>> credits = new ConcurrentHashMap<>();
+  private final AtomicInteger outstanding = new AtomicInteger();
   private final Semaphore views = new Semaphore(MAX_VIEWS);
   private final Silences silences = new Silences();
   private volatile Status status = Status.UNKNOWN;
@@ -102,6 +135,11 @@ final class StoreLink {
   private volatile long noticeAtNanos;
   private long advancedAtNanos;
   private int watches;
+  private volatile int crowd = CROWD;
+
+  // Any thread writes these two, since a lost update does no harm.
+  private float lateShare = 1;
+  private int answersInAQueue;
 
   /** Whether its last status came on time and had no news, as when it hears none from metadata. */
   private boolean idle;
@@ -118,8 +156,6 @@ final class StoreLink {
     this.address = address;
     this.loop = loop;
     this.rpc = rpc;
-    windows = new FlowWindows(CROWD, loop.nanos());
-    clog = new Clog(loop.nanos());
     heardAtNanos = loop.nanos() - Timeouts.STORE_GONE.toNanos();
     refusedAtNanos = heardAtNanos;
     noticeAtNanos = heardAtNanos;
@@ -127,7 +163,7 @@ final class StoreLink {
 
   /** Notes how many stores the router has. */
   void shareWith(int stores) {
-    windows.setCrowd(Math.max(LEAST_CROWD, CROWD / stores));
+    crowd = Math.max(LEAST_CROWD, CROWD / stores);
   }
 
   String address() {
@@ -157,7 +193,7 @@ final class StoreLink {
   }
 
   int outstanding() {
-    return windows.inFlight();
+    return outstanding.get();
   }
 
   /** Sends a slot's queries to one of its stores unless that is busier, which suits its caches. */
@@ -217,9 +253,6 @@ final class StoreLink {
           if (news) {
             advancedAtNanos = loop.nanos();
           }
-          if (health == Health.UNREACHABLE) {
-            windows.beginCold();
-          }
           status = latest;
           statusOverdue = false;
           heard();
@@ -240,10 +273,12 @@ final class StoreLink {
 
   /** Whether a leg may wait here now. */
   boolean admits(Flow flow) {
-    if (!windows.braking() || windows.admits(flow, loop.nanos())) {
+    Credit<Call> credit = credits.get(flow.shape());
+    long now = loop.nanos();
+    boolean lasting = answersInAQueue == LASTING || IoTurn.backlogged();
+    if (credit == null || credit.admits(flow.key(), outstanding() > crowd, lasting, now)) {
       return true;
     }
-    long now = loop.nanos();
     refusedAtNanos = now;
     if (now - noticeAtNanos > Braking.REPEATED.toNanos()) {
       noticeAtNanos = now;
@@ -262,59 +297,89 @@ final class StoreLink {
    * stuck.
    */
   CompletableFuture<ScanReply> scan(
-      ScanRequest request,
-      Flow flow,
-      long firstSentAtNanos,
-      long deadlineNanos,
-      Consumer<StoreLink> onSilence) {
+      ScanRequest request, Flow flow, long deadlineNanos, Consumer<StoreLink> onSilence) {
     boolean hasView = request.view() != null;
     if (hasView && !views.tryAcquire()) {
       return CompletableFuture.failedFuture(Refusal.AD_HOC.forFuture());
     }
-    long sentAt = loop.nanos();
-    Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - sentAt));
-    if (IoTurn.backlogged()) {
-      windows.noteRouterBacklog();
+    long now = loop.nanos();
+    Call call = new Call(request, flow.key(), now, deadlineNanos, onSilence);
+    Credit<Call> credit = creditOf(flow, now);
+    outstanding.incrementAndGet();
+    calls.add(call);
+    if (credit.offer(call, now)) {
+      send(call, credit, now);
     }
-    long overdueAt = firstSentAtNanos + Timeouts.waitedOutNanos(deadlineNanos - firstSentAtNanos);
-    FlowWindows.Ticket ticket = windows.enter(flow, overdueAt - sentAt, sentAt);
+    return hasView ? call.reply.whenComplete((_, _) -> views.release()) : call.reply;
+  }
+
+  private Credit<Call> creditOf(Flow flow, long now) {
+    Credit<Call> known = credits.get(flow.shape());
+    return known != null ? known : credits.computeIfAbsent(flow.shape(), _ -> new Credit<>(now));
+  }
+
+  private void send(Call call, Credit<Call> credit, long now) {
+    ScanRequest request = Objects.requireNonNull(call.request).after(now - call.sentAtNanos);
+    call.request = null;
+    Duration timeout = Duration.ofNanos(Math.max(1, call.deadlineNanos - now));
     CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
-    calls.add(new Call(sentAt, timeout, reply, onSilence));
-    if (outstanding() > Clog.LEAST_LEGS && clog.wantsPing(sentAt)) {
-      var _ =
-          rpc.call(address, StoreApi.STATUS, Watch.AT_ONCE, Timeouts.LONGEST_QUEUE)
-              .whenComplete((_, _) -> clog.pingEnded());
+    // Thousands that each failed at once, and sent the next, would overflow the stack.
+    boolean freesRoom = !reply.isDone();
+    var _ =
+        reply.whenComplete((answer, failure) -> {
+          noteEnd(call, credit, now, answer, failure);
+          if (freesRoom) {
+            sendHeld(credit);
+          }
+          if (failure == null) {
+            call.reply.complete(answer);
+          } else {
+            call.reply.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private void sendHeld(Credit<Call> credit) {
+    long now = loop.nanos();
+    for (Call next; (next = credit.next(now)) != null; ) {
+      send(next, credit, now);
     }
-    return reply.whenComplete((answer, failure) -> {
-      noteEnd(ticket, sentAt, answer, failure);
-      if (hasView) {
-        views.release();
+  }
+
+  /** Refuses the legs that have been held for too long, and forgets shapes that are out of use. */
+  private void reviewCredits(long now) {
+    for (Credit<Call> credit : credits.values()) {
+      for (Call late : credit.review(lateShare < FEW_LATE, now)) {
+        outstanding.decrementAndGet();
+        refusedAtNanos = now;
+        late.reply.complete(new ScanReply.Refused());
       }
-    });
+      sendHeld(credit);
+    }
+    credits.values().removeIf(credit -> credit.isIdle(now));
   }
 
   private void noteEnd(
-      FlowWindows.Ticket ticket,
+      Call call,
+      Credit<Call> credit,
       long sentAt,
       @Nullable ScanReply reply,
       @Nullable Throwable failure) {
     long now = loop.nanos();
-    ErrorCode code = failure == null ? null : VarveException.of(failure).code();
-    if (reply != null && clog.foundBy(outstanding(), now)) {
-      windows.failed(ticket, now);
-    } else if (reply instanceof ScanReply.Scanned scan) {
-      windows.scanned(ticket, scan.ranNanos(), now);
+    answersInAQueue =
+        outstanding.decrementAndGet() < LEAST_CROWD ? 0 : Math.min(answersInAQueue + 1, LASTING);
+    if (reply instanceof ScanReply.Scanned scan) {
+      boolean late = credit.scanned(call, now - sentAt, scan.ranNanos(), IoTurn.lagNanos(), now);
+      lateShare += ((late ? 1 : 0) - lateShare) / RECENT_ANSWERS;
     } else if (reply instanceof ScanReply.Refused) {
-      windows.failed(ticket, now);
+      credit.refused(call, now);
       refusedAtNanos = now;
-    } else if (code == ErrorCode.OVERLOADED) {
-      // It lacks memory, which a few large queries can cause without any queue.
-      windows.ended(ticket, now);
-      refusedAtNanos = now;
-    } else if (code == ErrorCode.TIMEOUT && now - sentAt > Timeouts.LONG_QUEUE.toNanos()) {
-      windows.failed(ticket, now);
     } else {
-      windows.ended(ticket, now);
+      credit.ended(call);
+      // A lack of memory is no sign of a queue, since a few large queries can cause it.
+      if (failure != null && VarveException.of(failure).code() == ErrorCode.OVERLOADED) {
+        refusedAtNanos = now;
+      }
     }
     if (failure != null || reply instanceof ScanReply.Scanned) {
       silences.noteReply(now - sentAt);
@@ -358,6 +423,7 @@ final class StoreLink {
   private @Nullable Call oldestCall() {
     if (++watches % WATCHES_A_SWEEP == 0) {
       calls.removeIf(call -> call.reply.isDone());
+      reviewCredits(loop.nanos());
     }
     Call oldest;
     while ((oldest = calls.peek()) != null && oldest.reply.isDone()) {

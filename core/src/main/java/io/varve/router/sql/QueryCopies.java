@@ -87,6 +87,7 @@ record QueryCopies(String name, Rpc rpc, QueryRunner runner, QueryEndpoint endpo
     var endpoint =
         new QueryEndpoint(
             unlogged,
+            null,
             new QueryMetrics(unseen, unlogged),
             cores,
             node.routes(),

@@ -17,6 +17,8 @@ import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.objects.Lake;
 import io.varve.query.exec.MemoryPool;
+import io.varve.router.api.TableStatements;
+import io.varve.router.ingest.Appends;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.Refusal;
 import java.time.Duration;
@@ -54,6 +56,7 @@ public final class SqlRoutes {
       Metadata metadata,
       Session session,
       UnreadRecords unread,
+      Appends appends,
       Loop warming) {
     Executor pool = pool();
     TenantCores cores = new TenantCores(pool);
@@ -76,7 +79,7 @@ public final class SqlRoutes {
     log.onErasure(recent::forget);
     node.rpcServer()
         .serve(QueryCopies.RECENT, ask -> CompletableFuture.completedFuture(recent.get(ask)));
-    QueryEndpoint queries = new QueryEndpoint(service, metrics, cores, node.routes(), recent);
+
     TaskEndpoint tasks =
         new TaskEndpoint(
             metadata,
@@ -87,6 +90,15 @@ public final class SqlRoutes {
             memory,
             unread,
             node.identity().protocols());
+    var statements =
+        new DdlService(
+            runner,
+            new TableStatements(metadata, feed, runner),
+            tasks,
+            new Inserts(service, metadata, feed, appends, memory),
+            memory);
+    QueryEndpoint queries =
+        new QueryEndpoint(service, statements, metrics, cores, node.routes(), recent);
     HttpRoutes routes = node.routes();
     routes.add("POST", "/v1/sql", Access.TENANT, http -> queries.query(http, ErrorStyle.VARVE));
     // Druid's console marks its first query so, and expects nothing of the mark.
@@ -106,9 +118,18 @@ public final class SqlRoutes {
         new ReaderExports(lake, node.tokens(), node.identity().protocols(), metadata, Clock.SYSTEM);
     feed.subscribe(readers::onTimeline);
     var exports =
-        new ExportEndpoint(metadata, feed, session, node.objects(), lake, readers, cores, memory);
+        new ExportEndpoint(
+            metadata,
+            feed,
+            session,
+            node.objects(),
+            lake,
+            readers,
+            cores,
+            memory,
+            node.identity().protocols());
     routes.add("POST", "/v1/exports", Access.TENANT, exports::submit);
-    JdbcEndpoint jdbc = new JdbcEndpoint(service, metrics, memory);
+    JdbcEndpoint jdbc = new JdbcEndpoint(service, statements, metrics, memory);
     for (JdbcDialect dialect : JdbcDialect.values()) {
       routes.add("POST", dialect.path, Access.TENANT, http -> jdbc.handle(http, dialect));
     }

@@ -133,6 +133,7 @@ record InboxRules(State state, FileRules files) {
     boolean sameAppends = appends.size() == command.repeated().size();
     boolean changed = probedAt < table.inbox().changedAt();
     if (probedAt < Math.max(table.id(), state.restoredAt)
+        || probedAt < RenameRules.takenAt(state, table.name())
         || (changed && !(sameAppends && state.rules.since(Rules.V5)))) {
       throw Refusal.conflict("The table's rows have changed since commit " + probedAt);
     }
@@ -360,8 +361,8 @@ record InboxRules(State state, FileRules files) {
         && at > request.pushedAt()) {
       return new Receipt(at, memo.seq());
     }
-    TableView table = state.tables.find(request.table());
-    if (table == null || table.id() != request.tableId()) {
+    TableView table = state.timeline().tableOnceNamed(request.table(), request.tableId());
+    if (table == null) {
       return expired("Table " + request.table() + " was dropped during the append");
     }
     List<Inbox.Append> waiting = table.inbox().waiting();

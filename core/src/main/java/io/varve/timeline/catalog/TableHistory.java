@@ -114,6 +114,10 @@ record TableHistory(
     return new TableHistory(table, name, revisions, segments + remains.size(), remains);
   }
 
+  TableHistory named(String other) {
+    return new TableHistory(table, other, revisions, segments, dropped);
+  }
+
   /** The history of a dropped table that is back under another id. */
   TableHistory revivedAs(long id) {
     return new TableHistory(

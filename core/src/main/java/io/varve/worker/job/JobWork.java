@@ -11,6 +11,7 @@ import io.varve.cluster.RetentionGuard;
 import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.ExportRequest;
+import io.varve.cluster.api.JobNames;
 import io.varve.cluster.api.JobRequest;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.Provenance;
@@ -60,7 +61,11 @@ final class JobWork {
   private final Team team;
   private final Suspects.Work watched;
   private final long lock;
+
+  /** With the names that its request has for its tables, as in all that it reads. */
   private final JobSpec spec;
+
+  private final JobSpec present;
   private final CompletableFuture<SnapshotTables> read;
   private final CompletableFuture<Timeline> pinned;
   private @Nullable CompletableFuture<JobSource> source;
@@ -84,12 +89,15 @@ final class JobWork {
     this.lock = lock;
     this.team = team;
     this.context = context;
-    this.spec = spec;
+    this.present = spec;
+    this.spec = spec.asSubmitted();
     read =
         context
             .metadata()
             .input(lock)
-            .thenCompose(own -> SnapshotTables.load(context.metadata(), own, spec.snapshotsRead()));
+            .thenCompose(own ->
+                SnapshotTables.load(
+                    context.metadata(), spec.asSubmitted(own), spec.snapshotsRead()));
     pinned = read.thenApply(SnapshotTables::all);
   }
 
@@ -170,7 +178,9 @@ final class JobWork {
 
   /** Runs queries on the rows that the job will hide, which are those of any lock that it fills. */
   CompletableFuture<JobScans> hidden() {
-    return (spec.replace() == 0 ? pinned : context.metadata().input(spec.replace()))
+    return (spec.replace() == 0
+            ? pinned
+            : context.metadata().input(spec.replace()).thenApply(present::asSubmitted))
         .thenApply(this::runnerOn);
   }
 
@@ -349,7 +359,11 @@ final class JobWork {
     return pinned.thenComposeAsync(
         tables -> {
           JobRequest request = JobRequest.fromJson(requestText());
-          ReplacePlan plan = SqlPlanner.planReplace(request.query(), tables, QueryMemory.UNCOUNTED);
+          ReplacePlan plan =
+              SqlPlanner.planReplace(
+                  request.query(),
+                  JobNames.tablesOf(request.names(), tables),
+                  QueryMemory.UNCOUNTED);
           if (request.usesTombstones()) {
             leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
             restated = plan.restated();
@@ -358,7 +372,10 @@ final class JobWork {
           CompletableFuture<?> guarded =
               request.acceptsLoss()
                   ? CompletableFuture.allOf()
-                  : retention.learn(context.metadata(), plan, read.resultNow());
+                  : retention.learn(
+                      name -> context.metadata().retainedFrom(present.presentName(name)),
+                      plan,
+                      read.resultNow());
           return guarded
               .thenComposeAsync(_ -> requireNoValueLost(plan, runner), context.jobs().executor())
               .thenCompose(_ ->
