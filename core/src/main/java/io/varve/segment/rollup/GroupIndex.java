@@ -80,8 +80,7 @@ final class GroupIndex {
       }
       found.ends[runs++] = end;
     }
-    found.runs = runs;
-    found.first = size - runs;
+    found.setRuns(runs, size - runs);
   }
 
   private void assignByOneWord(long[] words, int count, int[] groups) {

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** One measure's count, sum, min and max in each group of a {@link RollupAggregator}. */
-final class MeasureTotals {
+final class MeasureTotals implements Totals {
   private static final int SUM = 0;
   private static final int MIN = 1;
   private static final int MAX = 2;
@@ -19,8 +19,6 @@ final class MeasureTotals {
   private static final int FIGURES = 4;
 
   private static final long MODEST_LIMIT = Long.MAX_VALUE / 2;
-
-  static final int BYTES_PER_OPEN_GROUP = FIGURES * Long.BYTES;
 
   private final ColumnType type;
   private final boolean nullable;
@@ -51,16 +49,23 @@ final class MeasureTotals {
     }
   }
 
-  int bytesPerFinishedGroup() {
+  @Override
+  public int bytesPerOpenGroup() {
+    return FIGURES * Long.BYTES;
+  }
+
+  @Override
+  public int bytesPerFinishedGroup() {
     return finished.size() * Long.BYTES + 1;
   }
 
-  /** Whether no sum has overflowed. */
-  boolean isExact() {
+  @Override
+  public boolean isExact() {
     return overflows >= 0;
   }
 
-  void grow(int capacity) {
+  @Override
+  public void grow(int capacity) {
     int old = open.length / FIGURES;
     open = Arrays.copyOf(open, capacity * FIGURES);
     reset(old, capacity);
@@ -75,7 +80,8 @@ final class MeasureTotals {
     }
   }
 
-  void add(Chunk chunk, RowGroups found) {
+  @Override
+  public void add(Chunk chunk, RowGroups found) {
     if (!modest) {
       addCarefully(chunk, found.expanded());
     } else if (found.runs > 0) {
@@ -160,8 +166,8 @@ final class MeasureTotals {
     }
   }
 
-  /** Finishes all open groups, in an order. */
-  void finish(int[] order) {
+  @Override
+  public void finish(int[] order) {
     for (int figure = 0; figure < finished.size(); figure++) {
       long[] values = new long[order.length];
       for (int i = 0; i < order.length; i++) {
@@ -175,8 +181,9 @@ final class MeasureTotals {
     reset(0, order.length);
   }
 
-  /** The count, sum, min and max of the finished groups. It may be asked once. */
-  List<Vector> lanes(Vector rowCounts) {
+  /** The count, sum, min and max. */
+  @Override
+  public List<Vector> lanes(Vector rowCounts) {
     Vector counts =
         nullable
             ? Vector.of(ColumnType.LONG, RollupAggregator.join(finished.get(COUNT)))

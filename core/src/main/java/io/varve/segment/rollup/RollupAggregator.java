@@ -34,7 +34,7 @@ final class RollupAggregator {
   private final List<KeyPacking.Key> keys;
   private final KeyPacking packing;
   private final GroupIndex index;
-  private final List<MeasureTotals> totals;
+  private final List<Totals> totals;
   private final HeapBudget budget;
   private final HeapBudget openBudget;
 
@@ -70,11 +70,18 @@ final class RollupAggregator {
     keys = this.groupedBy.stream().map(this::keyOf).toList();
     packing = new KeyPacking(keys, 0);
     index = new GroupIndex(packing.words(), followsSortOrder());
-    totals = measures.stream().map(measure -> new MeasureTotals(block, measure)).toList();
+    totals = measures.stream().map(this::totalsOf).toList();
     int step = Math.min(block.rows(), STEP_ROWS);
     chunk = new Chunk(step);
     words = new long[packing.words()][step];
     rowGroups = new RowGroups(step);
+  }
+
+  /** The measures of a rollup are its aggregates. */
+  private Totals totalsOf(int measure) {
+    return block instanceof Rollup finer
+        ? new CombinedTotals(finer, measure)
+        : new MeasureTotals(block, measure);
   }
 
   /** Time counts grains since the epoch. */
@@ -180,7 +187,7 @@ final class RollupAggregator {
       long bytesPerGroup =
           index.bytesPerGroup()
               + Long.BYTES
-              + (long) totals.size() * MeasureTotals.BYTES_PER_OPEN_GROUP;
+              + totals.stream().mapToLong(Totals::bytesPerOpenGroup).sum();
       // Twice, for the arrays that are outgrown, and since the collector rounds large ones up.
       openBudget.resize(2L * capacity * bytesPerGroup);
       index.grow(capacity);
@@ -192,7 +199,7 @@ final class RollupAggregator {
   private void finishOpenGroups() {
     long bytesPerGroup =
         (words.length + 1L) * Long.BYTES
-            + totals.stream().mapToLong(MeasureTotals::bytesPerFinishedGroup).sum();
+            + totals.stream().mapToLong(Totals::bytesPerFinishedGroup).sum();
     budget.take(index.size() * bytesPerGroup);
     int[] order = index.order();
     finishedKeys.add(index.drain(order));
@@ -238,10 +245,11 @@ final class RollupAggregator {
     return new RollupRows(RollupShape.of(grain, named, lanes.measures), lanes.vectors);
   }
 
-  /** The groups' columns, their sizes, and then the count, sum, min and max of each measure. */
+  /** The groups' columns, their sizes, and then the {@link Totals#lanes} of each measure. */
   record Lanes(int groups, List<Integer> measures, List<Vector> vectors) {
     static final int FIGURES = 4;
 
+    /** For raw rows. */
     Vector of(int measure, int figure) {
       return vectors.get(groups + 1 + FIGURES * measures.indexOf(measure) + figure);
     }

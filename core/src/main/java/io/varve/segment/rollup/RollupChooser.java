@@ -36,6 +36,12 @@ public final class RollupChooser {
 
   private static final int MAX_IMPLICIT_MEASURES = 32;
 
+  /** With so many measures, grouping alone takes a small part of a rollup's time. */
+  private static final int MANY_MEASURES = 3;
+
+  /** The rollups of more rows mostly pay. */
+  private static final int MAX_DOUBTFUL_ROWS = 1 << 17;
+
   private record Groups(long grain, List<Integer> groupedBy) {}
 
   private final TableSchema schema;
@@ -90,6 +96,9 @@ public final class RollupChooser {
 
   /** Hands on a rollup if it pays, and has at most a share of the raw rows. */
   private boolean offer(Groups groups, List<Integer> measures, double maxShare) {
+    if (measures.size() >= MANY_MEASURES && failsByGroupsAlone(groups, maxShare)) {
+      return false;
+    }
     try (HeapBudget scope = budget.scope()) {
       RollupRows rollup = rollup(groups, measures, maxShare, scope);
       if (rollup != null) {
@@ -97,6 +106,27 @@ public final class RollupChooser {
       }
       return rollup != null;
     }
+  }
+
+  /** It spares adding up the measures of few rows, only to find that they hardly shrink. */
+  private boolean failsByGroupsAlone(Groups groups, double maxShare) {
+    Block block = rows.get();
+    if (block.rows() > MAX_DOUBTFUL_ROWS || Projection.isSample(groups.groupedBy().getLast())) {
+      return false;
+    }
+    try (HeapBudget scope = budget.scope()) {
+      var grouping =
+          new RollupAggregator(block, groups.grain(), groups.groupedBy(), List.of(), scope);
+      return !pays(grouping, (long) (maxShare * block.rows()));
+    } catch (HeapBudget.Exceeded _) {
+      return false;
+    }
+  }
+
+  private static boolean pays(RollupAggregator grouping, long maxGroups) {
+    return grouping.addUp(maxGroups)
+        && (grouping.share() <= MAX_DECLARED_SHARE
+            || grouping.weightedShrink() <= MAX_DECLARED_SHARE);
   }
 
   private @Nullable RollupRows rollup(
@@ -109,11 +139,7 @@ public final class RollupChooser {
         RollupRows sample = Samples.thinned(grouping.rollup());
         return sample.rows() <= MAX_DECLARED_SHARE * block.rows() ? sample : null;
       }
-      boolean pays =
-          grouping.addUp((long) (maxShare * block.rows()))
-              && (grouping.share() <= MAX_DECLARED_SHARE
-                  || grouping.weightedShrink() <= MAX_DECLARED_SHARE);
-      return pays ? grouping.rollup() : null;
+      return pays(grouping, (long) (maxShare * block.rows())) ? grouping.rollup() : null;
     } catch (HeapBudget.Exceeded tooLarge) {
       if (grouping.share() <= Math.min(maxShare, MAX_DECLARED_SHARE)) {
         throw tooLarge;

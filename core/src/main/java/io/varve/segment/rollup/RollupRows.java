@@ -22,7 +22,6 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
       RollupShape shape, Block source, long[] ranges, long maxRows, long maxBytes) {
     int groups = shape.groupedBy().size();
     List<Integer> aggregates = shape.columns().subList(groups, shape.lanes());
-    // A rollup's aggregates are measures in their turn.
     List<Integer> measures = source instanceof Rollup ? aggregates : shape.measures();
     RollupAggregator.Lanes all;
     try {
@@ -40,9 +39,10 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
       return null;
     }
     List<Vector> lanes = new ArrayList<>(all.vectors().subList(0, groups));
-    for (int column : aggregates) {
-      lanes.add(
-          source instanceof Rollup ? all.of(column, combining(column)) : fromRaw(all, column));
+    if (source instanceof Rollup) {
+      lanes.addAll(all.vectors().subList(groups + 1, all.vectors().size()));
+    } else {
+      aggregates.forEach(column -> lanes.add(fromRaw(all, column)));
     }
     return Samples.thinned(new RollupRows(shape, lanes));
   }
@@ -52,15 +52,15 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
     return (column - Rollup.countOf(0)) % RollupAggregator.Lanes.FIGURES;
   }
 
-  /** Counts combine by their sum, and every other figure by itself. */
-  private static int combining(int column) {
-    return Math.max(1, figureOf(column));
+  /** The measure that an aggregate's column is of. */
+  static int measureOf(int column) {
+    return (column - Rollup.countOf(0)) / RollupAggregator.Lanes.FIGURES;
   }
 
   private static Vector fromRaw(RollupAggregator.Lanes all, int column) {
     return column == Rollup.ROW_COUNT
         ? all.vectors().get(all.groups())
-        : all.of((column - Rollup.countOf(0)) / RollupAggregator.Lanes.FIGURES, figureOf(column));
+        : all.of(measureOf(column), figureOf(column));
   }
 
   public int rows() {
