@@ -1,7 +1,6 @@
 package io.varve.segment.rollup;
 
 import io.varve.schema.ColumnType;
-
 import io.varve.segment.column.Chunk;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.RowSorter;
