@@ -52,6 +52,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [The cut in the log](cut-in-the-log.md)
 - [What a commit does to its segment](frequent-commits.md)
 - [How often a writer wakes](writer-pacing.md)
+- [What a row costs its writer](row-cost.md)
 - [How many tasks read a stream, and how they hand over](tasks.md)
 - [What one task can read](broad-tasks.md)
 - [Pushing live rows](pushed-rows.md)
@@ -91,6 +92,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [A session's silence outlasts elections](session-silence.md)
 - [When to merge](merge-policy.md)
 - [Merges under a lock, and at a pace](merge-pace.md)
+- [Background work on many even keys](background-work.md)
 - [Rewriting a big hour](big-rewrites.md)
 - [Compacting a bulk load](bulk-loads.md)
 - [Grouping a full hour](grouping-a-full-hour.md)

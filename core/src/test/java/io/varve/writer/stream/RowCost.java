@@ -45,8 +45,6 @@ final class RowCost {
   private static final int ROUNDS = 15;
   private static final long HOUR = 3_600_000;
   private static final long NOW = 1_700_001_000_000L;
-  private static final String CLICK =
-      "{\"ts\":%d,\"event_id\":%d,\"advertiser_id\":%d,\"campaign_id\":%d,\"publisher\":\"site%d.example\",\"country\":\"%s\",\"device\":\"%s\",\"is_fraud\":%d,\"user_id\":%d,\"spend_micros\":%d,\"gen\":0}\n";
   private static final List<String> DEVICES = List.of("phone", "desktop", "tablet", "tv");
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -136,7 +134,7 @@ final class RowCost {
     long age = random.nextLong(random.nextInt(50) == 0 ? 6 * HOUR : 5_000);
     int advertiser = skewed(10_000);
     int country = skewed(200);
-    return CLICK.formatted(
+    return "{\"ts\":%d,\"event_id\":%d,\"advertiser_id\":%d,\"campaign_id\":%d,\"publisher\":\"site%d.example\",\"country\":\"%s\",\"device\":\"%s\",\"is_fraud\":%d,\"user_id\":%d,\"spend_micros\":%d,\"gen\":0}\n".formatted(
         NOW - age,
         id++,
         advertiser,

@@ -1,0 +1,40 @@
+# Background work on many even keys
+
+## The problem
+
+On a table with 120,000 evenly used keys, five measures, two projections and late rows in 72 hours, workers were reported to take 3.0 cores where 0.2.0 took 0.65. The bench had no such table, so it got `trips`.
+The report's own command is not known. The runs here are single ones, on 8 cores of a busy machine, and no answer was wrong.
+
+```sh
+B="bin/varve bench --workload trips --meta 1 --writers 2 --partitions 24 --queries 300 --warmup 30 --replace-every 1000 --seed 1"
+$B --stores 2 --events 100000 --history-hours 96 --history-rows 50000 --duration 45    # short
+$B --stores 1 --events 60000 --history-hours 192 --history-rows 200000 --duration 80   # long
+```
+
+## The cause
+
+We first suspected merges of the late hours. But in the short run, whose history nearly all takes late rows, the worker took 0.60 cores against 0.2.0's 0.44, and the cluster 2.7 against 3.5.
+
+In the long run, **half of the worker's tasks' time went to days' stored rollups,** which 0.2.0 does not have. Each day is built once, a minute after it was loaded, and that falls in a bench's timed part.
+So the cost follows the history, and it ends. But it was about a microsecond a row, for two reasons.
+
+1. **Rolling up a rollup treated each of its aggregates as a measure.** Five measures have 21, and each got a sum, a minimum and a maximum, of which one was kept. `CombinedTotals` computes only that one.
+2. **Merges added up every measure of a rollup before they judged it.** With even keys, a small segment's rollups seldom pay. They were half of the merges' time, and nearly all of that was before the judgement.
+   With three measures or more, a segment of up to 131,072 rows now tries its groups alone first.
+
+A loop timed each, in CPU ns a raw row, with the best of four rounds. The machine was six times overbooked. All files were the same, by their hashes.
+
+| | Before | After | By which change |
+| --- | --- | --- | --- |
+| A day by key, from hours of 200,000 rows | 643, 644 | 410, 325, 371 | The first |
+| A day by depot and quarter of an hour | 68, 66 | 47, 38, 42 | The first |
+| Writing a segment of 4,000 rows | 1,290, 1,191 | 593, 609, 580 | The second |
+| Of 30,000 rows | 729, 1,214 | 695, 947, 398 | The second |
+| Of 200,000 rows, whose code is the same | 690, 565 | 1,160, 704, 740 | None, so this shows the noise |
+
+Adding up short runs without a branch at each one's end gained nothing clear, and was not kept.
+
+## What is left
+
+Two thirds of a day's build are `RollupMerger.merge`, which sorts and copies all 23 lanes before it combines them, and does so again for every 136,000 new groups.
+A segment of about 100,000 such rows also keeps a rollup by key with 70% of its rows and more columns than they have, because `weightedShrink` takes chance for skew.

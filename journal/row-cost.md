@@ -1,0 +1,76 @@
+# What a row costs its writer
+
+## The problem
+
+Two writers with wide lanes took 440,000 events a CPU second, and the goal was 800,000. Thread clocks gave a writer's steps 1,290 ns an event, against floors that add up to about 400:
+67 for LZ4, 122 for a parser of one fixed layout with no checks, 45 for a chunk and 142 for a segment. The plan was to inflate and parse in one pass, into one builder for each hour.
+
+## Method
+
+`RowCost`, among the tests, takes generated clicks of about 200 bytes through a writer's steps on one thread: LZ4 batches of 100, a chunk, its encoding for stores, and a commit's segments. It prints CPU time and garbage.
+Every figure below is from an Intel machine whose cores were three to six times overbooked, so one step's time varied by up to a factor of two. Each pair has the median round and the best.
+
+```sh
+java -cp 'core/target/classes:core/target/test-classes:core/target/lib/*' io.varve.writer.stream.RowCost 4 5000 100 8 1
+```
+
+Before any change, with chunks of 36,000 in four slices:
+
+| Step | ns | Bytes |
+| --- | --- | --- |
+| Inflate, and copy each record | 212, 206 | 294 |
+| Parse, join the slices, order by hour | 1,072, 1,036 | 295 |
+| Encode the chunk | 38, 36 | 24 |
+| Sort and encode segments | 269, 254 | 220 |
+
+So parsing was two thirds, and the work went there.
+
+## What was tried
+
+Each row adds to the one above. They are single runs, at different moments.
+
+| Parsing | Four slices, ns | One slice of 20,000, ns |
+| --- | --- | --- |
+| A byte at a time | 1,072, 1,036 | 808, 570 and 1,004, 639 |
+| Learn a record's shape, and scan a field of 64 records at a time. Remember short strings across chunks. | 922, 793 | |
+| Fetch the strings' slots all at once, and append to a chunk's dictionary without hashing | 767, 580 | 593, 438 |
+| Put a run of records into each column at once | | 539, 424 |
+
+The last step's gain is within the noise. It stays because the profile no longer shows the puts.
+
+Old and new then ran alternately, on one slice:
+
+| | Old, ns | New, ns |
+| --- | --- | --- |
+| Parse, median round | 559, 901, 877 | 476, 475, 443 |
+| Parse, best round | 521, 625, 582 | 423, 442, 364 |
+| All four steps, median rounds | 946, 1,394, 1,337 | 912, 923, 859 |
+| Parse with the quick compiler alone, chunks of 1,000, one run | 968, 660 | 477, 441 |
+
+**Slices cost a third more and 100 bytes an event,** for each has its own dictionaries, and they must be joined. A task now slices only while further records wait. In a backlog it still does.
+
+## Why a field at a time
+
+An earlier prototype matched whole records to a shape, and gained nothing clear in a cluster. Within one record each field waits for the end of the one before, and each turn of the loop has another type.
+Across records the turns are independent and alike, so the processor overlaps them, and their cache misses too.
+
+The shape is the bytes between the values, so nested objects, spaces and unread fields need no code. Nulls, fractions, negative numbers and escapes go to the plain reader, one cell at a time.
+Each row still ends through the same code as any other, with its transform, its required columns and its time's window, and any failure is judged again by the full parser.
+`ShapeScannerTest` compares the two ways on generated and damaged records. Records of over 2 KiB, Connect's envelopes, pushes and streams whose records mostly differ in their keys gain nothing.
+
+## Wrong guesses
+
+- **That the parser's instructions were its cost.** The first scanner ran far fewer, and gained 14%. Its profile was cache misses: the table of strings, each string's header, and the records themselves.
+- **That the code would be much slower under the quick compiler.** It was nearly as quick, which also says that memory sets the pace. It counts bytes by a multiplication, since that compiler has no instruction for counting bits.
+- **That touching every cache line of a record ahead would help.** It gave 477, 386 against 521, 351.
+- **That smaller chunks or a young generation of 32 MB would keep the bytes in the cache.** They gave 446, 371 and 490, 386, against 521, 351.
+
+## What was not built
+
+**Each record is still copied, and still has its `SourceRecord`.** Writing and reading those copies are about 17% of the loop's samples, which leave out LZ4.
+Inflating into large arrays would save only the objects, since the same fresh memory is written and then read. Only parsing while a batch is inflated avoids that.
+But a task reads records again when it splits a chunk, meets a watershed, takes up a new definition or owes rows, and a position's fingerprint needs the last value. So that takes a second way to hold records. This was reasoned, not tried.
+
+**There is no builder for each hour.** Ordering by hour is 4% of the samples, and a chunk goes to stores as one batch with one dictionary, so the builders would have to be joined at about that price.
+
+What is left is flat. No method has over 7% of the samples, and the four steps take twice their floors on this machine.
