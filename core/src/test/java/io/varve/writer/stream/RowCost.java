@@ -134,17 +134,18 @@ final class RowCost {
     long age = random.nextLong(random.nextInt(50) == 0 ? 6 * HOUR : 5_000);
     int advertiser = skewed(10_000);
     int country = skewed(200);
-    return "{\"ts\":%d,\"event_id\":%d,\"advertiser_id\":%d,\"campaign_id\":%d,\"publisher\":\"site%d.example\",\"country\":\"%s\",\"device\":\"%s\",\"is_fraud\":%d,\"user_id\":%d,\"spend_micros\":%d,\"gen\":0}\n".formatted(
-        NOW - age,
-        id++,
-        advertiser,
-        advertiser * 10 + skewed(10),
-        skewed(5_000),
-        Character.toString('A' + country / 26) + Character.toString('A' + country % 26),
-        DEVICES.get(skewed(5) - 1),
-        random.nextInt(50) == 0 ? 1 : 0,
-        random.nextInt(50_000_000),
-        (long) (300_000 * Math.exp(random.nextGaussian())));
+    return "{\"ts\":%d,\"event_id\":%d,\"advertiser_id\":%d,\"campaign_id\":%d,\"publisher\":\"site%d.example\",\"country\":\"%s\",\"device\":\"%s\",\"is_fraud\":%d,\"user_id\":%d,\"spend_micros\":%d,\"gen\":0}\n"
+        .formatted(
+            NOW - age,
+            id++,
+            advertiser,
+            advertiser * 10 + skewed(10),
+            skewed(5_000),
+            Character.toString('A' + country / 26) + Character.toString('A' + country % 26),
+            DEVICES.get(skewed(5) - 1),
+            random.nextInt(50) == 0 ? 1 : 0,
+            random.nextInt(50_000_000),
+            (long) (300_000 * Math.exp(random.nextGaussian())));
   }
 
   /** From 1 up to the bound, with odds that fall as the number grows. */
