@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Since;
 import java.util.List;
 
@@ -8,6 +9,11 @@ import java.util.List;
  *
  * @param accept the gaps to overlook. A gap's name is a path, and its parent stands for it too. A
  *     snapshot keeps only those that it needed.
+ * @param unread whether the request has not waited for the streams to read what Kafka holds
  */
 @Since(6)
-public record Completeness(long through, List<String> accept) {}
+public record Completeness(long through, List<String> accept, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unread) {
+  public Completeness(long through, List<String> accept) {
+    this(through, accept, false);
+  }
+}

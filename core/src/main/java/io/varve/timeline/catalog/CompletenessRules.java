@@ -23,6 +23,13 @@ record CompletenessRules(State state) {
 
   private record Gap(String name, String why) {}
 
+  /** Notes that a table will never get some of a stream's records. */
+  void noteLoss(String table, String stream, String what) {
+    if (state.rules.since(Rules.V6)) {
+      state.put(state.book(table).with(new TableBook.Loss(stream, state.wallMillis, what)));
+    }
+  }
+
   /**
    * Refuses any gap that is not accepted, and gives the claim with the acceptances that it needs.
    */
@@ -35,7 +42,7 @@ record CompletenessRules(State state) {
     Set<String> needed = new TreeSet<>();
     List<Gap> open = new ArrayList<>();
     for (TableView table : tables) {
-      for (Gap gap : gapsOf(table, asked.through(), interval)) {
+      for (Gap gap : gapsOf(table, asked, interval == null ? Long.MIN_VALUE : interval.start())) {
         String path = gap.name();
         while (!accepted.contains(path) && path.contains("/")) {
           path = path.substring(0, path.lastIndexOf('/'));
@@ -53,10 +60,10 @@ record CompletenessRules(State state) {
     return new Completeness(asked.through(), List.copyOf(needed));
   }
 
-  private List<Gap> gapsOf(TableView table, long through, @Nullable Interval interval) {
+  private List<Gap> gapsOf(TableView table, Completeness asked, long start) {
     List<Gap> gaps = new ArrayList<>();
     long retained = LockRules.retainedFrom(state, table.name());
-    if (interval != null && retained > interval.start()) {
+    if (retained > start) {
       gaps.add(
           new Gap(
               table.name() + "/retention",
@@ -66,6 +73,11 @@ record CompletenessRules(State state) {
       gaps.add(new Gap(table.name() + "/pushed", "has no stream to tell how far it has come"));
     }
     addRejects(table, gaps);
+    for (TableBook.Loss loss : state.book(table.name()).losses()) {
+      if (loss.millis() >= start) {
+        gaps.add(new Gap(pathOf(table, loss.stream()) + "/lost", "gave up %s at %s".formatted(loss.what(), Instant.ofEpochMilli(loss.millis()))));
+      }
+    }
     // A unique table's unsealed rows are in no snapshot.
     TableBook sealed = TakeBackRules.sealedBook(state, table.name());
     for (StreamView stream : table.streams()) {
@@ -74,10 +86,13 @@ record CompletenessRules(State state) {
         gaps.add(new Gap(path, "is not running"));
         continue;
       }
+      if (asked.unread()) {
+        gaps.add(new Gap(path + "/unread", "was not waited for, since caughtUp is false"));
+      }
       Map<Integer, Long> times = sealed.latestEvents(stream);
       for (int partition = 0; partition < stream.partitions(); partition++) {
         Long latest = times.get(partition);
-        if (latest == null || latest < through) {
+        if (latest == null || latest < asked.through()) {
           gaps.add(
               new Gap(
                   path + "/" + partition,

@@ -263,6 +263,9 @@ final class RejectRules {
 
   void tableDropped(String table) {
     for (RejectBook book : booksOf(table)) {
+      if (!book.files().isEmpty()) {
+        new CompletenessRules(state).noteLoss(table, book.stream(), "its rejected records");
+      }
       putWithdrawn(drop(book, book.files()));
     }
   }

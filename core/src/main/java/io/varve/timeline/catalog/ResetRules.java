@@ -57,7 +57,7 @@ record ResetRules(State state) {
   }
 
   /** Once a partition has committed past all that it took before, its position tells again. */
-  void committed(String table, String topicId, Command.Advance advance) {
+  void committed(String table, String stream, String topicId, Command.Advance advance) {
     TableBook book = state.book(table);
     Offset now = requireNonNull(book.offset(topicId, advance.partition()));
     Past past = now.past();
@@ -65,6 +65,9 @@ record ResetRules(State state) {
         && past.taken() != null
         && advance.to().offset() > Math.max(advance.from(), past.taken())) {
       state.put(book.with(now.withPast(new Past(null, past.lostFrom(), past.rewoundIn()))));
+      if (advance.from() > past.taken()) {
+        new CompletenessRules(state).noteLoss(table, stream, "offsets %d to %d of partition %d".formatted(past.taken(), advance.from() - 1, advance.partition()));
+      }
     }
   }
 }

@@ -188,6 +188,9 @@ final class StreamRules {
     }
     new BackfillRules(state).streamMoved(table, name);
     if (offsets.isEmpty()) {
+      if (topicId != null && stream.state() == StreamView.State.FAILED) {
+        new CompletenessRules(state).noteLoss(table, name, "the rest of its former topic");
+      }
       leaveTopic(table, stream);
       restart(
           table, new StreamView(name, stream.spec(), StreamView.State.RESETTING, null, 0, null));
@@ -479,7 +482,7 @@ final class StreamRules {
       command.spans().forEach((partition, span) -> keepSpan(table, stream, partition, span));
     }
     for (Command.Advance advance : command.advances()) {
-      resets.committed(table, Objects.requireNonNull(stream(table, stream).topicId()), advance);
+      resets.committed(table, stream, Objects.requireNonNull(stream(table, stream).topicId()), advance);
       Long latest = command.latest() == null ? null : command.latest().get(advance.partition());
       if (latest != null) {
         keepLatest(table, stream, advance.partition(), latest);

@@ -27,7 +27,8 @@ record TableBook(
     List<Replaced> replaced,
     List<Rejects> rejects,
     List<LeftTopic> leftTopics,
-    @Nullable Expired expired) {
+    @Nullable Expired expired,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Loss> losses) {
   static final Order<String, TableBook> ORDER = Order.by(TableBook::name);
 
   private static final Comparator<Partition> PARTITIONS =
@@ -156,6 +157,10 @@ record TableBook(
     }
   }
 
+  /** The latest time at which a stream had records that the table will never get. */
+  @Since(6)
+  record Loss(String stream, long millis, String what) {}
+
   /** A topic that has offsets, and the stream that last knew it by its id. */
   record LeftTopic(String id, String name, String stream) {}
 
@@ -238,10 +243,11 @@ record TableBook(
     replaced = Index.of(REPLACED, replaced);
     rejects = Index.of(REJECTS, rejects);
     leftTopics = List.copyOf(Objects.requireNonNullElse(leftTopics, List.of()));
+    losses = List.copyOf(Objects.requireNonNullElse(losses, List.of()));
   }
 
   static TableBook empty(String name) {
-    return new TableBook(name, List.of(), List.of(), List.of(), List.of(), List.of(), null);
+    return new TableBook(name, List.of(), List.of(), List.of(), List.of(), List.of(), null, List.of());
   }
 
   @Nullable Offset offset(String topicId, int partition) {
@@ -319,14 +325,20 @@ record TableBook(
         replaced,
         rejects,
         leftTopics,
-        expired);
+        expired, losses);
   }
 
   /** They are listed in the order in which they were last left. */
   TableBook with(LeftTopic latest) {
     Stream<LeftTopic> others = leftTopics.stream().filter(each -> !each.id().equals(latest.id()));
     List<LeftTopic> all = Stream.concat(others, Stream.of(latest)).toList();
-    return new TableBook(name, offsets, producers, replaced, rejects, all, expired);
+    return new TableBook(name, offsets, producers, replaced, rejects, all, expired, losses);
+  }
+
+  TableBook with(Loss latest) {
+    Stream<Loss> others = losses.stream().filter(each -> !each.stream().equals(latest.stream()));
+    List<Loss> all = Stream.concat(others, Stream.of(latest)).toList();
+    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, expired, all);
   }
 
   Index<String, Producer> producerIndex() {
@@ -334,7 +346,7 @@ record TableBook(
   }
 
   TableBook withProducers(List<Producer> others) {
-    return new TableBook(name, offsets, others, replaced, rejects, leftTopics, expired);
+    return new TableBook(name, offsets, others, replaced, rejects, leftTopics, expired, losses);
   }
 
   /**
@@ -368,13 +380,13 @@ record TableBook(
 
   TableBook with(Replaced latest) {
     return new TableBook(
-        name, offsets, producers, replacedIndex().with(latest), rejects, leftTopics, expired);
+        name, offsets, producers, replacedIndex().with(latest), rejects, leftTopics, expired, losses);
   }
 
   TableBook withExpired(Replaced forgotten) {
     Expired first = new Expired(new Interval(forgotten.bucket(), forgotten.bucket() + 1), 0, null);
     Expired all = Objects.requireNonNullElse(expired, first).and(forgotten);
-    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, all);
+    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, all, losses);
   }
 
   /** No bucket that starts at or after this lacks rows that retention has dropped. */
@@ -386,12 +398,12 @@ record TableBook(
 
   TableBook withLostEnd(long end) {
     Expired rest = expired == null ? null : new Expired(expired.span(), expired.commit(), end);
-    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, rest);
+    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, rest, losses);
   }
 
   TableBook withoutReplaced(long bucket) {
     return new TableBook(
-        name, offsets, producers, replacedIndex().without(bucket), rejects, leftTopics, expired);
+        name, offsets, producers, replacedIndex().without(bucket), rejects, leftTopics, expired, losses);
   }
 
   Index<String, Rejects> rejectIndex() {
@@ -404,6 +416,6 @@ record TableBook(
   }
 
   TableBook withRejects(List<Rejects> others) {
-    return new TableBook(name, offsets, producers, replaced, others, leftTopics, expired);
+    return new TableBook(name, offsets, producers, replaced, others, leftTopics, expired, losses);
   }
 }

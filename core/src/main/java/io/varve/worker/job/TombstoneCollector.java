@@ -5,11 +5,14 @@ import io.varve.cluster.ErasedRows;
 import io.varve.query.exec.Limits;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Params;
+import io.varve.query.plan.TransformStep;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.BlockView;
 import io.varve.timeline.Tombstones;
@@ -32,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row that may be older than the table's last columns is known without them, since its event
  * could fill them when it comes again. That holds only if the statement takes the row whatever is
- * in them. Nor does a restated column count, unless the statement read it. So no tombstone fits a
+ * in them. Nor does a column count that may be otherwise then, unless the statement read it. So no tombstone fits a
  * row that the statement would have spared.
  */
 final class TombstoneCollector {
@@ -48,6 +51,7 @@ final class TombstoneCollector {
   private final boolean byIdentity;
 
   private final BitSet deciding;
+  private final BitSet unsteady;
   private final BitSet changed = new BitSet();
   private final Map<Integer, Group> byWidth = new ConcurrentSkipListMap<>();
   private long start = Long.MAX_VALUE;
@@ -61,6 +65,7 @@ final class TombstoneCollector {
     params = plan.matches().params();
     matching = RowMapping.filtering(filter, schema.types(), params);
     byIdentity = schema.hasIdentity() && plan.deletes();
+    unsteady = unsteadyColumns(schema);
     deciding = Exprs.columnsOf(filter);
     deciding.set(0);
     IntStream.of(schema.identityColumns()).forEach(deciding::set);
@@ -128,6 +133,22 @@ final class TombstoneCollector {
         Math.max(0, matched - Tombstones.MAX_OF_AN_ERASURE));
   }
 
+  /** Those that were restated, and those that tell when an event reached Kafka. */
+  private static BitSet unsteadyColumns(TableSchema schema) {
+    BitSet columns = new BitSet();
+    int stamp = Transform.asInput(schema).kafkaTimestampColumn();
+    if (stamp >= 0) {
+      columns.set(stamp);
+      for (TransformStep step : SqlPlanner.planTransform(schema)) {
+        if (step.column() != TransformStep.WHERE && Exprs.columnsOf(step.expr()).intersects(columns)) {
+          columns.set(step.column());
+        }
+      }
+    }
+    IntStream.of(schema.liveIds()).filter(id -> schema.columns().get(id).history().restated()).forEach(columns::set);
+    return columns;
+  }
+
   /** True of the matched rows that can be known by their first columns alone. */
   private Expr knownBy(int width) {
     List<Expr> terms = new ArrayList<>(List.of(TRUE));
@@ -168,8 +189,7 @@ final class TombstoneCollector {
       List<Integer> columns =
           IntStream.of(byIdentity ? schema.identityColumns() : schema.liveIds())
               .filter(column -> column < width)
-              .filter(column ->
-                  deciding.get(column) || !schema.columns().get(column).history().restated())
+              .filter(column -> deciding.get(column) || !unsteady.get(column))
               .boxed()
               .toList();
       List<Integer> needed = columns.stream().filter(deciding::get).toList();

@@ -25,6 +25,7 @@ import io.varve.timeline.command.Command.Merge;
 import io.varve.timeline.command.Command.Sealed;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
+import io.varve.timeline.index.Index;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -419,20 +420,23 @@ final class Model {
 
   private void restartTwin() {
     byte[] snapshot = World.bytes(twin.image());
-    byte[] others = World.bytes(world.catalog.image());
-    if (named.isEmpty()) {
-      assertThat(snapshot).as("replicas write the same snapshot").isEqualTo(others);
-    } else {
-      // How a named timeline is written depends on which objects it shares. See StateCodec.digest.
-      assertThat(World.image(snapshot).thaw().named)
-          .isEqualTo(World.image(others).thaw().named)
-          .isEqualTo(world.catalog.image().thaw().named);
-      assertThat(World.image(snapshot).digest()).isEqualTo(World.image(others).digest());
-    }
+    assertThat(bytesWithoutNamed(twin.image()))
+        .as("replicas write the same snapshot")
+        .isEqualTo(bytesWithoutNamed(world.catalog.image()));
+    assertThat(World.image(snapshot).thaw().named)
+        .isEqualTo(World.image(World.bytes(world.catalog.image())).thaw().named)
+        .isEqualTo(world.catalog.image().thaw().named);
     twin = new Catalog(World.image(snapshot));
     assertThat(twin.image().digest()).isEqualTo(world.catalog.image().digest());
     laggard = laggard.apply(World.overTheWire(Delta.between(laggard, world.follower), Delta.class));
     assertThat(laggard).as("one delta spans many commits").isEqualTo(twin.timeline());
+  }
+
+  /** How a named timeline is written depends on which objects it shares with the next. */
+  private static byte[] bytesWithoutNamed(CatalogImage image) {
+    State state = image.thaw();
+    state.named = Index.empty(state.named.order());
+    return World.bytes(new CatalogImage(state));
   }
 
   private void sweepOrphans() {

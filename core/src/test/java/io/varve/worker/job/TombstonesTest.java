@@ -17,6 +17,7 @@ import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
 import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
@@ -121,6 +122,25 @@ final class TombstonesTest {
     read(Kind.LOAD, "ts,other,text\n1,5,ann\n1,5,cat\n");
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "1 5 cat");
+  }
+
+  /** N2640. */
+  @Test
+  void anEventStaysErasedThoughItReachesKafkaAtAnotherTime() {
+    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
+    List<Column> columns = new ArrayList<>(schema.columns());
+    var stamp = new InputField(null, false, InputField.KAFKA_TIMESTAMP);
+    columns.add(new Column("arrived", ColumnType.TIMESTAMP).readFrom(stamp));
+    columns.add(new Column("delay", ColumnType.LONG));
+    var delay = new Transform.Derived("delay", "TIMESTAMP_TO_MILLIS(arrived) - TIMESTAMP_TO_MILLIS(__time)");
+    rig.define(schema.withColumns(columns).transformedBy(Transform.of(List.of(), List.of(delay), null)));
+    String header = "ts,key,text,__kafka_timestamp\n";
+    read(Kind.LOAD, header + "1,7,ann,5\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, header + "1,7,ann,6\n1,7,ann,\n1,8,ann,5\n");
+
+    assertThat(people()).containsExactly("1 8 ann");
   }
 
   @Test
