@@ -4,6 +4,7 @@ import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.TableBook.Producer;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -76,6 +77,11 @@ final class PushRules {
   }
 
   private void requireSameTable(String table, long id) {
+    TableView now = state.timeline().tableOnceNamed(table, id);
+    if (now != null && !now.name().equals(table)) {
+      // Its router then sends it to the table that has the name, if there is one.
+      throw Refusal.notFound("Table " + table + " was renamed during the append");
+    }
     if (state.table(table).id() != id) {
       throw Refusal.conflict("Table " + table + " was dropped and created again during the append");
     }

@@ -63,6 +63,10 @@ record RejectBook(
         : book;
   }
 
+  RejectBook of(String renamed) {
+    return new RejectBook(renamed, stream, files, bytes, recent, refills, sources);
+  }
+
   boolean holds(RejectFile file) {
     return file.equals(Index.of(FILES, files).find(file.commit()));
   }

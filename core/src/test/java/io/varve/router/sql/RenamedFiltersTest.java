@@ -10,6 +10,7 @@ import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.TimelineTables;
 import io.varve.schema.Alteration;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;
@@ -84,7 +85,7 @@ final class RenamedFiltersTest {
 
   private int columnOf(Tenant tenant, TableSchema schema) {
     Lexed query = Lexed.of(new SqlQuery("SELECT COUNT(*) FROM t", List.of(), "UTC", 0), tenant);
-    var plan = planner.plan(query, SqlService.schemasOf(timelineOf(schema), tenant));
+    var plan = planner.plan(query, new TimelineTables(timelineOf(schema), _ -> null));
     return Exprs.columnsOf(Objects.requireNonNull(plan.stages().getFirst().filter())).nextSetBit(0);
   }
 

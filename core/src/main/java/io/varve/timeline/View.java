@@ -1,0 +1,75 @@
+package io.varve.timeline;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.varve.base.Since;
+import io.varve.schema.Column;
+import io.varve.timeline.index.Order;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named query. Its text never changes, and its names go on meaning the tables and the columns
+ * that they meant when it was made. So no rename breaks it, and it shows no later column.
+ *
+ * @param columns what it gives, with the types that those had then
+ * @param inputs the tables and the views that its text names
+ * @param zone the one that it was made in, if another could change its rows
+ * @param readsClock whether the current time could
+ */
+@Since(6)
+public record View(
+    String name,
+    String sql,
+    List<Column> columns,
+    List<Input> inputs,
+    @Nullable String zone,
+    boolean readsClock) {
+  public static final Order<String, View> ORDER = Order.by(View::name);
+
+  /**
+   * A table or a view, under the name that the text has for it.
+   *
+   * @param table its id, or 0 for a view
+   * @param laterNames those that renames have given the table since
+   */
+  public record Input(String name, long table, List<Field> fields, List<String> laterNames) {
+    public Input(String name, long table, List<Field> fields) {
+      this(name, table, fields, List.of());
+    }
+
+    /** All that it has had for this view. */
+    public List<String> names() {
+      return Stream.concat(Stream.of(name), laterNames.stream()).distinct().toList();
+    }
+
+    @JsonIgnore
+    public boolean isView() {
+      return table == 0;
+    }
+  }
+
+  /**
+   * A column, under the name that the text has for it.
+   *
+   * @param id in its table, or -1 if that has no such column or is a view
+   * @param needed whether the view's rows depend on it
+   */
+  public record Field(String name, int id, boolean needed) {}
+
+  public @Nullable Input input(String written) {
+    return inputs.stream().filter(input -> input.name().equals(written)).findAny().orElse(null);
+  }
+
+  public boolean readsView(String other) {
+    return inputs.stream().anyMatch(input -> input.isView() && input.name().equals(other));
+  }
+
+  public List<String> columnNames() {
+    return columns.stream().map(Column::name).toList();
+  }
+
+  public View withInputs(List<Input> others) {
+    return new View(name, sql, columns, others, zone, readsClock);
+  }
+}
