@@ -73,7 +73,7 @@ record CompletenessRules(State state) {
       gaps.add(new Gap(table.name() + "/pushed", "has no stream to tell how far it has come"));
     }
     addRejects(table, gaps);
-    for (TableBook.Loss loss : state.book(table.name()).losses()) {
+    for (TableBook.Loss loss : state.book(table.name()).allLosses()) {
       if (loss.millis() >= start) {
         gaps.add(new Gap(pathOf(table, loss.stream()) + "/lost", "gave up %s at %s".formatted(loss.what(), Instant.ofEpochMilli(loss.millis()))));
       }

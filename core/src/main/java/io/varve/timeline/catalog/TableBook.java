@@ -28,7 +28,7 @@ record TableBook(
     List<Rejects> rejects,
     List<LeftTopic> leftTopics,
     @Nullable Expired expired,
-    @Since(6) @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Loss> losses) {
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Loss> losses) {
   static final Order<String, TableBook> ORDER = Order.by(TableBook::name);
 
   private static final Comparator<Partition> PARTITIONS =
@@ -243,15 +243,14 @@ record TableBook(
     replaced = Index.of(REPLACED, replaced);
     rejects = Index.of(REJECTS, rejects);
     leftTopics = List.copyOf(Objects.requireNonNullElse(leftTopics, List.of()));
-    losses = List.copyOf(Objects.requireNonNullElse(losses, List.of()));
   }
 
   static TableBook empty(String name) {
-    return new TableBook(name, List.of(), List.of(), List.of(), List.of(), List.of(), null, List.of());
+    return new TableBook(name, List.of(), List.of(), List.of(), List.of(), List.of(), null, null);
   }
 
   TableBook named(String other) {
-    return new TableBook(other, offsets, producers, replaced, rejects, leftTopics, expired);
+    return new TableBook(other, offsets, producers, replaced, rejects, leftTopics, expired, losses);
   }
 
   @Nullable Offset offset(String topicId, int partition) {
@@ -339,8 +338,12 @@ record TableBook(
     return new TableBook(name, offsets, producers, replaced, rejects, all, expired, losses);
   }
 
+  List<Loss> allLosses() {
+    return Objects.requireNonNullElse(losses, List.of());
+  }
+
   TableBook with(Loss latest) {
-    Stream<Loss> others = losses.stream().filter(each -> !each.stream().equals(latest.stream()));
+    Stream<Loss> others = allLosses().stream().filter(each -> !each.stream().equals(latest.stream()));
     List<Loss> all = Stream.concat(others, Stream.of(latest)).toList();
     return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, expired, all);
   }

@@ -105,6 +105,16 @@ final class ClosingRulesTest {
     assertThat(reopenings(world.catalog.image())).containsExactly("OPEN ada");
   }
 
+  /** N2643. Another table could take its name, and nothing would record that. */
+  @Test
+  void norDoesARename() {
+    world.done(close(H + HOUR));
+    assertThat(world.refuses(new Command.RenameTable(world.request(), TABLE, "old", false), Reason.CONFLICT)).contains("reopen");
+
+    world.done(close(null).reopeningIf(true, "ada"));
+    world.done(new Command.RenameTable(world.request(), TABLE, "old", false));
+  }
+
   @Test
   void aJobHoldsItsSnapshotAndPutsNoErasedRowBack() {
     JobSpec restoring = spec(Kind.REPLACE, Mode.COMMIT, THE_HOUR).reading(List.of("dec"));

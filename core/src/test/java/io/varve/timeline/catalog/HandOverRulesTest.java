@@ -163,6 +163,7 @@ final class HandOverRulesTest {
     reportLevel(tasks());
     world.pass(Duration.ofSeconds(1));
     List<Task> undisturbed = tasks();
+    assertThat(undisturbed).hasSize(1);
     for (int life = 0; life < 10; life++) {
       long session = world.join("writer-1", Node.WRITER);
       world.restart();

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A task leaves rows in its source while no store of some slot can take them. */
@@ -81,6 +82,14 @@ class FollowersTest {
     assertThat(chunks()).isEqualTo(chunks);
 
     feed(5, () -> pollHavingPublished(rig.meta.timeline().commit()));
+    assertThat(rig.visible()).isEqualTo(rig.produced());
+  }
+
+  /** Stores of 0.5.0 still say these. */
+  @ParameterizedTest
+  @EnumSource(names = {"NO_RUSH", "GENTLY"})
+  void busyStoresDoNotSlowWhatArrives(Need need) {
+    feed(30, () -> poll(Slots.ALL, need));
     assertThat(rig.visible()).isEqualTo(rig.produced());
   }
 
