@@ -67,11 +67,11 @@ record ClosingRules(State state) {
     }
   }
 
-  /** Its successor would be open, so a drop would be a way round. */
-  void requireDroppable(TableView table) {
+  /** Its successor would be open, so to give up its name would be a way round. */
+  void requireOpen(TableView table) {
     if (table.schema().closedBefore() != null) {
       throw Refusal.conflict(
-          "Table %s has a closed period. To drop it, first POST {\"before\": null, \"reopen\": true} to its /close"
+          "Table %s has a closed period. To drop, rename or swap it, first POST {\"before\": null, \"reopen\": true} to its /close"
               .formatted(table.name()));
     }
   }

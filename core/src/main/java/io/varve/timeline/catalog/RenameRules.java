@@ -49,6 +49,7 @@ record RenameRules(State state, LockRules locks, RollupRules rollups) {
       throw Refusal.conflict("There is a table named " + to + " already");
     }
     List<String> moved = command.swap() ? List.of(from, to) : List.of(from);
+    moved.forEach(name -> new ClosingRules(state).requireOpen(state.table(name)));
     moved.forEach(name -> quiet(state.table(name)));
     if (command.swap()) {
       leaveToNames(state.table(from), state.table(to));
@@ -81,7 +82,6 @@ record RenameRules(State state, LockRules locks, RollupRules rollups) {
   /** Views and producers go on using a name, whichever table has it. */
   private void leaveToNames(TableView one, TableView other) {
     for (TableView table : List.of(one, other)) {
-      new ClosingRules(state).requireDroppable(table);
       // Taking such a batch back would have to rewind its producer.
       if (table.inbox().appends().stream()
           .anyMatch(append -> append.sent() != null && append.sent().producer() != null)) {

@@ -191,7 +191,7 @@ final class TableRules {
   Outcome drop(String name) {
     TableView table = state.table(name);
     new ViewRules(state).requireUnread(table);
-    new ClosingRules(state).requireDroppable(table);
+    new ClosingRules(state).requireOpen(table);
     streams.tableDropped(name);
     jobs.tableDropped(name);
     rollups.dropAll(name);
