@@ -12,7 +12,10 @@ import java.util.List;
  * @param unread whether the request has not waited for the streams to read what Kafka holds
  */
 @Since(6)
-public record Completeness(long through, List<String> accept, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unread) {
+public record Completeness(
+    long through,
+    List<String> accept,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unread) {
   public Completeness(long through, List<String> accept) {
     this(through, accept, false);
   }

@@ -36,7 +36,8 @@ record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
           ? null
           : new Completeness(
               Intervals.time(completeThrough, "completeThrough"),
-              accept == null ? List.of() : accept.stream().map(String::valueOf).toList(), Boolean.FALSE.equals(caughtUp));
+              accept == null ? List.of() : accept.stream().map(String::valueOf).toList(),
+              Boolean.FALSE.equals(caughtUp));
     }
 
     @Nullable List<String> sortedTables() {

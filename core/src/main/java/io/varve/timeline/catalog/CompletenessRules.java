@@ -75,7 +75,10 @@ record CompletenessRules(State state) {
     addRejects(table, gaps);
     for (TableBook.Loss loss : state.book(table.name()).allLosses()) {
       if (loss.millis() >= start) {
-        gaps.add(new Gap(pathOf(table, loss.stream()) + "/lost", "gave up %s at %s".formatted(loss.what(), Instant.ofEpochMilli(loss.millis()))));
+        gaps.add(
+            new Gap(
+                pathOf(table, loss.stream()) + "/lost",
+                "gave up %s at %s".formatted(loss.what(), Instant.ofEpochMilli(loss.millis()))));
       }
     }
     // A unique table's unsealed rows are in no snapshot.

@@ -66,7 +66,12 @@ record ResetRules(State state) {
         && advance.to().offset() > Math.max(advance.from(), past.taken())) {
       state.put(book.with(now.withPast(new Past(null, past.lostFrom(), past.rewoundIn()))));
       if (advance.from() > past.taken()) {
-        new CompletenessRules(state).noteLoss(table, stream, "offsets %d to %d of partition %d".formatted(past.taken(), advance.from() - 1, advance.partition()));
+        new CompletenessRules(state)
+            .noteLoss(
+                table,
+                stream,
+                "offsets %d to %d of partition %d"
+                    .formatted(past.taken(), advance.from() - 1, advance.partition()));
       }
     }
   }

@@ -482,7 +482,8 @@ final class StreamRules {
       command.spans().forEach((partition, span) -> keepSpan(table, stream, partition, span));
     }
     for (Command.Advance advance : command.advances()) {
-      resets.committed(table, stream, Objects.requireNonNull(stream(table, stream).topicId()), advance);
+      resets.committed(
+          table, stream, Objects.requireNonNull(stream(table, stream).topicId()), advance);
       Long latest = command.latest() == null ? null : command.latest().get(advance.partition());
       if (latest != null) {
         keepLatest(table, stream, advance.partition(), latest);

@@ -328,7 +328,8 @@ record TableBook(
         replaced,
         rejects,
         leftTopics,
-        expired, losses);
+        expired,
+        losses);
   }
 
   /** They are listed in the order in which they were last left. */
@@ -343,7 +344,8 @@ record TableBook(
   }
 
   TableBook with(Loss latest) {
-    Stream<Loss> others = allLosses().stream().filter(each -> !each.stream().equals(latest.stream()));
+    Stream<Loss> others =
+        allLosses().stream().filter(each -> !each.stream().equals(latest.stream()));
     List<Loss> all = Stream.concat(others, Stream.of(latest)).toList();
     return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, expired, all);
   }
@@ -387,7 +389,14 @@ record TableBook(
 
   TableBook with(Replaced latest) {
     return new TableBook(
-        name, offsets, producers, replacedIndex().with(latest), rejects, leftTopics, expired, losses);
+        name,
+        offsets,
+        producers,
+        replacedIndex().with(latest),
+        rejects,
+        leftTopics,
+        expired,
+        losses);
   }
 
   TableBook withExpired(Replaced forgotten) {
@@ -410,7 +419,14 @@ record TableBook(
 
   TableBook withoutReplaced(long bucket) {
     return new TableBook(
-        name, offsets, producers, replacedIndex().without(bucket), rejects, leftTopics, expired, losses);
+        name,
+        offsets,
+        producers,
+        replacedIndex().without(bucket),
+        rejects,
+        leftTopics,
+        expired,
+        losses);
   }
 
   Index<String, Rejects> rejectIndex() {

@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row that may be older than the table's last columns is known without them, since its event
  * could fill them when it comes again. That holds only if the statement takes the row whatever is
- * in them. Nor does a column count that may be otherwise then, unless the statement read it. So no tombstone fits a
- * row that the statement would have spared.
+ * in them. Nor does a column count that may be otherwise then, unless the statement read it. So no
+ * tombstone fits a row that the statement would have spared.
  */
 final class TombstoneCollector {
   private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
@@ -140,12 +140,15 @@ final class TombstoneCollector {
     if (stamp >= 0) {
       columns.set(stamp);
       for (TransformStep step : SqlPlanner.planTransform(schema)) {
-        if (step.column() != TransformStep.WHERE && Exprs.columnsOf(step.expr()).intersects(columns)) {
+        if (step.column() != TransformStep.WHERE
+            && Exprs.columnsOf(step.expr()).intersects(columns)) {
           columns.set(step.column());
         }
       }
     }
-    IntStream.of(schema.liveIds()).filter(id -> schema.columns().get(id).history().restated()).forEach(columns::set);
+    IntStream.of(schema.liveIds())
+        .filter(id -> schema.columns().get(id).history().restated())
+        .forEach(columns::set);
     return columns;
   }
 

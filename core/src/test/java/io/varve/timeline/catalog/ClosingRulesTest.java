@@ -109,7 +109,10 @@ final class ClosingRulesTest {
   @Test
   void norDoesARename() {
     world.done(close(H + HOUR));
-    assertThat(world.refuses(new Command.RenameTable(world.request(), TABLE, "old", false), Reason.CONFLICT)).contains("reopen");
+    assertThat(
+            world.refuses(
+                new Command.RenameTable(world.request(), TABLE, "old", false), Reason.CONFLICT))
+        .contains("reopen");
 
     world.done(close(null).reopeningIf(true, "ada"));
     world.done(new Command.RenameTable(world.request(), TABLE, "old", false));

@@ -51,8 +51,21 @@ final class CompletenessRulesTest extends RaceSetting {
   void rejectedRecordsThatAnErasureDestroyedStayAGap() {
     var file = new FileRef(world.newObject(writer.task.session()), 0, 9);
     long seq = world.nextSeq(writer.task);
-    world.submit(new Command.CommitAppend(writer.task.id(), seq, List.of(), List.of(), List.of(), 2, file, List.of(), 0, 0, 0));
-    var spec = new JobSpec(TABLE, Interval.ALL, "sql", null, JobSpec.Kind.DELETE, JobSpec.Mode.FINAL, null, "sql", "ada", List.of(TABLE));
+    world.submit(
+        new Command.CommitAppend(
+            writer.task.id(), seq, List.of(), List.of(), List.of(), 2, file, List.of(), 0, 0, 0));
+    var spec =
+        new JobSpec(
+            TABLE,
+            Interval.ALL,
+            "sql",
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.FINAL,
+            null,
+            "sql",
+            "ada",
+            List.of(TABLE));
     long job = world.done(new Command.SubmitJob(world.request(), spec));
     world.commit(world.done(new Command.ClaimJob(world.request(), job, world.worker)));
 
@@ -64,7 +77,8 @@ final class CompletenessRulesTest extends RaceSetting {
   void aRequestThatDidNotWaitForAStreamMustAcceptThat() {
     assertThat(refusal(THE_HOUR, true)).contains(PATH + "unread");
 
-    var complete = new Completeness(H + HOUR, List.of(PATH + "0", PATH + "1", PATH + "unread"), true);
+    var complete =
+        new Completeness(H + HOUR, List.of(PATH + "0", PATH + "1", PATH + "unread"), true);
     world.done(new Command.PutSnapshot(world.request(), "dec", null, THE_HOUR, complete));
     assertThat(refusal(THE_HOUR, false)).contains("exists already");
   }
@@ -72,7 +86,11 @@ final class CompletenessRulesTest extends RaceSetting {
   @Test
   void retentionIsAGapWithoutAnIntervalToo() {
     world.done(new Command.AcceptCalendar(world.wall));
-    world.done(new Command.PutTable(world.request(), TABLE, World.schema(Duration.ofHours(1), World.SCHEMA.columns().getLast())));
+    world.done(
+        new Command.PutTable(
+            world.request(),
+            TABLE,
+            World.schema(Duration.ofHours(1), World.SCHEMA.columns().getLast())));
     world.pass(Duration.ofSeconds(2));
 
     assertThat(refusal(null, false)).contains("clicks/retention");

@@ -132,8 +132,11 @@ final class TombstonesTest {
     var stamp = new InputField(null, false, InputField.KAFKA_TIMESTAMP);
     columns.add(new Column("arrived", ColumnType.TIMESTAMP).readFrom(stamp));
     columns.add(new Column("delay", ColumnType.LONG));
-    var delay = new Transform.Derived("delay", "TIMESTAMP_TO_MILLIS(arrived) - TIMESTAMP_TO_MILLIS(__time)");
-    rig.define(schema.withColumns(columns).transformedBy(Transform.of(List.of(), List.of(delay), null)));
+    var delay =
+        new Transform.Derived(
+            "delay", "TIMESTAMP_TO_MILLIS(arrived) - TIMESTAMP_TO_MILLIS(__time)");
+    rig.define(
+        schema.withColumns(columns).transformedBy(Transform.of(List.of(), List.of(delay), null)));
     String header = "ts,key,text,__kafka_timestamp\n";
     read(Kind.LOAD, header + "1,7,ann,5\n");
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
