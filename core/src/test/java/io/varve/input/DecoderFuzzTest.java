@@ -122,7 +122,7 @@ class DecoderFuzzTest {
     PlainJsonReader plain = new PlainJsonReader(row, MisspelledKeys.ofRecords(row.layout()));
     for (String record : RECORDS) {
       byte[] bytes = record.getBytes(UTF_8);
-      assertThat(plain.read(bytes, 0, bytes.length)).as(record).isTrue();
+      assertThat(plain.read(bytes, 0, bytes.length, null)).as(record).isTrue();
       row.end();
     }
   }
@@ -137,7 +137,7 @@ class DecoderFuzzTest {
     }
   }
 
-  private static byte[] damage(byte[] clean, SplittableRandom random) {
+  static byte[] damage(byte[] clean, SplittableRandom random) {
     StringBuilder bytes = new StringBuilder(new String(clean, ISO_8859_1));
     for (int edits = random.nextInt(1, 4); edits > 0; edits--) {
       int at = random.nextInt(bytes.length());
