@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * summarized, or summarized again, once that has cost them about as much as the summary will.
  */
 final class Summarizer {
+  private static final boolean WITHIN_BUCKETS =
+      System.getProperty("trial.without", "").contains("summaries");
   private static final int MIN_FILES = 3;
 
   /**
@@ -405,7 +407,7 @@ final class Summarizer {
     }
     long rows = inside.stream().mapToLong(Part::rows).sum();
     Part first = inside.iterator().next();
-    if (rows <= maxInputRows && inside.stream().allMatch(part -> part.grain == first.grain)) {
+    if (!(WITHIN_BUCKETS && inside.size() > 1) && rows <= maxInputRows && inside.stream().allMatch(part -> part.grain == first.grain)) {
       parts.add(new Part(first.layer, span, first.grain, files, rows));
     } else {
       long middle = span.start() + (span.end() - span.start()) / 2;

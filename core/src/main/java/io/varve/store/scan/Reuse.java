@@ -31,6 +31,13 @@ final class Reuse {
   /** Reading so many rows takes several times as long as caching their result does. */
   private static final long COSTLY_ROWS = 8_192;
 
+  /** The tiers that a trial leaves out. */
+  static final String WITHOUT = System.getProperty("trial.without", "");
+
+  private static final boolean NO_RUNS = WITHOUT.contains("runs");
+  private static final boolean NO_WINDOWS = WITHOUT.contains("windows");
+  static final boolean NO_FILES = WITHOUT.contains("files");
+
   private static final int COSTLY_FRESH_ROWS = 4_096;
 
   /** The grid divides a window or a bucket at least this finely, where it can. */
@@ -145,7 +152,7 @@ final class Reuse {
       int steady,
       @Nullable Recording into,
       Consumer<@Nullable Recording> readAll) {
-    if (sources.size() < 2) {
+    if (sources.size() < 2 || NO_WINDOWS || (NO_RUNS && tier == Address.LASTING)) {
       readAll.accept(into);
       return;
     }
@@ -311,6 +318,10 @@ final class Reuse {
       long[] contents,
       @Nullable Recording into,
       Consumer<@Nullable Recording> read) {
+    if (NO_RUNS && (address.source() == Address.BULK_RUN || address.source() == Address.EXTRA_RUN)) {
+      read.accept(into);
+      return;
+    }
     ResultCache.Entry entry = cache.find(address, contents);
     byte[] partial = cache.take(entry);
     if (partial != null) {

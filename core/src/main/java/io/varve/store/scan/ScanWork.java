@@ -93,7 +93,7 @@ final class ScanWork {
             : new Reuse(caching.cache, caching.question, caching.scans, summaries);
     List<FreshRead> fresh = visibleIn(image, request, times);
     boolean wide = request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL;
-    if (reuse == null) {
+    if (reuse == null || Reuse.NO_FILES) {
       files.stretches.forEach(stretch -> summaries.add(stretch, Span.ALL, null));
       addUncached(files.all(), select);
     } else {
