@@ -36,6 +36,7 @@ final class Ledger {
 
   private final World world;
   private final List<Row> rows = new ArrayList<>();
+  private final Set<Row> erased = new HashSet<>();
   private final Map<Long, Correction> byRequest = new HashMap<>();
   private final Map<Long, Correction> byJob = new HashMap<>();
   final Overwrites overwrites = new Overwrites();
@@ -88,6 +89,11 @@ final class Ledger {
             .noneMatch(row ->
                 row.source == source && row.position == seq && row.committedAt > ack.commit())
         : repeats.confirms(source, seq, ack);
+  }
+
+  /** How many rows of a batch have tombstones. */
+  long erasedOf(int source, long seq) {
+    return erased.stream().filter(row -> row.source == source && row.position == seq).count();
   }
 
   /** A load that has failed was never acknowledged. Whether it may fail is checked apart. */
@@ -274,7 +280,11 @@ final class Ledger {
       }
       if ((request == null ? row.committedAt <= replace.cut : !request.isLate(row))
           && row.storedAt(commit)) {
-        row.revise(commit, replace.correction.applyTo(row.id, row.revisionAt(commit)));
+        long revision = replace.correction.applyTo(row.id, row.revisionAt(commit));
+        if (replace.correction.mode() == JobSpec.Mode.FINAL && revision != row.revisionAt(commit)) {
+          erased.add(row);
+        }
+        row.revise(commit, revision);
       }
     }
   }

@@ -68,6 +68,7 @@ final class Producer {
           // A repeat that is read after an erasure counts the erased rows as filtered.
           long erased = ack.duplicate() ? Objects.requireNonNullElse(ack.filtered(), 0L) : 0;
           if (ack.rows() + erased != rows.size()
+              || erased > cluster.ledger.erasedOf(source, append.seq())
               || !cluster.ledger.confirms(source, append.seq(), ack)) {
             world.broken(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, ack + " does not cover " + rows);
           }

@@ -178,6 +178,11 @@ final class Simulation {
           && !cluster.ledger.overwrites.excuses(job)) {
         world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, "job failed: " + job);
       }
+      if (job.state() == Job.State.FAILED
+          && job.spec().kind() == JobSpec.Kind.LOAD
+          && (cluster.weather != Weather.STORM || job.attempts() < 10)) {
+        world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, "load failed: " + job);
+      }
       Overwrites.count(world, job);
       if (job.upgraded() > 0) {
         world.count("jobs that upgraded pending segments");

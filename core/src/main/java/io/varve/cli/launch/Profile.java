@@ -2,10 +2,9 @@ package io.varve.cli.launch;
 
 import io.varve.base.VarveException;
 import io.varve.cli.node.NodeFile;
-import io.varve.cli.node.Rehearsals;
+import io.varve.cli.node.WarmUp;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.node.Role;
-import io.varve.cluster.warm.WarmUp;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,7 +21,7 @@ public enum Profile {
 
   /**
    * A fleet's writers on one machine. Each has little to do, so they run light, and their compilers
-   * leave the cores to those of stores and routers.
+   * leave the cores to those of stores and routers, which finish their warm-up.
    */
   PACKED,
 
@@ -55,8 +54,11 @@ public enum Profile {
   private static final long TEST_HEAP_MEBIBYTES = 2_048;
   private static final int TEST_CORES = 4;
 
-  /** A store or router needs up to 150 CPU seconds, and stops as soon as it is done. */
-  private static final long WHOLE_REHEARSAL_MILLIS = 90_000;
+  /** A store or router needs up to 150 CPU seconds, and stops as soon as it is warm. */
+  private static final long WHOLE_WARM_UP_MILLIS = 90_000;
+
+  /** A store is then back before the leader gives its shards away. */
+  private static final long GENTLE_WARM_UP_MILLIS = 30_000;
 
   /** Busy cores are shared by thread, and one for each would get a router too little of them. */
   private static final long SMALL_ROUTER_THREADS = 4;
@@ -110,7 +112,7 @@ public enum Profile {
     return 2 * cluster.nodes(Role.WRITER).size() > machine.cores() ? PACKED : STANDARD;
   }
 
-  /** Other zones do a restarted node's work, so it starts on the cores that they leave. */
+  /** Other zones do a restarted node's work, so it warms up on the cores that they leave. */
   boolean restartsGently(ClusterFile.Member node) {
     return node.zone() != null && this != TEST;
   }
@@ -145,7 +147,7 @@ public enum Profile {
   /**
    * A node's configuration, over this profile's settings.
    *
-   * @param restart whether it returns to a running cluster, on whose traffic it can warm up
+   * @param restart whether the node has been lost from a running cluster, which wants it back soon
    */
   NodeFile configOf(ClusterFile cluster, ClusterFile.Member node, int cores, boolean restart) {
     Map<String, Long> settings = new TreeMap<>();
@@ -170,8 +172,10 @@ public enum Profile {
       case TEST -> settings.put(WarmUp.SETTING, 0L);
     }
     if ((this == PACKED || this == CROWD) && !restart) {
-      // It is there to take a fleet's load, under which its compilers would get no cores.
-      settings.put(Rehearsals.SETTING, WHOLE_REHEARSAL_MILLIS);
+      // Under load, its compilers would get no cores.
+      settings.put(WarmUp.SETTING, WHOLE_WARM_UP_MILLIS);
+    } else if ((this == PACKED || this == CROWD) && restartsGently(node)) {
+      settings.put(WarmUp.SETTING, GENTLE_WARM_UP_MILLIS);
     }
     Map<String, String> texts = new TreeMap<>();
     settings.forEach((key, value) -> texts.put(key, value.toString()));

@@ -67,7 +67,7 @@ final class ProfileTest {
     assertThat(options(Profile.PACKED, Role.STORE, 2, BIG))
         .isEqualTo(options(Profile.STANDARD, Role.STORE, 2, BIG));
     assertThat(settings(Profile.PACKED, cluster(48, 2, 1), 32))
-        .containsOnlyKeys("rehearsalMillis", "meta.writerLeaseMillis")
+        .containsOnlyKeys("warmUpMillis", "meta.writerLeaseMillis")
         .containsAllEntriesOf(OWN);
   }
 
@@ -87,7 +87,7 @@ final class ProfileTest {
     assertThat(settings(Profile.CROWD, cluster(280, 8, 2), 32))
         .containsEntry("writer.chunkMillis", "583")
         .containsEntry("meta.leaseMillis", "10000")
-        .containsEntry("rehearsalMillis", "90000")
+        .containsEntry("warmUpMillis", "90000")
         .containsAllEntriesOf(OWN);
     assertThat(settings(Profile.CROWD, cluster(240, 45, 6), 4))
         .containsEntry("writer.chunkMillis", "1500")
