@@ -52,8 +52,17 @@ public final class WarmUp<T> {
 
   private static final double SLOW_SHARE = 0.005;
 
-  /** It runs these at once, and twice as many as its peers do, who may be waiting for storage. */
-  private static final int LEAST_AT_ONCE = 8;
+  /** Under light traffic, a share would fail a trial for one pause of the collector. */
+  private static final int SLOW_ANYWAY = 8;
+
+  /**
+   * It runs one at a time for so many in a round. More would make each other slow, as the originals
+   * did not, since those came spread out.
+   */
+  private static final int COPIES_IN_TURN = 16;
+
+  /** That makes up to these at once. Twice as many as its peers run are added, for storage. */
+  private static final int USUAL_AT_ONCE = 8;
 
   private static final int MOST_AT_ONCE = 128;
 
@@ -85,7 +94,7 @@ public final class WarmUp<T> {
 
     boolean passed() {
       return ran >= offered * SHARE_TO_KEEP_UP
-          && slow <= ran * (SLOW_SHARE + SLOW_FACTOR * slowAtPeers / Math.max(1, offered));
+          && slow - SLOW_ANYWAY <= ran * (SLOW_SHARE + SLOW_FACTOR * slowAtPeers / Math.max(1, offered));
     }
 
     boolean needed() {
@@ -192,7 +201,8 @@ public final class WarmUp<T> {
         }
       }
     }
-    atOnce = (int) Math.min(LEAST_AT_ONCE + 2 * busy, MOST_AT_ONCE);
+    int lanes = Math.clamp(Math.ceilDiv(waiting.size(), COPIES_IN_TURN), 1, USUAL_AT_ONCE);
+    atOnce = (int) Math.min(lanes + 2 * busy, MOST_AT_ONCE);
     runMore();
   }
 

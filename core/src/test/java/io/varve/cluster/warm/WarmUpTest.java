@@ -18,6 +18,7 @@ final class WarmUpTest {
   private final RecentTraffic<Integer> peer = new RecentTraffic<>(loop);
   private IntUnaryOperator millisAtPeer = _ -> 1;
   private IntUnaryOperator millisHere = _ -> 1;
+  private int millisApart = 1;
   private boolean loaded = true;
   private boolean filling;
   private long real;
@@ -49,6 +50,36 @@ final class WarmUpTest {
   @Test
   void orWhileOneRareKindOfRequestIsSlow() {
     millisHere = n -> n % 50 == 0 ? 80 : 1;
+
+    expectItToLastUntilTheNodeIsQuick();
+  }
+
+  @Test
+  void lightTrafficIsNotRunInBurstsThatMakeItSlow() {
+    millisApart = 10;
+    millisHere = _ -> 9 * running;
+
+    CompletableFuture<String> end = warmUpBesideTraffic();
+    loop.run(4_500);
+
+    assertThat(end.resultNow()).contains("keeps up");
+  }
+
+  @Test
+  void underLightTrafficAFewSlowAnswersDoNotKeepANodeOut() {
+    millisApart = 10;
+    millisHere = n -> n % 50 == 0 ? 80 : 1;
+
+    CompletableFuture<String> end = warmUpBesideTraffic();
+    loop.run(4_500);
+
+    assertThat(end.resultNow()).contains("keeps up");
+  }
+
+  @Test
+  void butManyDo() {
+    millisApart = 10;
+    millisHere = n -> n % 10 == 0 ? 80 : 1;
 
     expectItToLastUntilTheNodeIsQuick();
   }
@@ -138,7 +169,7 @@ final class WarmUpTest {
 
   private void answerAtPeer(int n) {
     peer.add(n, 10, loop.nanos() - millisAtPeer.applyAsInt(n) * MILLI);
-    loop.schedule(Duration.ofMillis(1), () -> answerAtPeer(n + 1));
+    loop.schedule(Duration.ofMillis(millisApart), () -> answerAtPeer(n + 1));
   }
 
   private CompletableFuture<String> warmUp() {
