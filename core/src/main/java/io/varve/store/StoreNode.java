@@ -114,8 +114,8 @@ public final class StoreNode implements RoleNode {
     store.export(node.metrics());
     FunctionCounter.builder("varve.store.pages.stalls", copies, DiskCopies::stalls)
         .register(node.metrics());
-    saved = new SavedScans(config.dataDir().resolve("recent-scans"));
-    warmUp(config);
+    saved = SavedScans.in(config.dataDir());
+    warmUp(node);
     meta = MetaClient.connect(node, log);
     meta.report(() -> (copies.problem() + " " + store.problem()).strip());
     watch.start(meta);
@@ -132,7 +132,8 @@ public final class StoreNode implements RoleNode {
                 CompletableFuture.supplyAsync(() -> clear(erased), Thread::startVirtualThread));
   }
 
-  private void warmUp(NodeConfig config) {
+  private void warmUp(NodeContext node) {
+    NodeConfig config = node.config();
     Traffic<ScanRequest> earlier = saved.take();
     Duration limit = WarmUp.limitOf(config);
     if (limit.isPositive()) {
@@ -140,16 +141,19 @@ public final class StoreNode implements RoleNode {
           store
               .warmUp(warming, config.rpcAddress(), earlier, limit)
               .thenAccept(LOG::info)
-              .thenRun(this::saveLater);
+              .thenRun(() -> saveLater(node));
     }
   }
 
-  private void saveLater() {
+  private void saveLater(NodeContext node) {
     warming.schedule(
         SAVE_EVERY,
         () -> {
-          saved.save(store.recentScans());
-          saveLater();
+          // Until then it may go back to 0.5.0, whose erasures would leave the file.
+          if (node.identity().protocols().finalized() >= 6) {
+            saved.save(store.recentScans());
+          }
+          saveLater(node);
         });
   }
 

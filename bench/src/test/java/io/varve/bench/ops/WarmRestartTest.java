@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class WarmRestartTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final String ON_COPIES = "Warmed up on [1-9][0-9]* copies";
+  private static final String REHEARSAL = " Rehearsal - ";
   private static final int QUERIES = 20;
 
   @Test
@@ -24,6 +26,9 @@ final class WarmRestartTest {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
     var shape = new LocalCluster.Shape(1, 1, 1, 2, 0, Map.of("warmUpMillis", "3000"));
     try (LocalCluster cluster = LocalCluster.up(dir, shape)) {
+      for (String name : List.of("store-1", "router-2")) {
+        assertThat(cluster.logOf(name)).as("in a new cluster").content().contains(REHEARSAL);
+      }
       VarveClient client = cluster.client();
       client.putTable(
           "t",
@@ -35,7 +40,7 @@ final class WarmRestartTest {
         assertThat(client.rows("SELECT COUNT(*) FROM t WHERE n > " + n)).hasSize(1);
       }
 
-      assertThat(restart(cluster, "router-2")).containsPattern(ON_COPIES);
+      assertThat(restart(cluster, "router-2")).containsPattern(ON_COPIES).containsOnlyOnce(REHEARSAL);
       var restarted = new VarveClient(cluster.node("router-2").http());
       assertThat(restarted.metrics().keySet()).noneMatch(name -> name.contains("table=\"t\""));
       assertThat(restarted.rows("SELECT * FROM sys.queries WHERE \"query\" LIKE 'SELECT COUNT%'"))
@@ -43,7 +48,7 @@ final class WarmRestartTest {
 
       Path saved = cluster.node("store-1").dataDir().resolve("recent-scans");
       await("the store to save its scans", PATIENCE, () -> Files.exists(saved));
-      assertThat(restart(cluster, "store-1")).containsPattern(ON_COPIES);
+      assertThat(restart(cluster, "store-1")).containsPattern(ON_COPIES).containsOnlyOnce(REHEARSAL);
     }
   }
 

@@ -2,9 +2,9 @@ package io.varve.cli.launch;
 
 import io.varve.base.VarveException;
 import io.varve.cli.node.NodeFile;
-import io.varve.cli.node.WarmUp;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.node.Role;
+import io.varve.cluster.warm.WarmUp;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -1,51 +1,73 @@
 package io.varve.cli.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.varve.cli.rehearsal.Rehearsal;
+import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.link.DeathNote;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.NodeContext;
-import io.varve.cluster.node.Role;
 import io.varve.cluster.node.RoleNode;
 import io.varve.cluster.node.Secrets;
+import io.varve.cluster.warm.PeerTraffic;
 import io.varve.cluster.warm.WarmUp;
-import java.nio.file.Path;
+import io.varve.router.sql.SqlRoutes;
+import io.varve.store.warm.SavedScans;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
-/** Made-up work before a node joins, for where it has no real traffic to {@link WarmUp} on. */
-public record Rehearsals(Secrets secrets) {
-  /**
-   * How long a store or a router may run a made-up cluster first. That spares a new cluster its
-   * slow first seconds, but costs each node 90 CPU seconds, so it is off. Turn it on for a cluster
-   * that gets a heavy load at once, with no peer warm. See journal/warming-on-traffic.md.
-   */
-  public static final String SETTING = "rehearsalMillis";
+/**
+ * Made-up work for a node that has no real traffic to {@link WarmUp} on, as in a new cluster, or
+ * beside peers of 0.5.0. See journal/warming-on-traffic.md.
+ */
+record Rehearsals(Secrets secrets) {
+  private static final Duration USUAL_LIMIT = Duration.ofSeconds(10);
 
   /** By then the optimizing compiler has been asked for whatever each query runs. */
   private static final int QUERIES = 20_000;
 
+  private static final int QUERIES_FOR_QUICK_COMPILER = 1_500;
   private static final long MIN_HEAP_BYTES = 400 << 20;
 
+  /**
+   * A writer or a store rehearses before it joins, since it would be given work at once. A router
+   * loads the timeline meanwhile, and answers whoever does not wait for it.
+   */
   RoleNode startRole(NodeContext context) {
     NodeConfig config = context.config();
-    Path folder = config.dataDir().resolve("warm-up");
-    boolean off =
-        WarmUp.limitOf(config).isZero() || Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES;
-    Duration limit = off ? Duration.ZERO : limitOf(config);
-    if (limit.isPositive() && config.role() == Role.WRITER) {
-      new Rehearsal(folder, limit).ofStream();
-    } else if (limit.isPositive()) {
-      new Rehearsal(folder, limit).ofCluster(QUERIES, secrets.clusterKey(), NodeMain::startRole);
+    Duration limit = Duration.ofMillis(config.setting(WarmUp.SETTING, USUAL_LIMIT.toMillis()));
+    if (!limit.isPositive() || Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
+      return NodeMain.startRole(context);
+    }
+    var rehearsal = new Rehearsal(config.dataDir().resolve("warm-up"), limit);
+    switch (config.role()) {
+      case WRITER -> {
+        // Until it has blamed the record that it died of, that goes from one writer to the next.
+        if (!DeathNote.isMarked(config.dataDir())) {
+          rehearsal.ofStream();
+        }
+      }
+      case STORE -> {
+        if (!SavedScans.in(config.dataDir()).exist()
+            && !PeerTraffic.exists(context, StoreApi.RECENT)) {
+          rehearseCluster(rehearsal);
+        }
+      }
+      case ROUTER -> {
+        RoleNode router = NodeMain.startRole(context);
+        if (!SqlRoutes.peersHaveTraffic(context)) {
+          rehearseCluster(rehearsal);
+        }
+        return router;
+      }
+      case META, WORKER -> {}
     }
     return NodeMain.startRole(context);
   }
 
-  private static Duration limitOf(NodeConfig config) {
-    return switch (config.role()) {
-      // It is given tasks at once, and cannot copy another's. But until it has blamed the record
-      // that it died of, that goes from one writer to the next.
-      case WRITER -> DeathNote.isMarked(config.dataDir()) ? Duration.ZERO : WarmUp.limitOf(config);
-      case STORE, ROUTER -> Duration.ofMillis(config.setting(SETTING, 0));
-      case META, WORKER -> Duration.ZERO;
-    };
+  private void rehearseCluster(Rehearsal rehearsal) {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    boolean quick = jvm.getVMOption("TieredStopAtLevel").getValue().equals("1");
+    rehearsal.ofCluster(
+        quick ? QUERIES_FOR_QUICK_COMPILER : QUERIES, secrets.clusterKey(), NodeMain::startRole);
   }
 }

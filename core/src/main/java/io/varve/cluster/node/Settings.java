@@ -33,7 +33,6 @@ public final class Settings {
           "store.pageBytes",
           "store.resultCacheBytes",
           "warmUpMillis",
-          "rehearsalMillis",
           "worker.readerExportSeconds",
           "worker.rollupQuietSeconds",
           "worker.threads",

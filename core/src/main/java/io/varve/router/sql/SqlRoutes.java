@@ -10,6 +10,7 @@ import io.varve.cluster.metadata.Session;
 import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.streams.UnreadRecords;
+import io.varve.cluster.warm.PeerTraffic;
 import io.varve.cluster.warm.RecentTraffic;
 import io.varve.cluster.warm.WarmUp;
 import io.varve.http.Access;
@@ -117,6 +118,11 @@ public final class SqlRoutes {
         ? WarmUp.run(warming, QueryCopies.of(node, runner, service, cores), recent::count, limit)
             .thenAccept(LOG::info)
         : CompletableFuture.completedFuture(null);
+  }
+
+  /** Whether a router that starts will find queries to copy. It blocks. */
+  public static boolean peersHaveTraffic(NodeContext node) {
+    return PeerTraffic.exists(node, QueryCopies.RECENT);
   }
 
   private static Supplier<HttpResponse> unread(ErrorStyle style, QueryMetrics metrics) {

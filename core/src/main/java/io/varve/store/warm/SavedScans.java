@@ -3,6 +3,7 @@ package io.varve.store.warm;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.base.Version;
 import io.varve.cluster.api.ScanRequest;
@@ -19,6 +20,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,15 @@ public final class SavedScans {
   public SavedScans(Path file) {
     this.file = file;
     draft = Path.of(file + ".draft");
+  }
+
+  /** Those in a store's data folder. */
+  public static SavedScans in(Path dataDir) {
+    return new SavedScans(dataDir.resolve("recent-scans"));
+  }
+
+  public boolean exist() {
+    return Files.exists(file);
   }
 
   /** It deletes the file, so that a scan which kills the store does so only once. */
@@ -90,8 +101,13 @@ public final class SavedScans {
     Files.deleteIfExists(file);
   }
 
-  private static ScanRequest withoutTexts(ScanRequest scan) {
+  /** Gives null if its stage has texts of its own, as one has that looks up another table. */
+  private static @Nullable ScanRequest withoutTexts(ScanRequest scan) {
     ScanRequest.Query query = scan.query();
+    if (Mappers.BINARY.readTree(query.select()).findValues("text").stream()
+        .anyMatch(text -> !text.isNull())) {
+      return null;
+    }
     List<Value> values =
         query.params().values().stream()
             .map(value -> value.text() == null ? value : Value.ofString(""))

@@ -3,15 +3,20 @@ package io.varve.store.warm;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Mappers;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.warm.RecentTraffic;
+import io.varve.query.plan.Expr;
 import io.varve.query.plan.Params;
+import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
+import io.varve.schema.ColumnType;
 import io.varve.schema.ShardRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,10 +31,7 @@ final class SavedScansTest {
     this.dir = dir;
     file = dir.resolve("scans");
     saved = new SavedScans(file);
-    Params params = Params.of(Value.ofLong(7), Value.ofString("someone@example.org"));
-    var query = new ScanRequest.Query(1, 2, 3, new byte[] {4}, params, true, true, 5, "acme", 6);
-    recent.add(
-        new ScanRequest(query, ShardRange.whole(1), ScanRequest.Want.ROWS, null), 1, clock.nanos());
+    answer(new Expr.Param(1, ColumnType.STRING));
     saved.save(recent);
   }
 
@@ -42,6 +44,17 @@ final class SavedScansTest {
     assertThat(query.params()).isEqualTo(Params.of(Value.ofLong(7), Value.ofString("")));
     assertThat(query.tenant()).isEqualTo("acme");
     assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void oneWhoseStageHasRowsOfAnotherTableIsLeftOut() throws IOException {
+    answer(new Expr.Literal(Value.ofString("looked-up@example.org")));
+    answer(new Expr.Literal(Value.ofLong(8)));
+
+    saved.save(recent);
+
+    assertThat(Files.readString(file, ISO_8859_1)).doesNotContain("looked-up");
+    assertThat(saved.take().served()).hasSize(2);
   }
 
   @Test
@@ -73,5 +86,14 @@ final class SavedScansTest {
 
       assertThat(saved.take().served()).isEmpty();
     }
+  }
+
+  private void answer(Expr output) {
+    var select = new Select(null, List.of(), List.of(), null, List.of(output), List.of(), 0, 1);
+    byte[] stage = Mappers.BINARY.writeValueAsBytes(select);
+    Params params = Params.of(Value.ofLong(7), Value.ofString("someone@example.org"));
+    var query = new ScanRequest.Query(1, 2, 3, stage, params, true, true, 5, "acme", 6);
+    recent.add(
+        new ScanRequest(query, ShardRange.whole(1), ScanRequest.Want.ROWS, null), 1, clock.nanos());
   }
 }
