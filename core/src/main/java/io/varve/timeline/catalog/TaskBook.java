@@ -52,6 +52,10 @@ record TaskBook(
     return new TaskBook(id, table, List.of(), Answer.NONE, Answer.NONE, null);
   }
 
+  TaskBook of(String renamed) {
+    return new TaskBook(id, renamed, allocations, allocate, commit, epochs);
+  }
+
   TaskBook withAllocations(List<Allocation> others) {
     return new TaskBook(id, table, others, allocate, commit, epochs);
   }

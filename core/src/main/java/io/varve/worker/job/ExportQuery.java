@@ -2,6 +2,7 @@ package io.varve.worker.job;
 
 import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.ExportRequest;
+import io.varve.cluster.api.JobNames;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.Provenance;
 import io.varve.query.exec.CompiledSelect;
@@ -63,7 +64,10 @@ final class ExportQuery {
       SnapshotTables tables) {
     JobPlan plan =
         SqlPlanner.planExport(
-            request.query(), request.tenant(), runner.schemas(), QueryMemory.UNCOUNTED);
+            request.query(),
+            request.tenant(),
+            JobNames.tablesOf(request.names(), runner.tables()),
+            QueryMemory.UNCOUNTED);
     Supplier<ExportQuery> resolved =
         () -> {
           PlannedQuery last = plan.resolve(runner.schemas(), runner);
