@@ -229,7 +229,16 @@ final class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {40205754, -68094454, -44099075, 1099521631732L, 2111062325330777L, 1166, 1688849860264067L})
+  @ValueSource(
+      longs = {
+        40205754,
+        -68094454,
+        -44099075,
+        1099521631732L,
+        2111062325330777L,
+        1166,
+        1688849860264067L
+      })
   void everyPromiseHoldsUnderSeedsThatOnceFailed(long seed) {
     new Simulation(new World(seed)).run();
   }

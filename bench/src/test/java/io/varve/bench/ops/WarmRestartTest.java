@@ -40,7 +40,9 @@ final class WarmRestartTest {
         assertThat(client.rows("SELECT COUNT(*) FROM t WHERE n > " + n)).hasSize(1);
       }
 
-      assertThat(restart(cluster, "router-2")).containsPattern(ON_COPIES).containsOnlyOnce(REHEARSAL);
+      assertThat(restart(cluster, "router-2"))
+          .containsPattern(ON_COPIES)
+          .containsOnlyOnce(REHEARSAL);
       var restarted = new VarveClient(cluster.node("router-2").http());
       assertThat(restarted.metrics().keySet()).noneMatch(name -> name.contains("table=\"t\""));
       assertThat(restarted.rows("SELECT * FROM sys.queries WHERE \"query\" LIKE 'SELECT COUNT%'"))
@@ -48,7 +50,9 @@ final class WarmRestartTest {
 
       Path saved = cluster.node("store-1").dataDir().resolve("recent-scans");
       await("the store to save its scans", PATIENCE, () -> Files.exists(saved));
-      assertThat(restart(cluster, "store-1")).containsPattern(ON_COPIES).containsOnlyOnce(REHEARSAL);
+      assertThat(restart(cluster, "store-1"))
+          .containsPattern(ON_COPIES)
+          .containsOnlyOnce(REHEARSAL);
     }
   }
 

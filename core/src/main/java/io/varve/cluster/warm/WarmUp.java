@@ -94,7 +94,8 @@ public final class WarmUp<T> {
 
     boolean passed() {
       return ran >= offered * SHARE_TO_KEEP_UP
-          && slow - SLOW_ANYWAY <= ran * (SLOW_SHARE + SLOW_FACTOR * slowAtPeers / Math.max(1, offered));
+          && slow - SLOW_ANYWAY
+              <= ran * (SLOW_SHARE + SLOW_FACTOR * slowAtPeers / Math.max(1, offered));
     }
 
     boolean needed() {
