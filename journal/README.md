@@ -184,6 +184,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Repairs to the brake](brake-repairs.md)
 - [What a warm-up compiles](warm-up-flags.md)
 - [Warming up on real traffic](warming-on-traffic.md)
+- [Trying the warm-up and admission](trying-warm-up-and-admission.md)
 - [Backlogs and floods of rows, beside many queries](gradual-backlogs.md)
 - [The first seconds of a flood, and of a router](flood-onset.md)
 - [What a query costs, and a flag that slowed decoding](inlining.md)

@@ -62,7 +62,7 @@ On 8 cores of a machine with a load of about 100, at 2,000 queries a second, one
 ## The first start
 
 We had expected that the made-up cluster was worth little, since it answered so few queries. That was wrong: even then it loads and links the code, before the load comes. So it could not be deleted.
-It is off unless `rehearsalMillis` is set, which `up` does under `packed` and `crowd`. It also still trains the class cache, and writers still run their own cheap task.
+It was at first off unless a setting asked for it. It now runs [whenever there is no traffic to copy](trying-warm-up-and-admission.md). It also still trains the class cache, and writers still run their own cheap task.
 
 **Not built:** made-up queries on the real tables, while a cluster is idle. They would choose layouts and fetch files that nobody wants.
 
@@ -91,7 +91,7 @@ A full-size first start on 22 machines had another cause besides: scans took 7.7
 ## Left open
 
 - We did not find the cause of the second with 982 ms. Our guess is the kill itself, whose survivor had so far served only half of the keys.
-- Peers that run 0.5.0 keep no requests, so the first nodes of that one upgrade start cold.
+- Peers that run 0.5.0 keep no requests, so the first nodes of that one upgrade have only the made-up cluster.
 - A store that is warm and is given new shards loads their files, but copies no scans.
 - JDBC's queries are not copied.
 - `month` was not run through an empty disk.
