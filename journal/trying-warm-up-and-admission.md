@@ -1,7 +1,7 @@
 # Trying the warm-up and admission
 
 Someone who had written neither tried [the warm-up](warming-on-traffic.md) and [credit](credit.md) on local clusters with the profile `standard`.
-They ran on 8 cores of a machine whose load was 70 to 220, once each. So the times are rough, and only counts are evidence.
+They ran on 8 cores of a machine whose load was 50 to 220, mostly once each. So the times are rough, and only counts are evidence.
 
 **The check.** One producer sent numbered batches. An admin and two tenants asked up to 150 grouped queries a second. Each answer had to show exactly the caller's keys,
 and for each of them the count and the sum of one prefix of the batches. Unless it was marked, that prefix had to hold all that was acknowledged 5 s earlier.
@@ -29,7 +29,7 @@ At 100 queries a second, two stores copied for 13 and 10 s. A trace of one's tri
 - Half a percent of 200 copies is one. A trial may now have 8 slow copies besides its share, which changes little at thousands a second.
 
 Each has its own case in `WarmUpTest`. Running the last minute's requests as filler was not built, since their commits go, and repeats only test the cache of results.
-Afterwards, three restarts at about 30 queries a second and one at 100 each copied for 4.1 to 4.3 s, on a machine that was less busy. That is the least with a backlog, since the first trial counts it as offered.
+Afterwards, three restarts at about 30 queries a second and one at 100 each copied for 4.1 to 4.3 s, on a machine that was less busy. Three more at 150 took 2.0 to 4.1 s. The first trial mostly fails, since it counts the backlog as offered.
 
 ## What reached the disk
 
@@ -46,14 +46,14 @@ A store also wrote the file before an upgrade was finalized. After going back, a
 | The only peer is killed 2 s into a warm-up | No query failed, and the store was ready 2.4 s later. |
 | A lone store, and all stores together | Queries failed with 503 only while no store ran. |
 | An erasure through those restarts | It ended, and no file of the cluster had the value. |
-| 0.5.0 upgraded node by node, and finalized | No query failed. Half way, 200 heavy queries were abandoned, and left no place taken. |
+| 0.5.0 upgraded node by node, and finalized, twice | No query failed. Half way, 200 heavy queries were abandoned, and left no place taken. |
 | 300 heavy queries are abandoned, cancelled by id, or time out | Each that was awaited got its reply. Within 3 s no scan, permit or query memory was held. No light query failed. |
 | 200 heavy queries, while a store is paused or killed for 6 s | The same. About 20 were answered, and the others got 429. |
 
 ## Leads
 
 - When all stores restart, the first to be needed takes the whole load, cold. The other went on copying for 13 s. Try that at full load.
-- When the leader of 0.5.0 was stopped for the upgrade, the next took 4 s and two terms, and 313 answers were marked stale. The manual promises none. It may be the machine.
+- When the leader of 0.5.0 was stopped for the upgrade, the next took 4 s and two terms, and 313 answers were marked stale. The manual promises none. In the second upgrade, on a quieter machine, two such changes took 0.6 and 1.4 s and marked none.
 - By reading, a leg that the router holds was still sent after its query was cancelled. The store remembers 4,096 cancelled queries, and we saw no such leg run on.
 
 ## Changed tests
