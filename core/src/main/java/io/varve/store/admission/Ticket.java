@@ -28,6 +28,7 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
   private final AtomicLong waitedNanos = new AtomicLong();
   private Suspects.@Nullable Work work;
   private volatile Claim claim;
+  private volatile boolean readsWave;
   private boolean closed;
 
   Ticket(
@@ -102,15 +103,25 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
     return awaited.thenComposeAsync(_ -> step.get(), task -> gate.queue.start(this, counted(task)));
   }
 
+  /**
+   * The same for a step that reads a wave. It waits for no place until it has ended, since the
+   * scans that have the places may be waiting for the wave's room in the cache.
+   */
+  public <T> CompletableFuture<T> afterWave(
+      CompletableFuture<?> fetched, Supplier<CompletableFuture<T>> step) {
+    readsWave = true;
+    return after(fetched, step).whenComplete((_, _) -> readsWave = false);
+  }
+
   /** Queues a task to run beside the caller. */
   public void fork(Runnable task) {
     gate.queue.fork(this, counted(task));
   }
 
-  /** Queues the rest of the calling task, which waits if the scan has no place. */
+  /** Queues the rest of the calling task, which waits if the scan has no place and no wave. */
   public void proceed(Runnable task, Consumer<Throwable> onRefusal) {
     CompletableFuture<@Nullable Void> admitted = claim.admitted;
-    if (admitted.state() == CompletableFuture.State.SUCCESS) {
+    if (admitted.state() == CompletableFuture.State.SUCCESS || (readsWave && !admitted.isDone())) {
       gate.queue.proceed(this, counted(task));
       return;
     }

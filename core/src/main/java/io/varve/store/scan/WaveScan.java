@@ -76,7 +76,7 @@ final class WaveScan {
                     .fetch(needs, ticket.tenant(), lacked, limits::checkWanted)
                     .thenAccept(wave::complete));
     return ticket
-        .after(
+        .afterWave(
             fetched,
             () -> {
               pieces.continueWith(wave.resultNow().segments());

@@ -36,6 +36,11 @@ final class FetchingScansTest implements Clock {
       SegmentWriter.write(
           SampleRows.schema(List.of("key")), SampleRows.random(new Random(1), 5_000, 0));
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Work NO_WORK = _ -> CompletableFuture.allOf();
+
+  private interface Work {
+    CompletableFuture<?> on(Ticket ticket);
+  }
 
   private final Deque<Runnable> threads = new ArrayDeque<>();
   private final ScanGate gate = new ScanGate(this, new RunQueue(this, threads::add, 1, 0));
@@ -60,6 +65,33 @@ final class FetchingScansTest implements Clock {
   @Test
   void andBesideMoreThanStorageCanServe() {
     assertThat(failuresOfShortQueries(1)).isEmpty();
+  }
+
+  /** N2660: each kind held what the other waited for, until half of a timeout had passed. */
+  @Test
+  void scansThatTurnColdInAWaveDoNotWaitForThoseThatNeedItsRoom() {
+    List<CompletableFuture<Boolean>> all = new ArrayList<>();
+    CompletableFuture<Boolean> roomIsFull = new CompletableFuture<>();
+    for (int i = 0; i < 4; i++) {
+      all.add(scan(1, 1, ticket -> ticket.lacking(1_000, () -> roomIsFull), NO_WORK));
+    }
+    runUntil(1_000);
+    for (int i = 0; i < 20; i++) {
+      all.add(scan(2, 1, NO_WORK, FetchingScansTest::runForLong));
+    }
+    runUntil(2_000);
+
+    roomIsFull.complete(true);
+    runUntil(3_000);
+
+    assertThat(all).allSatisfy(scan -> assertThat(scan).isCompletedWithValue(true));
+  }
+
+  private static CompletableFuture<?> runForLong(Ticket ticket) {
+    CompletableFuture<Boolean> rest = new CompletableFuture<>();
+    ticket.spent(Duration.ofMillis(200).toNanos());
+    ticket.proceed(() -> rest.complete(true), rest::completeExceptionally);
+    return rest;
   }
 
   /** Two long scans begin with each {@code longEvery}th short one. */
@@ -94,6 +126,12 @@ final class FetchingScansTest implements Clock {
   }
 
   private CompletableFuture<Boolean> scan(int shape, int fileCount) {
+    return scan(shape, fileCount, NO_WORK, NO_WORK);
+  }
+
+  /** It does some work {@code first}, and other {@code work} on each wave. */
+  private CompletableFuture<Boolean> scan(
+      int shape, int fileCount, Work first, Work work) {
     int query = queries++;
     long deadline = nanos() + TIMEOUT.toNanos();
     List<CachedSegment> files =
@@ -109,32 +147,32 @@ final class FetchingScansTest implements Clock {
           }
         };
     return ticket
-        .start(() -> read(ticket, files, fileCount, checkWanted))
+        .start(() -> first.on(ticket).thenCompose(_ -> read(ticket, files, fileCount, checkWanted, work)))
         .whenComplete((_, _) -> ticket.close());
   }
 
   /** Takes its waves as {@code WaveScan} does. */
   private CompletableFuture<Boolean> read(
-      Ticket ticket, List<CachedSegment> files, int lacked, Runnable checkWanted) {
+      Ticket ticket, List<CachedSegment> files, int lacked, Runnable checkWanted, Work work) {
     if (files.isEmpty()) {
       return CompletableFuture.completedFuture(true);
     }
     CompletableFuture<Wave> wave = new CompletableFuture<>();
     return ticket
-        .after(
+        .afterWave(
             ticket.lacking(
                 lacked,
                 () ->
                     cache
                         .fetch(WholeFile.of(files), "", lacked, checkWanted)
                         .thenAccept(wave::complete)),
-            () -> CompletableFuture.completedFuture(wave.resultNow().segments().size()))
+            () -> work.on(ticket).thenApply(_ -> wave.resultNow().segments().size()))
         .whenComplete((_, _) -> {
           if (wave.isDone()) {
             wave.resultNow().close();
           }
         })
-        .thenCompose(done -> read(ticket, files.subList(done, files.size()), lacked, checkWanted));
+        .thenCompose(done -> read(ticket, files.subList(done, files.size()), lacked, checkWanted, work));
   }
 
   @Override
