@@ -24,7 +24,7 @@ final class FetchQueue {
   private record Admitted(Waiter waiter, long bytes) {}
 
   private final long maxBytes;
-  private final FairQueue<Waiter> waiting = new FairQueue<>(1);
+  private final FairQueue<Waiter> waiting = new FairQueue<>(FairQueue.TURN);
 
   /** A turn may end at once and queue more, which must not deepen the stack. */
   private final Set<Thread> dispatching = ConcurrentHashMap.newKeySet();
@@ -70,7 +70,7 @@ final class FetchQueue {
     if (turn == null) {
       return null;
     }
-    waiting.charge(turn, 1);
+    waiting.charge(turn, FairQueue.TURN);
     running++;
     long bytes = turn.task().bytes.getAsLong();
     runningBytes += bytes;

@@ -21,7 +21,7 @@ final class WaveRoom {
   private record Waiter(long bytes, CompletableFuture<Boolean> turn) {}
 
   private final long limit;
-  private final FairQueue<Waiter> waiting = new FairQueue<>(1);
+  private final FairQueue<Waiter> waiting = new FairQueue<>(FairQueue.TURN);
   private long taken;
 
   /** The waves that are open, and do not wait here. */
@@ -63,7 +63,7 @@ final class WaveRoom {
     List<Waiter> admitted = new ArrayList<>(1);
     for (FairQueue.Turn<Waiter> next;
         (taken < limit || moving == 0) && (next = waiting.poll()) != null; ) {
-      waiting.charge(next, 1);
+      waiting.charge(next, FairQueue.TURN);
       taken += next.task().bytes;
       moving++;
       admitted.add(next.task());

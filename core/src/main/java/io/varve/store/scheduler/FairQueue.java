@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // Branches are things, not values.
 public final class FairQueue<T> {
+  /** The charge where all turns count alike. It is divided among branches, so 1 would be lost. */
+  public static final long TURN = 1 << 20;
+
   /** A name in a path whose time counts several times against that of the names beside it. */
   public interface Priced {
     int price();
