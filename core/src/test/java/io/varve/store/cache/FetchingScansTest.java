@@ -130,8 +130,7 @@ final class FetchingScansTest implements Clock {
   }
 
   /** It does some work {@code first}, and other {@code work} on each wave. */
-  private CompletableFuture<Boolean> scan(
-      int shape, int fileCount, Work first, Work work) {
+  private CompletableFuture<Boolean> scan(int shape, int fileCount, Work first, Work work) {
     int query = queries++;
     long deadline = nanos() + TIMEOUT.toNanos();
     List<CachedSegment> files =
@@ -147,7 +146,8 @@ final class FetchingScansTest implements Clock {
           }
         };
     return ticket
-        .start(() -> first.on(ticket).thenCompose(_ -> read(ticket, files, fileCount, checkWanted, work)))
+        .start(() ->
+            first.on(ticket).thenCompose(_ -> read(ticket, files, fileCount, checkWanted, work)))
         .whenComplete((_, _) -> ticket.close());
   }
 
@@ -172,7 +172,8 @@ final class FetchingScansTest implements Clock {
             wave.resultNow().close();
           }
         })
-        .thenCompose(done -> read(ticket, files.subList(done, files.size()), lacked, checkWanted, work));
+        .thenCompose(
+            done -> read(ticket, files.subList(done, files.size()), lacked, checkWanted, work));
   }
 
   @Override
