@@ -45,6 +45,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 - [Where live rows are scanned](live-rows.md)
 - [Sightings ask for the log's end, and do not read it off fetches](sightings.md)
+- [An independent test of backlogs and of closing a month](testing-backlogs-and-months.md)
 - [An independent test of ages, marks and the upgrade from 0.5.0](testing-ages.md)
 - [Reading under Kafka's quotas](kafka-quotas.md)
 - [A reset knows what the table has](resets.md)

@@ -83,6 +83,7 @@ record CompletenessRules(State state) {
     }
     // A unique table's unsealed rows are in no snapshot.
     TableBook sealed = TakeBackRules.sealedBook(state, table.name());
+    addLeftTopics(table, sealed, start, asked.through(), gaps);
     for (StreamView stream : table.streams()) {
       String path = pathOf(table, stream.name());
       if (stream.state() != StreamView.State.RUNNING) {
@@ -106,6 +107,20 @@ record CompletenessRules(State state) {
       }
     }
     return gaps;
+  }
+
+  /** Nothing tells what is unread in a topic that had come only part of the way. */
+  private static void addLeftTopics(TableView table, TableBook book, long start, long through, List<Gap> gaps) {
+    for (TableBook.LeftTopic topic : book.leftTopics()) {
+      boolean isRead = table.streams().stream().anyMatch(each -> topic.id().equals(each.topicId()));
+      boolean stoppedShort = book.offsets().stream()
+          .filter(offset -> offset.partition().topicId().equals(topic.id()))
+          .map(TableBook.Offset::latest)
+          .anyMatch(latest -> latest != null && latest >= start && latest < through);
+      if (!isRead && stoppedShort) {
+        gaps.add(new Gap(pathOf(table, topic.stream()) + "/left", "has left topic " + topic.name() + " before that time"));
+      }
+    }
   }
 
   /** Such a record's time is not known, so all count, and so do those of deleted streams. */

@@ -7,6 +7,7 @@ import io.varve.base.Interval;
 import io.varve.timeline.Completeness;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
@@ -70,6 +71,24 @@ final class CompletenessRulesTest extends RaceSetting {
     world.commit(world.done(new Command.ClaimJob(world.request(), job, world.worker)));
 
     assertThat(refusal(THE_HOUR, false)).contains(PATH + "lost").doesNotContain(PATH + "rejected");
+  }
+
+  /** N2641. */
+  @Test
+  void aTopicThatWasLeftInThePeriodIsAGapUntilItIsReadAgain() {
+    world.done(new Command.DeleteStream(world.request(), TABLE, STREAM));
+    State state = world.catalog.image().thaw();
+    state.put(state.book(TABLE).withLatest(World.TOPIC_ID, 0, H + 5));
+    var rules = new CompletenessRules(state);
+    var asked = new Completeness(H + HOUR, List.of("clicks/pushed", PATH + "left"));
+    List<TableView> tables = List.of(world.table());
+
+    assertThat(rules.require(asked, tables, THE_HOUR).accept()).contains(PATH + "left");
+    assertThat(rules.require(asked, tables, World.hours(1, 2)).accept()).containsExactly("clicks/pushed");
+
+    world.startStream(2);
+    var again = new Completeness(H + HOUR, List.of(PATH + "0", PATH + "1", PATH + "left"));
+    assertThat(rules.require(again, List.of(world.table()), THE_HOUR).accept()).isEqualTo(PARTITIONS);
   }
 
   /** N2642. */
