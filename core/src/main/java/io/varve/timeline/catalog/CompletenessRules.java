@@ -110,15 +110,20 @@ record CompletenessRules(State state) {
   }
 
   /** Nothing tells what is unread in a topic that had come only part of the way. */
-  private static void addLeftTopics(TableView table, TableBook book, long start, long through, List<Gap> gaps) {
+  private static void addLeftTopics(
+      TableView table, TableBook book, long start, long through, List<Gap> gaps) {
     for (TableBook.LeftTopic topic : book.leftTopics()) {
       boolean isRead = table.streams().stream().anyMatch(each -> topic.id().equals(each.topicId()));
-      boolean stoppedShort = book.offsets().stream()
-          .filter(offset -> offset.partition().topicId().equals(topic.id()))
-          .map(TableBook.Offset::latest)
-          .anyMatch(latest -> latest != null && latest >= start && latest < through);
+      boolean stoppedShort =
+          book.offsets().stream()
+              .filter(offset -> offset.partition().topicId().equals(topic.id()))
+              .map(TableBook.Offset::latest)
+              .anyMatch(latest -> latest != null && latest >= start && latest < through);
       if (!isRead && stoppedShort) {
-        gaps.add(new Gap(pathOf(table, topic.stream()) + "/left", "has left topic " + topic.name() + " before that time"));
+        gaps.add(
+            new Gap(
+                pathOf(table, topic.stream()) + "/left",
+                "has left topic " + topic.name() + " before that time"));
       }
     }
   }

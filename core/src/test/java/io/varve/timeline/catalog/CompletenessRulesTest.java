@@ -84,11 +84,13 @@ final class CompletenessRulesTest extends RaceSetting {
     List<TableView> tables = List.of(world.table());
 
     assertThat(rules.require(asked, tables, THE_HOUR).accept()).contains(PATH + "left");
-    assertThat(rules.require(asked, tables, World.hours(1, 2)).accept()).containsExactly("clicks/pushed");
+    assertThat(rules.require(asked, tables, World.hours(1, 2)).accept())
+        .containsExactly("clicks/pushed");
 
     world.startStream(2);
     var again = new Completeness(H + HOUR, List.of(PATH + "0", PATH + "1", PATH + "left"));
-    assertThat(rules.require(again, List.of(world.table()), THE_HOUR).accept()).isEqualTo(PARTITIONS);
+    assertThat(rules.require(again, List.of(world.table()), THE_HOUR).accept())
+        .isEqualTo(PARTITIONS);
   }
 
   /** N2642. */
