@@ -87,7 +87,7 @@ final class Credit<T extends Credit.Waiter> {
    * Whether a leg may be offered.
    *
    * @param crowded whether more legs wait for the store than a stall would leave
-   * @param lasting whether a queue is known to stand, wherever it lies
+   * @param lasting whether a queue is known to stand
    */
   boolean admits(int key, boolean crowded, boolean lasting, long now) {
     if (!binds(now)) {
@@ -96,14 +96,18 @@ final class Credit<T extends Credit.Waiter> {
     synchronized (this) {
       boolean stands =
           lasting || now - standsUntilNanos < 0 || (crowded && legs() > legsBefore + GROWTH);
-      // The others have a room of their own beside a flood on one key.
-      int others = legs() - (key == busiestKey ? 0 : legsByKey.get(busiestKey));
-      if (!stands || others < room() || withinShare(key, room())) {
+      if (!stands || fits(key, room())) {
         return true;
       }
       stand(now);
       return false;
     }
+  }
+
+  /** Whether a key may add to a queue of so many legs. Others have that many beside a flooding key. */
+  synchronized boolean fits(int key, int room) {
+    int others = legs() - (key == busiestKey ? 0 : legsByKey.get(busiestKey));
+    return others < room || withinShare(key, room);
   }
 
   /** Tells whether the leg may be sent now. If not, it is held. */

@@ -46,6 +46,12 @@ final class StoreLink {
    */
   private static final int LASTING = 16_384;
 
+  /**
+   * The legs of one shape, while the queue lies in the router's own sockets. No store is late then,
+   * but only refusals show which connections to turn away unread. So many still keep a store busy.
+   */
+  private static final int IN_A_FULL_ROUTER = 256;
+
   /** One call seems stuck, as on a slow disk, after this and a third of its time. */
   private static final Duration STUCK_CALL = Timeouts.STORE_WORKING;
 
@@ -275,8 +281,9 @@ final class StoreLink {
   boolean admits(Flow flow) {
     Credit<Call> credit = credits.get(flow.shape());
     long now = loop.nanos();
-    boolean lasting = answersInAQueue == LASTING || IoTurn.backlogged();
-    if (credit == null || credit.admits(flow.key(), outstanding() > crowd, lasting, now)) {
+    if (credit == null
+        || (credit.admits(flow.key(), outstanding() > crowd, answersInAQueue == LASTING, now)
+            && (!IoTurn.backlogged() || credit.fits(flow.key(), IN_A_FULL_ROUTER)))) {
       return true;
     }
     refusedAtNanos = now;
