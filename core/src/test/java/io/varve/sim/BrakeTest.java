@@ -6,7 +6,9 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.ScanRequest;
+import io.varve.cluster.api.StoreApi;
 import io.varve.router.scatter.Answer;
+import io.varve.router.scatter.QueryOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -103,6 +105,23 @@ final class BrakeTest {
       store.host.core = new Core(world, () -> {});
       store.host.scanCore = new ScanCore(world, this::warmCost, store.host.core);
     }
+  }
+
+  /** N2420. */
+  @Test
+  void heldLegsOfCancelledQueriesAreNeverSent() {
+    QueryOptions options = RouterMember.options(heavy(1), 0, null);
+    for (int millis = 0; millis < 1_000; millis++) {
+      world.afterMillis(millis, () -> script.router(1).scatter.run(options, _ -> heavy(1).plan()).isDone());
+    }
+    world.run(1_100);
+    List<String> asked = new ArrayList<>();
+    script.hold(StoreApi.SCAN.name(), message -> !message.reply() && !asked.add(message.from()));
+
+    options.cancellation().complete(null);
+    world.run(5_000);
+
+    assertThat(asked.size()).isZero();
   }
 
   /** Each needs two of the stores. */

@@ -95,7 +95,7 @@ final class Attempt implements Round.Requests {
 
   /** A store remembers this, so nothing more may be asked under the same id. */
   private void stopScans(List<StoreLink> stores) {
-    stores.forEach(store -> store.cancel(plan.query().id()));
+    stores.forEach(store -> store.cancel(plan.query().id(), plan.flow()));
   }
 
   @Override

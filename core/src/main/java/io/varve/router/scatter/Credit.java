@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,6 +205,18 @@ final class Credit<T extends Credit.Waiter> {
       count(now);
     }
     return late;
+  }
+
+  /** Takes out some held legs of a key, and gives them. */
+  synchronized List<T> drop(int key, Predicate<T> which) {
+    List<T> dropped = new ArrayList<>(0);
+    Deque<T> ofKey = heldByKey.get(key);
+    if (ofKey != null && ofKey.removeIf(leg -> which.test(leg) && dropped.add(leg)) && ofKey.isEmpty()) {
+      heldByKey.remove(key);
+    }
+    held -= dropped.size();
+    dropped.forEach(this::forget);
+    return dropped;
   }
 
   synchronized boolean isIdle(long now) {

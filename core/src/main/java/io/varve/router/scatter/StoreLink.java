@@ -81,6 +81,7 @@ final class StoreLink {
     /** Null once it is sent, since it may hold a view. */
     @Nullable ScanRequest request;
 
+    private final long query;
     private final int key;
     private final long deadlineNanos;
     private final Consumer<StoreLink> onSilence;
@@ -89,6 +90,7 @@ final class StoreLink {
     Call(
         ScanRequest request, int key, long now, long deadlineNanos, Consumer<StoreLink> onSilence) {
       this.request = request;
+      query = request.query().id();
       this.key = key;
       sentAtNanos = now;
       this.deadlineNanos = deadlineNanos;
@@ -357,13 +359,17 @@ final class StoreLink {
   private void reviewCredits(long now) {
     for (Credit<Call> credit : credits.values()) {
       for (Call late : credit.review(lateShare < FEW_LATE, now)) {
-        outstanding.decrementAndGet();
         refusedAtNanos = now;
-        late.reply.complete(new ScanReply.Refused());
+        endUnsent(late);
       }
       sendHeld(credit);
     }
     credits.values().removeIf(credit -> credit.isIdle(now));
+  }
+
+  private void endUnsent(Call call) {
+    outstanding.decrementAndGet();
+    call.reply.complete(new ScanReply.Refused());
   }
 
   private void noteEnd(
@@ -397,7 +403,11 @@ final class StoreLink {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A scan that misses this stops at its deadline.
-  void cancel(long query) {
+  void cancel(long query, Flow flow) {
+    Credit<Call> credit = credits.get(flow.shape());
+    if (credit != null) {
+      credit.drop(flow.key(), call -> call.query == query).forEach(this::endUnsent);
+    }
     rpc.call(address, StoreApi.CANCEL, query, Timeouts.STATUS_TIMEOUT);
   }
 
