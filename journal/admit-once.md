@@ -45,3 +45,12 @@ A store has as many such threads as a router, up to 16, where it had a quarter o
 
 The class `SHORT` was meant to go, and stays as the name of those lines. A scan of 1 to 5 ms goes on in the run queue, and something must bound how many do. In `MEDIUM`'s line, it would wait behind scans of 100 ms.
 A scan that cannot be sliced is still dropped from the I/O thread after 6 ms, but the rest that follows applies only to its shape and its thread.
+
+One run each, on 8 cores of a machine whose load was about 125, with one store and the old brake. The bench's client had at most 512 connections a thread.
+
+| Offered a second | 10,000 | 14,000 | 18,000 | 24,000 |
+| --- | --- | --- | --- | --- |
+| Served before | 6,911 | 6,171 | 8,067 | 8,646 |
+| Served with a line for each thread | 10,029 | 14,020 | 16,121 | 18,252 |
+
+The second run also got more of the machine, so this overstates the gain. At 3,000 a second, a query took 0.88 and 0.86 ms of CPU. [The next entry](credit.md#on-32-cores) has 32 cores.

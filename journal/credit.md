@@ -32,3 +32,49 @@ Adding one leg for a prompt answer and taking one for a late answer was only rea
 A client with few connections is no longer refused at all. It gets what the stores can answer, and its queue stays its own.
 
 **N763** is not the brake's. Its timeouts came from stores too busy to give their status, and such a query now gets 429.
+
+**N2420.** A tester found that a cancelled query's held legs were still sent: 774 of 1,000 in the new case of `BrakeTest`. They are now dropped.
+
+## Sharing answers
+
+With short scans on their own threads, a store's profile was flat, and admission about 5% of it. Merging and finishing groups was a fifth, which we put down to the 4% of queries that read all keys.
+At 30,000 queries a second, dozens of those meet within a commit. So a router that gets over 4,096 a second now shares any grouped answer that was asked for lately.
+Below that rate little would be shared, and stores would no longer see the queries that they derive layouts from.
+
+## On a busy machine
+
+Every row is **one run** on 8 cores, of which the cluster got 3 to 5, with one store. The machine's load was 70 to 230, so only large differences mean anything. No checked answer was wrong.
+
+| Build | Offered: the others, and a flood | Others refused beside a key's flood | Beside a table's | Beside heavy queries |
+| --- | --- | --- | --- | --- |
+| The old brake | 3,000 and 24,000 | 3,143 of 20,700 | 11,187 | 0 |
+| Windows | The same | 3,853 | 2,041 | 17 |
+| Credit, `4cc2627d` | The same | 4,577, and 4,610 in 5 s with no flood | 8,134 | 0 |
+| Credit, with a room for other keys | 1,200 and 30,000 | 743 of 8,200 | 2,664 | |
+| And shared answers, `1aac205a` | The same | 9 | 962 | |
+
+These runs do not rank windows and credit: `BrakeTest` did. They did show two faults of the first version.
+An equal share of a full queue was too little for the second busiest key, so other keys now have a room of their own beside the busiest.
+And a client with 4,096 connections was never refused, and timed out in its own queue. A queue now also stands once it has outlasted 16,384 answers.
+
+## On 32 cores
+
+Three alternate runs of `5a9c9020` and `1aac205a`, which has short scans on I/O threads, credit and shared answers, and others' work on warming and fetching. **They were not timed apart.** No answer was wrong.
+
+```bash
+bin/varve bench --variant overload --overload queries --query-capacity 35000 --times 2 --surge 10 --calm 4 --history-rows 20000 \
+  --queries 6000 --warmup 35 --duration 5 --ladder 24000,32000,40000,50000 --every-step --step 6
+```
+
+| Offered a second | Thousands served before | After |
+| --- | --- | --- |
+| 24,000 | 24.2, 22.2, 21.2 | 24.4, 24.0, 24.4; one run refused 1,500 |
+| 32,000 | 29.1, 26.9, 26.6 | 31.9, 32.1, 32.1; none refused, and a p99 of 72, 201 and 55 ms |
+| 40,000 | 18.7, 28.9, 29.0 | 37.6, 31.9, 34.9 |
+| 50,000 | 16.8, 28.0, 26.6 | 47.4, 34.9, 38.0 |
+| 70,000, on any number of connections | 25.3, 23.3, 24.6 | 32.4, **22.5**, 29.5 |
+| The p99 of those answers, ms | 654, 497, 484 | **1,175, 1,888, 1,627** |
+| CPU a query at 32,000, ms | 0.60 to 0.66 | 0.47 to 0.53 |
+
+**40,000 a second and 0.3 ms a query were missed.** At 50,000 all roles and the generator take 26 to 28 of the 32 cores. The stores' CPU fell by 12%, and the router's not at all.
+In a profile on 8 cores, 27% of the router's time was the kernel's and 7% went to parsing JSON. In the store, 43% read rows and cached groups, 13% planned, and 9% encoded. No single part is large, so the next gain must come from doing less for each source.
