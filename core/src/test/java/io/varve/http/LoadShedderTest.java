@@ -47,8 +47,8 @@ final class LoadShedderTest {
               Thread.sleep(20);
               LoadShedder connection = new LoadShedder();
               if (refused) {
- connection.noteHandled(true);
-}
+                connection.noteHandled(true);
+              }
               return connection.admits(loop);
             })
         .get(30, TimeUnit.SECONDS);

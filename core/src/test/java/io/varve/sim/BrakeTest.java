@@ -112,7 +112,8 @@ final class BrakeTest {
   void heldLegsOfCancelledQueriesAreNeverSent() {
     QueryOptions options = RouterMember.options(heavy(1), 0, null);
     for (int millis = 0; millis < 1_000; millis++) {
-      world.afterMillis(millis, () -> script.router(1).scatter.run(options, _ -> heavy(1).plan()).isDone());
+      world.afterMillis(
+          millis, () -> script.router(1).scatter.run(options, _ -> heavy(1).plan()).isDone());
     }
     world.run(1_100);
     List<String> asked = new ArrayList<>();

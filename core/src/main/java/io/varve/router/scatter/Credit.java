@@ -105,7 +105,9 @@ final class Credit<T extends Credit.Waiter> {
     }
   }
 
-  /** Whether a key may add to a queue of so many legs. Others have that many beside a flooding key. */
+  /**
+   * Whether a key may add to a queue of so many legs. Others have that many beside a flooding key.
+   */
   synchronized boolean fits(int key, int room) {
     int others = legs() - (key == busiestKey ? 0 : legsByKey.get(busiestKey));
     return others < room || withinShare(key, room);
@@ -211,7 +213,9 @@ final class Credit<T extends Credit.Waiter> {
   synchronized List<T> drop(int key, Predicate<T> which) {
     List<T> dropped = new ArrayList<>(0);
     Deque<T> ofKey = heldByKey.get(key);
-    if (ofKey != null && ofKey.removeIf(leg -> which.test(leg) && dropped.add(leg)) && ofKey.isEmpty()) {
+    if (ofKey != null
+        && ofKey.removeIf(leg -> which.test(leg) && dropped.add(leg))
+        && ofKey.isEmpty()) {
       heldByKey.remove(key);
     }
     held -= dropped.size();
