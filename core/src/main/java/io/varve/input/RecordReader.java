@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecordReader {
   public static final long NO_TIME = Long.MIN_VALUE;
 
+  public static final int MAX_SCANNED = ShapeScanner.MAX_RECORDS;
+
   /** Buffers grow to several times the longest record, and every task has its own. */
   private static final int LONG_RECORD_BYTES = 32 << 10;
 
@@ -33,7 +35,7 @@ public final class RecordReader {
     this.tally = tally;
     layout = InputLayout.ofEvents(schema);
     keys = MisspelledKeys.ofRecords(layout, tally);
-    row = new RowAssembler(layout, window, this::keep);
+    row = RowAssembler.ofChunks(layout, window, this::keep);
     json = new JsonRowReader(row, keys);
   }
 
@@ -60,7 +62,21 @@ public final class RecordReader {
     return problem;
   }
 
+  /** Looks ahead at the next records, which is quicker than reading them one by one. */
+  public void scan(byte[][] records) {
+    json.scan(records);
+  }
+
+  /**
+   * Does what {@link #add} would for the last scan's nth record, if that is JSON like the others
+   * and a row. Otherwise it adds nothing, and says so.
+   */
+  public boolean addScanned(int nth) {
+    return json.addScanned(nth);
+  }
+
   private @Nullable String read(byte[] record, @Nullable WriterSchema schema) {
+    row.discardWhatIsAhead();
     if (schema == null) {
       String problem = json.add(record, 0, record.length);
       return problem != null && WriterSchema.idOf(record) >= 0
@@ -134,7 +150,7 @@ public final class RecordReader {
     bytesOfPieces = 0;
     if (longest > LONG_RECORD_BYTES) {
       longest = 0;
-      row = new RowAssembler(layout, window, this::keep);
+      row = RowAssembler.ofChunks(layout, window, this::keep);
       json = new JsonRowReader(row, keys);
     }
     return rows;

@@ -80,6 +80,7 @@ final class RowAssembler {
   private long filtered;
   private @Nullable NestedWriter open;
   private long attempt = 1;
+  private long piece = 1;
 
   /** The text that was made for this piece, also for rows that were dropped or bad. */
   private long chars;
@@ -113,6 +114,11 @@ final class RowAssembler {
   /** {@code keep} sees each piece as it ends, and says whether {@link #finish} should return it. */
   RowAssembler(InputLayout layout, TimeWindow window, Predicate<RowBatch> keep) {
     this(layout, window, 0, PIECE_CELLS, PIECE_CHARS, keep);
+  }
+
+  /** A stream's chunk is bounded, and is mostly one piece, which need not be joined. */
+  static RowAssembler ofChunks(InputLayout layout, TimeWindow window, Predicate<RowBatch> keep) {
+    return new RowAssembler(layout, window, 0, 2 * PIECE_CELLS, PIECE_CHARS, keep);
   }
 
   private RowAssembler(
@@ -278,6 +284,11 @@ final class RowAssembler {
 
   long charsOfPiece() {
     return chars;
+  }
+
+  /** The current piece's number, from 1 on. Each has its own codes for strings. */
+  long piece() {
+    return piece;
   }
 
   private boolean inJson() {
@@ -613,6 +624,23 @@ final class RowAssembler {
     return builder;
   }
 
+  /**
+   * For a reader that {@link RowBatchBuilder#putAhead puts some cells ahead}, and then sets the
+   * others and ends each row as usual, after {@link #adopt}.
+   */
+  RowBatchBuilder builderToPutAhead() {
+    return builder;
+  }
+
+  /** The current row names just these columns, and so much text was put ahead for it. */
+  void adopt(int[] columns, int textLength) {
+    chargeRow(textLength);
+    // Only a transform asks what a row names.
+    for (int i = 0; transformer != null && i < columns.length; i++) {
+      claimedBy[columns[i]] = attempt;
+    }
+  }
+
   /** Whether {@link #setInteger} would put any value as it is. */
   boolean takesAnyLong(int column) {
     return types[column] == ColumnType.LONG && decimals[column] == null;
@@ -719,6 +747,13 @@ final class RowAssembler {
     startRow();
   }
 
+  /** For a row that is not the one that cells were put ahead for. */
+  void discardWhatIsAhead() {
+    if (builder.isPutAhead()) {
+      builder.rollbackRow();
+    }
+  }
+
   /** Forgets rows that were filled column by column, and goes back to the first of them. */
   void discardFrom(int first, int end) {
     dropped.clear(first, end);
@@ -739,13 +774,14 @@ final class RowAssembler {
 
   /** {@code filled} rows have cells, of which the last may not have been ended. */
   private void endPiece(int filled) {
-    RowBatch piece = transformer == null ? builder.build() : stored(builder.build());
+    RowBatch ended = transformer == null ? builder.build() : stored(builder.build());
     builder.moveTo(filled);
     builder.clear();
     chars = 0;
     derivedChars = 0;
-    if (keep.test(piece)) {
-      pieces.add(piece);
+    piece++;
+    if (keep.test(ended)) {
+      pieces.add(ended);
     }
   }
 
