@@ -30,7 +30,10 @@ Each whole answer had to be a prefix of each partition by count and two sums, ne
 | Half the nodes on 0.5.0, and then finalized during a backlog | 6.1 million | 1,453 | 7 | 0 |
 | A unique table | 5.7 million | 597 | 7 | 0 |
 | A plain table, with the scanner of like records | 6.4 million | 1,264 | 11 | 0 |
+| Half on 0.5.0 again, with a new router | 4.1 million | 1,294 | 5 | 0 |
+| A plain table, after all the fixes above | 6.3 million | 1,505 | 10 | 0 |
 
+Two snapshots of the fourth run got 409, probably for the new gap `lost`. The last run accepted that gap, and its seven snapshots were exact.
 The runs did not check that stored rollups were read, nor that a replace switches several hours at once.
 
 **The closed period** refused every correction that we tried without `reopen`, on plain and unique tables, and listed each that had it. That includes a lock from before the closing.
