@@ -25,6 +25,8 @@ bin/varve bench --variant cold --stores 1 --writers 2 --meta 1 --events 30000 --
 
 **What went wrong.** In that first burst, refusals came after 7 s. A queue stood only once 32 scans had passed its oldest, and four old weeks ended in a second. A cold line now counts its progress in files.
 
+A tester then found a deadlock that this design brought. A scan that passed 100 ms moved to the cold line, and waited there while its wave held room that the placed scans were waiting for. We had not checked what a moving scan holds.
+
 | Option | Verdict |
 | --- | --- |
 | A fixed number of cold places | The prototype needed 4 for old weeks of 116 requests, and 32 for `month`. So a scan takes a place for each file that it lacks. |

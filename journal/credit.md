@@ -43,7 +43,7 @@ Below that rate little would be shared, and stores would no longer see the queri
 
 ## On a busy machine
 
-Every row is **one run** on 8 cores, of which the cluster got 3 to 5, with one store. The machine's load was 70 to 230, so only large differences mean anything. No checked answer was wrong.
+Every row is **one run**, unless it says two, on 8 cores, of which the cluster got 3 to 5, with one store. The machine's load was 70 to 230, so only large differences mean anything. No checked answer was wrong.
 
 | Build | Offered: the others, and a flood | Others refused beside a key's flood | Beside a table's | Beside heavy queries |
 | --- | --- | --- | --- | --- |
@@ -51,8 +51,8 @@ Every row is **one run** on 8 cores, of which the cluster got 3 to 5, with one s
 | Windows | The same | 3,853 | 2,041 | 17 |
 | Credit, `4cc2627d` | The same | 4,577, and 4,610 in 5 s with no flood | 8,134 | 0 |
 | Credit, with a room for other keys | 1,200 and 30,000 | 743 of 8,200 | 2,664 | |
-| And shared answers, `1aac205a` | The same | 9 | 962 | |
-| And the rules for a full router, below | The same | **0** | **0** | |
+| And shared answers, `1aac205a` | The same, two runs | 9, 0 | 962, 124 | |
+| And the rules for a full router, below | The same, two runs | 0, 4 | 0, **1,139** | |
 
 These runs do not rank windows and credit: `BrakeTest` did. They did show two faults of the first version.
 An equal share of a full queue was too little for the second busiest key, so other keys now have a room of their own beside the busiest.
@@ -63,7 +63,8 @@ And a client with 4,096 connections was never refused, and timed out in its own 
 Leaving out the router's own lag has a price: when the router is what is full, no store is late, and nothing is refused. Its shedder then cannot tell which connections flood.
 In a round of over 768 requests it also refused new connections unread, and a bystander's pool opens those as soon as its answers slow down.
 So while a thread is backlogged, a shape may have 256 legs at a store, beside those of its busiest key, and a connection that was never refused is always read.
-The two changes were not timed apart. With them, 30,000 a second on limited connections had no timeout in its 8 s, against 113,898, but still a p50 of 7.5 s. The bystanders' p99 was about a second.
+The two changes were not timed apart. With them, 30,000 a second on limited connections had no timeout in either run of 8 s, against 113,898 and 11,791, but still a p50 of 6 to 8 s.
+For bystanders **they show no gain beyond the noise,** and their p99 was 1 to 3 s. A key's flood got fewer answers with them: 5,400 and 3,900 a second, against 6,300 and 8,700.
 **This has not run on 32 cores, and K18 stays open.**
 
 ## On 32 cores
