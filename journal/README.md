@@ -45,6 +45,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 - [Where live rows are scanned](live-rows.md)
 - [Sightings ask for the log's end, and do not read it off fetches](sightings.md)
+- [An independent test of backlogs and of closing a month](testing-backlogs-and-months.md)
 - [An independent test of ages, marks and the upgrade from 0.5.0](testing-ages.md)
 - [Reading under Kafka's quotas](kafka-quotas.md)
 - [A reset knows what the table has](resets.md)
@@ -52,6 +53,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [The cut in the log](cut-in-the-log.md)
 - [What a commit does to its segment](frequent-commits.md)
 - [How often a writer wakes](writer-pacing.md)
+- [What a row costs its writer](row-cost.md)
 - [How many tasks read a stream, and how they hand over](tasks.md)
 - [What one task can read](broad-tasks.md)
 - [Pushing live rows](pushed-rows.md)
@@ -91,6 +93,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [A session's silence outlasts elections](session-silence.md)
 - [When to merge](merge-policy.md)
 - [Merges under a lock, and at a pace](merge-pace.md)
+- [Background work on many even keys](background-work.md)
 - [Rewriting a big hour](big-rewrites.md)
 - [Compacting a bulk load](bulk-loads.md)
 - [Grouping a full hour](grouping-a-full-hour.md)
@@ -182,6 +185,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Repairs to the brake](brake-repairs.md)
 - [What a warm-up compiles](warm-up-flags.md)
 - [Warming up on real traffic](warming-on-traffic.md)
+- [Trying the warm-up and admission](trying-warm-up-and-admission.md)
 - [Backlogs and floods of rows, beside many queries](gradual-backlogs.md)
 - [The first seconds of a flood, and of a router](flood-onset.md)
 - [What a query costs, and a flag that slowed decoding](inlining.md)

@@ -46,6 +46,12 @@ final class StoreLink {
    */
   private static final int LASTING = 16_384;
 
+  /**
+   * The legs of one shape, while the queue lies in the router's own sockets. No store is late then,
+   * but only refusals show which connections to turn away unread. So many still keep a store busy.
+   */
+  private static final int IN_A_FULL_ROUTER = 256;
+
   /** One call seems stuck, as on a slow disk, after this and a third of its time. */
   private static final Duration STUCK_CALL = Timeouts.STORE_WORKING;
 
@@ -75,6 +81,7 @@ final class StoreLink {
     /** Null once it is sent, since it may hold a view. */
     @Nullable ScanRequest request;
 
+    private final long query;
     private final int key;
     private final long deadlineNanos;
     private final Consumer<StoreLink> onSilence;
@@ -83,6 +90,7 @@ final class StoreLink {
     Call(
         ScanRequest request, int key, long now, long deadlineNanos, Consumer<StoreLink> onSilence) {
       this.request = request;
+      query = request.query().id();
       this.key = key;
       sentAtNanos = now;
       this.deadlineNanos = deadlineNanos;
@@ -275,8 +283,9 @@ final class StoreLink {
   boolean admits(Flow flow) {
     Credit<Call> credit = credits.get(flow.shape());
     long now = loop.nanos();
-    boolean lasting = answersInAQueue == LASTING || IoTurn.backlogged();
-    if (credit == null || credit.admits(flow.key(), outstanding() > crowd, lasting, now)) {
+    if (credit == null
+        || (credit.admits(flow.key(), outstanding() > crowd, answersInAQueue == LASTING, now)
+            && (!IoTurn.backlogged() || credit.fits(flow.key(), IN_A_FULL_ROUTER)))) {
       return true;
     }
     refusedAtNanos = now;
@@ -350,13 +359,17 @@ final class StoreLink {
   private void reviewCredits(long now) {
     for (Credit<Call> credit : credits.values()) {
       for (Call late : credit.review(lateShare < FEW_LATE, now)) {
-        outstanding.decrementAndGet();
         refusedAtNanos = now;
-        late.reply.complete(new ScanReply.Refused());
+        endUnsent(late);
       }
       sendHeld(credit);
     }
     credits.values().removeIf(credit -> credit.isIdle(now));
+  }
+
+  private void endUnsent(Call call) {
+    outstanding.decrementAndGet();
+    call.reply.complete(new ScanReply.Refused());
   }
 
   private void noteEnd(
@@ -390,7 +403,11 @@ final class StoreLink {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A scan that misses this stops at its deadline.
-  void cancel(long query) {
+  void cancel(long query, Flow flow) {
+    Credit<Call> credit = credits.get(flow.shape());
+    if (credit != null) {
+      credit.drop(flow.key(), call -> call.query == query).forEach(this::endUnsent);
+    }
     rpc.call(address, StoreApi.CANCEL, query, Timeouts.STATUS_TIMEOUT);
   }
 

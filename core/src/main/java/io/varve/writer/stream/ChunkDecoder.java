@@ -23,7 +23,10 @@ import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a task's records into rows, in their order. A large chunk is parsed on several threads. */
+/**
+ * Turns a task's records into rows, in their order. A task that is behind parses on several
+ * threads.
+ */
 final class ChunkDecoder {
   /** A thread takes several milliseconds for so many, which pays for joining the slices. */
   static final int MIN_SLICE_RECORDS = 4_096;
@@ -51,6 +54,7 @@ final class ChunkDecoder {
   private final List<RecordReader> readers = new ArrayList<>();
   private final NearKeyTally nearKeys = new NearKeyTally();
   private ErasedRows erased = ErasedRows.NONE;
+  private boolean hurried = true;
 
   ChunkDecoder(
       TableSchema schema, Executor helpers, int threads, SuspectRecords suspects, Clock clock) {
@@ -67,6 +71,11 @@ final class ChunkDecoder {
     erased = rows;
   }
 
+  /** Slices take a third more CPU time, which pays only while further records wait. */
+  void hurry(boolean moreWait) {
+    hurried = moreWait;
+  }
+
   /**
    * It parses one slice itself, and waits for the others.
    *
@@ -74,7 +83,7 @@ final class ChunkDecoder {
    *     time. One alone is always decoded.
    */
   @Nullable DecodedRecords decode(List<SourceRecord> records, long nowMillis) {
-    int count = Math.clamp(records.size() / MIN_SLICE_RECORDS, 1, threads);
+    int count = hurried ? Math.clamp(records.size() / MIN_SLICE_RECORDS, 1, threads) : 1;
     while (readers.size() < count) {
       readers.add(new RecordReader(schema, nearKeys));
     }
@@ -164,20 +173,26 @@ final class ChunkDecoder {
   private Optional<Slice> parse(
       List<SourceRecord> records, RecordReader reader, Suspects.Cursor<SourceRecord> cursor) {
     long room = SPARE_BYTES + (long) CELL_BYTES * schema.columns().size() * records.size();
-    for (SourceRecord record : records) {
-      room += (long) GROWTH * record.value().length;
-    }
+    int measured = 0;
     List<RejectedRecord> rejects = new ArrayList<>();
     LatestEvents latest = new LatestEvents();
 
-    for (SourceRecord record : records) {
+    for (int nth = 0; nth < records.size(); nth++) {
+      int scanned = nth % RecordReader.MAX_SCANNED;
+      if (scanned == 0) {
+        scan(records, nth, reader);
+      }
+      SourceRecord record = records.get(nth);
+      while (reader.madeBytes() > room && measured < records.size()) {
+        room += (long) GROWTH * records.get(measured++).value().length;
+      }
       if (reader.madeBytes() > room) {
         var _ = reader.finish();
         return Optional.empty();
       }
       cursor.moveTo(record);
       String blame = suspects.blameOf(record);
-      String problem = blame != null ? blame : addRow(record, reader);
+      String problem = blame != null ? blame : addRow(record, scanned, reader);
       if (problem == null) {
         latest.add(record.partition(), reader.lastTime());
       } else {
@@ -200,14 +215,25 @@ final class ChunkDecoder {
     return Optional.of(new Slice(reader.finish(), rejects, reader.filtered(), latest));
   }
 
+  private static void scan(List<SourceRecord> records, int from, RecordReader reader) {
+    byte[][] values = new byte[Math.min(RecordReader.MAX_SCANNED, records.size() - from)][];
+    for (int nth = 0; nth < values.length; nth++) {
+      values[nth] = records.get(from + nth).value();
+    }
+    reader.scan(values);
+  }
+
   /** Returns null, or why the record is not a row. */
-  private static @Nullable String addRow(SourceRecord record, RecordReader reader) {
+  private static @Nullable String addRow(SourceRecord record, int scanned, RecordReader reader) {
     if (record.problem() != null) {
       return record.problem();
     }
     reader.setStamp(record.timestamp());
-    return record.size() > BatchReader.MAX_ROW_BYTES
-        ? BatchReader.ROW_TOO_LONG
+    if (record.size() > BatchReader.MAX_ROW_BYTES) {
+      return BatchReader.ROW_TOO_LONG;
+    }
+    return record.schema() == null && reader.addScanned(scanned)
+        ? null
         : reader.add(
             record.value(), record.schema(), record.offset() ^ ((long) record.partition() << 48));
   }
