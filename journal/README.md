@@ -179,6 +179,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [The large variants at full size](large-runs.md)
 - [Random SQL is compared with DuckDB](sql-oracle.md)
 - [Testing the planner from outside](testing-the-plan.md)
+- [Testing kept rows and range reads from outside](testing-old-data.md)
 - [Workloads that the release fails](hard-workloads.md)
 - [Every workload at full size](at-full-size.md)
 - [The gate and the brake, beside the release](overload-figures.md)
