@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -56,6 +57,19 @@ public record Tombstones(Form form, Interval buckets, long[] sums) {
             Math.min(buckets.start(), later.buckets.start()),
             Math.max(buckets.end(), later.buckets.end()));
     return new Tombstones(form, span, both);
+  }
+
+  /** Without the rows that some others have. */
+  public Tombstones except(Tombstones others) {
+    long[] known = LongStream.of(others.digests()).sorted().toArray();
+    int width = form.spares + 1;
+    return new Tombstones(
+        form,
+        buckets,
+        IntStream.range(0, sums.length)
+            .filter(at -> Arrays.binarySearch(known, sums[at - at % width]) < 0)
+            .mapToLong(at -> sums[at])
+            .toArray());
   }
 
   public Tombstones withoutOldest(int count) {

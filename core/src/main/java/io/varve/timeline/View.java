@@ -31,16 +31,16 @@ public record View(
    * A table or a view, under the name that the text has for it.
    *
    * @param table its id, or 0 for a view
-   * @param laterNames those that renames have given the table since
+   * @param laterNames those that renames have given the table since, with today's last
    */
   public record Input(String name, long table, List<Field> fields, List<String> laterNames) {
     public Input(String name, long table, List<Field> fields) {
       this(name, table, fields, List.of());
     }
 
-    /** All that it has had for this view. */
+    /** All that it has had for this view, latest first. */
     public List<String> names() {
-      return Stream.concat(Stream.of(name), laterNames.stream()).distinct().toList();
+      return Stream.concat(laterNames.reversed().stream(), Stream.of(name)).distinct().toList();
     }
 
     @JsonIgnore

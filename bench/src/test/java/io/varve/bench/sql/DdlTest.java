@@ -298,6 +298,97 @@ class DdlTest {
   }
 
   @Test
+  void rowsThatComeWhileATableIsFilledStay() {
+    run(
+        "CREATE TABLE filler (__time TIMESTAMP, n BIGINT)",
+        "INSERT INTO filler VALUES (" + DAY + ", 1)");
+    String create = "CREATE TABLE filled AS SELECT * FROM filler";
+    cluster.stop("worker-1");
+    Reply waiting = admin.sql(create, Map.of("requestId", "filled", "timeout", 200));
+    run("INSERT INTO filled VALUES (" + DAY + ", 2), ('2026-03-02', 3)");
+    cluster.start("worker-1");
+
+    admin.sql(create, Map.of("requestId", "filled")).orThrow();
+
+    assertThat(waiting.body()).contains("still filling");
+    assertThat(values(admin, "SELECT n FROM filled ORDER BY 1")).isEqualTo("[[1], [2], [3]]");
+  }
+
+  @Test
+  void aRepeatedInsertIsKnownAfterARename() {
+    run("CREATE TABLE moved (__time TIMESTAMP, n BIGINT)");
+    Map<String, String> id = Map.of("requestId", "moved");
+    String insert = "INSERT INTO moved VALUES (" + DAY + ", 1)";
+    admin.sql(insert, id).orThrow();
+
+    run("ALTER TABLE moved RENAME TO moved_old", "CREATE TABLE moved AS SELECT * FROM moved_old");
+
+    assertThat(admin.sql(insert, id).orThrow().body()).contains("\"rows\":null");
+    assertThat(values(admin, "SELECT n FROM moved")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void anInsertRefusesTheSlipsThatAnyWriteDoes() {
+    run(
+        "CREATE TABLE slips (__time TIMESTAMP, n BIGINT, t TIMESTAMP, s VARCHAR)",
+        "INSERT INTO slips VALUES (" + DAY + ", 20260301, NULL, 'soon')");
+
+    Map.of(
+            "SELECT * FROM slips WHERE __time > 20261101", "no likely time",
+            "SELECT * FROM slips WHERE n > 2026-11-01", "needs quotes",
+            "SELECT __time, n, s, s FROM slips", "'soon' is not a time")
+        .forEach((query, why) ->
+            assertThat(admin.sql("INSERT INTO slips " + query, Map.of()).body()).contains(why));
+    run("INSERT INTO slips SELECT __time, n, '2026-11-01', s FROM slips");
+    assertThat(values(admin, "SELECT COUNT(*), COUNT(t) FROM slips")).isEqualTo("[[2, 1]]");
+  }
+
+  @Test
+  void aViewNeverTakesAnotherTableOfASnapshotForItsOwn() {
+    run(
+        "CREATE TABLE billed (__time TIMESTAMP, n BIGINT)",
+        "CREATE TABLE draft (__time TIMESTAMP, n BIGINT)",
+        "INSERT INTO billed VALUES (" + DAY + ", 100)",
+        "CREATE VIEW bills AS SELECT n FROM billed");
+    admin.send("PUT", "/v1/snapshots/billing", "{\"tables\": [\"billed\", \"draft\"]}").orThrow();
+    String past = "SELECT SUM(n) FROM bills AT SNAPSHOT 'billing'";
+    run("ALTER TABLE billed RENAME TO charged");
+    assertThat(values(admin, past)).isEqualTo("[[100]]");
+
+    run("ALTER TABLE charged SWAP WITH draft");
+
+    assertThat(admin.sql(past, Map.of()).body()).contains("was another table");
+    assertThat(admin.sql("SELECT n FROM bills", Map.of("snapshot", "billing")).body())
+        .contains("was another table");
+    run("ALTER TABLE charged SWAP WITH draft");
+    assertThat(values(admin, past)).isEqualTo("[[100]]");
+  }
+
+  @Test
+  void anErasedEventStaysOutOfTheTableThatIsSwappedIn() {
+    String event = "INSERT INTO people VALUES (" + DAY + ", 7, 'ann')";
+    run("CREATE TABLE people (__time TIMESTAMP, id BIGINT, name VARCHAR)", event);
+    String erasure =
+        """
+        {"query": "DELETE FROM people WHERE id = 7", "context": {"final": true}}\
+        """;
+    String job =
+        admin.send("POST", "/v1/sql/task", erasure).orThrow().json().path("taskId").asString();
+    Processes.await(
+        "the erasure's commit", PATIENCE, () -> admin.job(job).path("commit").isNumber());
+    run(
+        "CREATE TABLE reordered AS SELECT __time, name, id FROM people",
+        "CREATE TABLE rebuilt PARTITIONED BY DAY AS SELECT * FROM people",
+        "ALTER TABLE people SWAP WITH rebuilt",
+        event);
+
+    assertThat(values(admin, "SELECT COUNT(*) FROM people")).isEqualTo("[[0]]");
+    assertThat(
+            admin.sql("ALTER TABLE people SWAP WITH reordered", Map.of("requestId", "no")).body())
+        .contains("tombstones");
+  }
+
+  @Test
   void aJobThatWaitsKeepsWhatItsNamesMeant() {
     run(
         "CREATE TABLE source (__time TIMESTAMP, n BIGINT)",

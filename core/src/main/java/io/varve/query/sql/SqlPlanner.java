@@ -235,6 +235,13 @@ public final class SqlPlanner {
         .bind(name, columns, query);
   }
 
+  /** Refuses in the query of an INSERT what a REPLACE's may not have either. */
+  public static void checkInserted(SqlQuery query, Schemas schemas, QueryMemory memory) {
+    Lexed lexed = Lexed.ofJob(query).within(Limits.within(CHECKING_TIME).chargedTo(memory));
+    Binding binding = Binding.of(lexed, Coercion.Use.WRITE);
+    var _ = binding.plan(bound(parse(lexed).statement, binding, schemas), false);
+  }
+
   /** See {@link InsertBinder#values}. */
   public static RowBatch insertedValues(SqlQuery values, List<Column> targets, QueryMemory memory) {
     return inserting(values, targets, memory).values();

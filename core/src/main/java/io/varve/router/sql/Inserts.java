@@ -38,8 +38,10 @@ record Inserts(
   /** Waits until this router's queries see the rows. */
   DdlService.Changed insert(Ddl.Insert insert, DdlCall call) {
     String producer =
-        call.requestId() == null ? null : "insert-" + Long.toHexString(call.sending().contents());
-
+        call.requestId() == null ? null : Command.Once.producerOf(call.sending().contents());
+    if (call.sending().recalled(metadata).isPresent()) {
+      return repeated();
+    }
     try (QueryMemory account = memory.open()) {
       Timeline latest = metadata.latest(feed).join();
       List<Column> targets = targetsOf(insert, latest);
@@ -63,10 +65,14 @@ record Inserts(
       if (producer == null || Repeats.invitesARetry(failure) || !hasSent(insert, producer)) {
         throw failure;
       }
-      long commit = metadata.latestCommit().join();
-      queries.awaitVisible(commit).join();
-      return new DdlService.Changed(null, commit);
+      return repeated();
     }
+  }
+
+  private DdlService.Changed repeated() {
+    long commit = metadata.latestCommit().join();
+    queries.awaitVisible(commit).join();
+    return new DdlService.Changed(null, commit);
   }
 
   /** An earlier sending may have given other rows, or have met other columns. */
@@ -113,6 +119,7 @@ record Inserts(
       return SqlPlanner.insertedValues(text, targets, account);
     }
     queries.awaitVisible(latest.commit()).join();
+    SqlPlanner.checkInserted(text, queries.schemasOf(text, call.options(), latest), account);
     SqlResult result =
         queries
             .execute(

@@ -225,14 +225,25 @@ final class SqlService {
   }
 
   private CompletableFuture<Planned> plan(Execution execution, Timeline timeline) {
-    Tenant tenant = execution.query.tenant();
+    return withSnapshots(timeline, execution.query)
+        .thenApplyAsync(
+            all -> new Planned(planner.plan(execution.query, schemasOf(all, execution)), timeline),
+            cores.poolOf(execution.query.tenant()));
+  }
+
+  private CompletableFuture<Timeline> withSnapshots(Timeline timeline, Lexed query) {
     CompletableFuture<Timeline> tables = CompletableFuture.completedFuture(timeline);
-    for (String name : execution.query.snapshots) {
+    for (String name : query.snapshots) {
       tables = tables.thenCombine(runner.named(name), (all, past) -> all.withTablesAt(name, past));
     }
-    return tables.thenApplyAsync(
-        all -> new Planned(planner.plan(execution.query, schemasOf(all, execution)), timeline),
-        cores.poolOf(tenant));
+    return tables;
+  }
+
+  /** Waits for the tables that a query would be planned on. */
+  Schemas schemasOf(SqlQuery query, QueryOptions options, Timeline latest) {
+    Execution execution = Execution.of(Lexed.of(query), options);
+    Timeline own = options.snapshot() == null ? latest : runner.named(options.snapshot()).join();
+    return schemasOf(withSnapshots(own, execution.query).join(), execution);
   }
 
   private CompletableFuture<SqlResult> run(

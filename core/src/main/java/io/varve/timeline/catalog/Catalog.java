@@ -174,7 +174,8 @@ public final class Catalog {
       case Command.AlterColumns alter ->
           tables.define(() -> new ColumnRules(state, tables, rollups).alter(alter));
       case Command.DropTable drop -> tables.drop(drop.table());
-      case Command.RenameTable rename -> new RenameRules(state, locks, rollups).rename(rename);
+      case Command.RenameTable rename ->
+          new RenameRules(state, locks, rollups, tasks).rename(rename);
       case Command.PutView put -> new ViewRules(state).put(put.view());
       case Command.DropView drop -> new ViewRules(state).drop(drop.view());
       case Command.Once once -> repeats.once(once, this::decide);

@@ -71,7 +71,7 @@ record ClosingRules(State state) {
   void requireDroppable(TableView table) {
     if (table.schema().closedBefore() != null) {
       throw Refusal.conflict(
-          "Table %s has a closed period. To drop it, first POST {\"before\": null, \"reopen\": true} to its /close"
+          "Table %s has a closed period. To drop or swap it, first POST {\"before\": null, \"reopen\": true} to its /close"
               .formatted(table.name()));
     }
   }

@@ -125,6 +125,13 @@ final class JobRules {
     if (arrival != null && idle == null) {
       return backfills.claim(job, arrival, session, locks);
     }
+    if (idle == null && cameWith(table, job) && !table.buckets().isEmpty()) {
+      if (!state.book(table.name()).replacedIndex().isEmpty()) {
+        return failAtClaim(job, "its new table has had another replace meanwhile");
+      }
+      state.jobs = state.jobs.with(job.claimed(session, state.commit, table.id()));
+      return locks.grantAtCreation(table, job);
+    }
     WaitingBackfill backfill = stranding.waiting(job);
     Interval hours = job.spec().interval();
     if (job.spec().compaction()
@@ -145,6 +152,11 @@ final class JobRules {
     return idle == null
         ? locks.grant(job.spec().table(), job.spec().locked(), null, id, 0)
         : locks.handOn(idle);
+  }
+
+  /** Whether it is the job of a CREATE TABLE AS, which must hide none of the table's rows. */
+  private static boolean cameWith(TableView table, Job job) {
+    return job.id() == table.id() && job.spec().kind() == JobSpec.Kind.REPLACE;
   }
 
   /** The refusal is returned and not thrown, because the failure must stay. */

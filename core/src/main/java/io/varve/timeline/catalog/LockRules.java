@@ -175,6 +175,15 @@ final class LockRules {
     return lockAfter(first, job.spec().table(), job.spec().interval(), job.id());
   }
 
+  /** The same, as of the commit that made its table. It reads the other tables as they are now. */
+  Outcome grantAtCreation(TableView table, Job job) {
+    var empty = new TableView(table.id(), table.name(), table.schema(), List.of());
+    keep(
+        LockPositions.of(state.rules, table.id(), empty, TableBook.empty(table.name()))
+            .reading(retainedFor(job.id())));
+    return grantAsOf(table.id(), job);
+  }
+
   private @Nullable Map<String, Long> retainedFor(long id) {
     Job job = state.rules.since(Rules.V5) ? state.jobs.find(id) : null;
     List<String> sources = job == null ? null : job.spec().sources();

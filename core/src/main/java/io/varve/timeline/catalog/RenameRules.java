@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * name, so whatever held of a table before holds of it afterwards. Its id, its rows, its streams
  * and its history stay with it.
  */
-record RenameRules(State state, LockRules locks, RollupRules rollups) {
+record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules tasks) {
 
   /** The names under which named snapshots may hold a table's rows, beside its own. */
   record FormerNames(String table, List<String> names) {}
@@ -91,6 +91,7 @@ record RenameRules(State state, LockRules locks, RollupRules rollups) {
       }
     }
     new ViewRules(state).swap(one, other);
+    new TombstoneRules(state, tasks).share(one, other);
     TableBook first = state.book(one.name());
     TableBook second = state.book(other.name());
     state.put(first.withProducers(second.producers()));

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.schema.Column;
 import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
@@ -93,6 +94,38 @@ record TombstoneRules(State state, TaskRules tasks) {
     all.remove(old);
     all.add(old == null ? more : old.followedBy(more));
     state.put(withTombstones(table, all));
+  }
+
+  /** After a swap each table gets what is sent again to the other, so both need all tombstones. */
+  void share(TableView one, TableView other) {
+    copy(one, other.name());
+    copy(other, one.name());
+    makeRoom();
+  }
+
+  private void copy(TableView from, String to) {
+    for (Tombstones each : from.tombstones()) {
+      TableView table = state.table(to);
+      requireSameColumns(each.form(), from, table);
+      Tombstones lacked = table.tombstones().stream().reduce(each, Tombstones::except);
+      if (lacked.rows() > 0) {
+        add(table, lacked);
+        tasks.giveNotice(to);
+      }
+    }
+  }
+
+  /** A digest has the ids of its columns in it. */
+  private static void requireSameColumns(Tombstones.Form form, TableView from, TableView to) {
+    for (int id : form.columns()) {
+      Column column = from.schema().columns().get(id);
+      if (to.schema().indexOf(column.name()) != id
+          || !ViewRules.readAlike(column, to.schema().columns().get(id))) {
+        throw Refusal.conflict(
+            "The tombstones of table %s need its column %s in the same place in table %s. To go ahead, and let erased rows be stored if they are sent again, first DELETE the table's /tombstones"
+                .formatted(from.name(), column.name(), to.name()));
+      }
+    }
   }
 
   /** Takes the columns that a definition drops out of a table's tombstones, or refuses it. */

@@ -116,13 +116,16 @@ record ViewRules(State state) {
       update(
           view,
           input ->
-              input.table() != table.id() || input.names().contains(to)
+              input.table() != table.id()
                   ? input
                   : new View.Input(
                       input.name(),
                       input.table(),
                       input.fields(),
-                      Stream.concat(input.laterNames().stream(), Stream.of(to)).toList()));
+                      Stream.concat(
+                              input.laterNames().stream().filter(name -> !name.equals(to)),
+                              Stream.of(to))
+                          .toList()));
     }
   }
 
@@ -135,7 +138,6 @@ record ViewRules(State state) {
 
   /** Has the views of each of two tables read the other, whose columns they find by name. */
   void swap(TableView one, TableView other) {
-
     for (View view : state.views) {
       update(
           view,
@@ -163,7 +165,7 @@ record ViewRules(State state) {
   }
 
   /** As a column is before and after it is widened. */
-  private static boolean readAlike(Column one, Column other) {
+  static boolean readAlike(Column one, Column other) {
     return one.type() == other.type()
         && (one.nested() == null) == (other.nested() == null)
         && scaleOf(one) == scaleOf(other);

@@ -1012,7 +1012,12 @@ public sealed interface Command {
    * @param contents as in {@link RecallJob}
    */
   @Since(6)
-  record Once(long id, long contents, List<Command> changes) implements Command {}
+  record Once(long id, long contents, List<Command> changes) implements Command {
+    /** The producer of an INSERT's one batch, by which that statement is recalled. */
+    public static String producerOf(long contents) {
+      return "insert-" + Long.toHexString(contents);
+    }
+  }
 
   /**
    * Gives a table another name. Send it in a {@link Define} for each of the two. {@link

@@ -56,6 +56,14 @@ final class SlipsInSubqueriesTest {
     assertThat(tables.write("DELETE FROM t WHERE " + filter)).isNotNull();
   }
 
+  @Test
+  void aWatermarkOfZeroMayBeMovedBack() {
+    String filter =
+        "__time > (SELECT COALESCE(MAX(TIMESTAMP_TO_MILLIS(__time)), 0) - 3600000 FROM t)";
+    assertThat(tables.write("DELETE FROM t WHERE " + filter)).isNotNull();
+    assertRefused(filter.replace(", 0)", ", 20261101)"));
+  }
+
   private void assertRefused(String filter) {
     assertThatThrownBy(() -> tables.write("DELETE FROM t WHERE " + filter))
         .isInstanceOf(VarveException.class)

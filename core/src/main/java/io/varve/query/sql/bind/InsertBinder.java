@@ -16,6 +16,8 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
+import io.varve.segment.column.Vector;
+import io.varve.values.BadValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -83,7 +85,27 @@ public record InsertBinder(Binding binding, List<Column> targets) {
         new BoundQuery(
             Stage.projecting(Scan.of(rows), null, outputs),
             targets.stream().map(Column::name).toList());
-    return LocalStages.runAll(binding.jobPlan(query).query(), binding.statement().limits());
+    RowBatch fitted =
+        LocalStages.runAll(binding.jobPlan(query).query(), binding.statement().limits());
+    for (int column = 0; column < given.size(); column++) {
+      if (targets.get(column).type() == ColumnType.TIMESTAMP) {
+        requireAllRead(rows.column(column), fitted.column(column), targets.get(column));
+      }
+    }
+    return fitted;
+  }
+
+  /** A cast gives null for text that is no time. */
+  private static void requireAllRead(Vector given, Vector times, Column target) {
+    for (int row = 0; given.type() == ColumnType.STRING && row < given.values().length; row++) {
+      if (times.isNull(row) && !given.isNull(row)) {
+        throw SqlErrors.invalid(
+            "%s is not a time for the column %s: to store null instead, add a CAST"
+                .formatted(
+                    BadValue.quote(given.dictionary().get((int) given.values()[row])),
+                    target.name()));
+      }
+    }
   }
 
   private Expr assigned(Expr given, Column target) {

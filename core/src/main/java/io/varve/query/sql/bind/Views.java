@@ -16,6 +16,7 @@ import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.relation.ViewsRead;
 import io.varve.schema.Column;
+import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.View;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -101,6 +102,7 @@ public final class Views {
       Scope known = new Scope(qualifier, names, names.stream().map(all.scope()::require).toList());
       return new Relation(all.rows(), all.filter(), known, all.order());
     }
+    requireSameTable(input, outer.snapshot, schemas);
     String name = schemas.nameOf(input.table(), outer.snapshot);
     if (name == null) {
       throw SqlErrors.invalid("The table that it calls " + written + " is not among those read");
@@ -121,6 +123,21 @@ public final class Views {
             ? scan
             : Operator.Stage.projecting(scan, Exprs.and(filters), scan.columns());
     return Relation.of(rows, new Scope(qualifier, names, values));
+  }
+
+  /** A snapshot from before a swap has the view's table only as the draft that it was then. */
+  private static void requireSameTable(
+      View.Input input, @Nullable String snapshot, Schemas schemas) {
+    for (String name : input.names()) {
+      long holder = schemas.idOf(snapshot == null ? name : name + NamedSnapshot.AT + snapshot);
+      if (holder == input.table()) {
+        return;
+      }
+      if (holder != 0) {
+        throw SqlErrors.invalid(
+            name + " was another table at that time: query that table, and not the view");
+      }
+    }
   }
 
   private static Expr valueOf(View.Field field, List<Column> columns) {

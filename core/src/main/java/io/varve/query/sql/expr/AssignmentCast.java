@@ -64,6 +64,14 @@ public final class AssignmentCast {
     };
   }
 
+  /** A value without the check that a column can store it, which changes none. */
+  public static Expr unchecked(Expr value) {
+    return value instanceof Expr.Call call
+            && (call.name().equals("$FINITE") || call.name().equals("$STORABLE_TIME"))
+        ? call.children().getFirst()
+        : value;
+  }
+
   private static VarveException needsCast(Expr value, Column column) {
     String scale = Typed.isDecimal(value) ? " of scale " + Decimals.scaleOf(value) : "";
     return SqlErrors.invalid(

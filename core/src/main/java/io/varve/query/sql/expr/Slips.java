@@ -86,6 +86,11 @@ public record Slips(Coercion coercion) {
         new Sizes(HALF_THE_LARGEST_LONG, Double.POSITIVE_INFINITY));
   }
 
+  /** Whether it is a written 0, which as a time stands for the open start of a range. */
+  public boolean isZero(Expr value) {
+    return isGivenNumber(value) && hasSize(value, 0, 0);
+  }
+
   private String shown(Expr constant) {
     return String.valueOf(
         coercion.literals().pin(coercion.cast(constant, ColumnType.STRING)).text());

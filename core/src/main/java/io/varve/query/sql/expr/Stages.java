@@ -121,7 +121,12 @@ public final class Stages {
 
   /** The input's column that an output is, as it is or as a group's key, or -1. */
   public static int inputAt(Select stage, int output) {
-    int column = Exprs.columnOf(stage.outputs().get(output));
+    return inputOf(stage, stage.outputs().get(output));
+  }
+
+  /** The same, for a value that could be one of its outputs. */
+  public static int inputOf(Select stage, Expr output) {
+    int column = Exprs.columnOf(output);
     if (!stage.grouped() || column < 0) {
       return column;
     }

@@ -168,8 +168,12 @@ public final class HiddenSlips {
       return List.of();
     }
     Expr unknown = unknowns.getFirst();
-    return origins(unknown, row).stream()
+    List<Expr> origins = origins(unknown, row);
+    boolean varies = !origins.stream().allMatch(Exprs::isConstant);
+    return origins.stream()
         .filter(origin -> origin.type() == unknown.type())
+        // An hour before COALESCE(watermark, 0) is still before every row, as it was meant to be.
+        .filter(origin -> !(varies && slips.isZero(origin)))
         .map(origin -> Exprs.mapChildren(formula, part -> part.equals(unknown) ? origin : part))
         .filter(origin -> terms(origin) <= MAX_TERMS)
         .toList();

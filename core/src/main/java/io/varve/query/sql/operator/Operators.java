@@ -1,6 +1,7 @@
 package io.varve.query.sql.operator;
 
 import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.AssignmentCast;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.operator.Operator.Join;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Walks and rewrites operators. A new kind of operator must be added to each switch here. */
@@ -144,6 +146,31 @@ public final class Operators {
       case Join it when !it.keepsLeft() -> storedAt(it.right(), column - it.split());
       case Unnest it when column < it.input().columns().size() -> storedAt(it.input(), column);
       default -> -1;
+    };
+  }
+
+  /**
+   * The places in one table of the stored columns that a column's values are copies of, whatever
+   * has become of their rows. Any other value gives -1.
+   */
+  public static IntStream copiedFrom(String table, Operator operator, int column) {
+    return switch (operator) {
+      case Operator _ when column < 0 -> IntStream.of(-1);
+      case Scan it -> IntStream.of(it.source() instanceof Source.Table own && own.table().equals(table) ? column : -1);
+      case Stage it -> {
+        Expr output = AssignmentCast.unchecked(it.select().outputs().get(column));
+        yield copiedFrom(table, it.input(), Stages.inputOf(it.select(), output));
+      }
+      case Join it ->
+          column < it.split()
+              ? copiedFrom(table, it.left(), column)
+              : copiedFrom(table, it.right(), column - it.split());
+      case Union it -> it.branches().stream().flatMapToInt(branch -> copiedFrom(table, branch, column));
+      case Sets _ -> IntStream.of(-1);
+      case Unnest _, Windowed _, Shared _ -> {
+        Operator input = inputsOf(operator).getFirst();
+        yield copiedFrom(table, input, column < input.columns().size() ? column : -1);
+      }
     };
   }
 }

@@ -52,15 +52,15 @@ public record ReplacePlan(
 
   /**
    * The ids of the columns in which it gives its target's own rows other values. It has none if its
-   * rows are made anew, as by a grouping or from another table.
+   * rows are made anew, with other times or from another table.
    */
   public List<Integer> restated() {
     Operator root = rows.plan().root();
-    if (!rows.plan().tables().contains(target) || Operators.storedAt(root, 0) != 0) {
+    if (Operators.copiedFrom(target, root, 0).noneMatch(place -> place == 0)) {
       return List.of();
     }
     return IntStream.range(1, root.columns().size())
-        .filter(column -> Operators.storedAt(root, column) != column)
+        .filter(column -> Operators.copiedFrom(target, root, column).anyMatch(place -> place != column))
         .boxed()
         .toList();
   }
