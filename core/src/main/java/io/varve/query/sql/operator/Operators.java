@@ -156,7 +156,9 @@ public final class Operators {
   public static IntStream copiedFrom(String table, Operator operator, int column) {
     return switch (operator) {
       case Operator _ when column < 0 -> IntStream.of(-1);
-      case Scan it -> IntStream.of(it.source() instanceof Source.Table own && own.table().equals(table) ? column : -1);
+      case Scan it ->
+          IntStream.of(
+              it.source() instanceof Source.Table own && own.table().equals(table) ? column : -1);
       case Stage it -> {
         Expr output = AssignmentCast.unchecked(it.select().outputs().get(column));
         yield copiedFrom(table, it.input(), Stages.inputOf(it.select(), output));
@@ -165,7 +167,8 @@ public final class Operators {
           column < it.split()
               ? copiedFrom(table, it.left(), column)
               : copiedFrom(table, it.right(), column - it.split());
-      case Union it -> it.branches().stream().flatMapToInt(branch -> copiedFrom(table, branch, column));
+      case Union it ->
+          it.branches().stream().flatMapToInt(branch -> copiedFrom(table, branch, column));
       case Sets _ -> IntStream.of(-1);
       case Unnest _, Windowed _, Shared _ -> {
         Operator input = inputsOf(operator).getFirst();

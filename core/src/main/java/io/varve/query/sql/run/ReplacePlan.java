@@ -60,7 +60,8 @@ public record ReplacePlan(
       return List.of();
     }
     return IntStream.range(1, root.columns().size())
-        .filter(column -> Operators.copiedFrom(target, root, column).anyMatch(place -> place != column))
+        .filter(
+            column -> Operators.copiedFrom(target, root, column).anyMatch(place -> place != column))
         .boxed()
         .toList();
   }
