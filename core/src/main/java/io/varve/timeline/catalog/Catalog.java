@@ -241,7 +241,7 @@ public final class Catalog {
       case Command.NoteEnds ends -> arrivals.noteEnds(ends);
       case Command.SubmitJob submit -> jobs.submit(submit);
       case Command.RecallJob recall -> repeats.recall(recall.contents());
-      case Command.ClaimJob claim -> jobs.claim(claim.job(), claim.session());
+      case Command.ClaimJob claim -> jobs.claim(claim);
       case Command.ReportProgress report -> jobs.progress(report.lock(), report.fraction());
       case Command.CancelJob cancel -> jobs.cancel(cancel.job());
       case Command.RefuseJob refuse -> jobs.refuse(refuse.job(), refuse.why());

@@ -12,6 +12,7 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.WaitingBackfill;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.util.Objects;
 
 /**
  * The queue of replaces that workers run. Each attempt has a lock of its own, and only one can
@@ -103,8 +104,14 @@ final class JobRules {
     succeed(records.add(spec, KEPT_JOBS).reviving(revived), figures);
   }
 
-  Outcome claim(long id, long session) {
+  Outcome claim(Command.ClaimJob claim) {
+    long id = claim.job();
+    long session = claim.session();
     Job job = job(id);
+    if (!Objects.equals(claim.submittedAs(), job.spec().submittedAs())) {
+      // Its worker would read whichever tables have the names that it knows.
+      throw Refusal.conflict("A table of job " + id + " has been renamed: claim it again");
+    }
     Timeline timeline = state.timeline();
     if (state.node(session).draining()
         || !timeline.claimable(job)

@@ -799,8 +799,20 @@ public sealed interface Command {
   /**
    * Starts an attempt of a {@link Timeline#claimable} job, under a lock that lasts as long as the
    * session. The commit of {@link Outcome.Done} is the lock's id.
+   *
+   * @param submittedAs as in the record of the job that the worker is going to run
    */
-  record ClaimJob(long request, long job, long session) implements Identified {}
+  record ClaimJob(
+      long request,
+      long job,
+      long session,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> submittedAs)
+      implements Identified {
+    /** Of a job none of whose tables has been renamed. */
+    public ClaimJob(long request, long job, long session) {
+      this(request, job, session, null);
+    }
+  }
 
   /** {@link Outcome.Done}. */
   record ReportProgress(long lock, double fraction) implements Command {}

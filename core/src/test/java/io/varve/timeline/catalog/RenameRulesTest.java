@@ -31,6 +31,12 @@ class RenameRulesTest {
     return new Command.RenameTable(world.request(), TABLE, OTHER, true);
   }
 
+  /** By a worker that has seen the latest commit. */
+  private Command claimOf(long job) {
+    return new Command.ClaimJob(
+        world.request(), job, world.worker, world.follower.job(job).spec().submittedAs());
+  }
+
   private void createOther() {
     world.done(new Command.PutTable(world.request(), OTHER, World.SCHEMA));
   }
@@ -91,11 +97,26 @@ class RenameRulesTest {
     world.done(rename(OTHER, "third"));
 
     world.refuses(new Command.CommitReplace(first, null), Reason.FENCED);
-    long second = world.done(new Command.ClaimJob(world.request(), id, world.worker));
+    long second = world.done(claimOf(id));
     JobSpec spec = world.follower.job(id).spec();
     assertThat(List.of(spec.table(), spec.asSubmitted().table())).containsExactly("third", TABLE);
     assertThat(world.rows(spec.asSubmitted(world.catalog.image().input(second)), THE_HOUR, false))
         .isEqualTo(ids(0, 2));
+  }
+
+  @Test
+  void aWorkerThatHasMissedASwapGetsNoJob() {
+    createOther();
+    long id =
+        world.done(
+            new Command.SubmitJob(world.request(), new JobSpec(TABLE, THE_HOUR, "REPLACE", null)));
+
+    for (int swaps = 0; swaps < 2; swaps++) {
+      Command overtaken = claimOf(id);
+      world.done(swap());
+      world.refuses(overtaken, Reason.CONFLICT);
+    }
+    world.done(claimOf(id));
   }
 
   @Test
