@@ -806,7 +806,8 @@ public sealed interface Command {
       long request,
       long job,
       long session,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> submittedAs)
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable Map<String, String> submittedAs)
       implements Identified {
     /** Of a job none of whose tables has been renamed. */
     public ClaimJob(long request, long job, long session) {

@@ -234,7 +234,9 @@ public final class JobScheduler {
   }
 
   private void claim(Job job, Node self) {
-    Command claim = new Command.ClaimJob(context.random().nextLong(), job.id(), self.session(), job.spec().submittedAs());
+    Command claim =
+        new Command.ClaimJob(
+            context.random().nextLong(), job.id(), self.session(), job.spec().submittedAs());
     context
         .loop()
         .await(
