@@ -88,7 +88,17 @@ class ViewPlansTest {
       assertThat(planner.cached(query, later)).isNull();
       assertThat(plan.fits(later)).isFalse();
     }
-    assertThat(planner.plan(query, with(view, "old", "t")).source()).hasToString("old");
+    assertThat(planner.plan(query, afterRename(with(view, "old", "t"))).source())
+        .hasToString("old");
+  }
+
+  /** The catalog notes in a view that its table is now named "old". */
+  private static Schemas afterRename(Schemas schemas) {
+    View view = schemas.view("v");
+    View noted =
+        view.withInputs(List.of(new View.Input("t", 1, view.input("t").fields(), List.of("old"))));
+    return new TimelineTables(
+        ((TimelineTables) schemas).timeline(), _ -> null, Index.of(View.ORDER, List.of(noted)));
   }
 
   @ParameterizedTest
