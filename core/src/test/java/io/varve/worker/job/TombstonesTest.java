@@ -90,7 +90,6 @@ final class TombstonesTest {
         "UPDATE t SET key = 9 WHERE text = 'ann'",
         "REPLACE INTO t OVERWRITE ALL SELECT DISTINCT __time, key + 2 AS key, text, \"real\", wide, flag, amount, \"unset\" FROM t",
         "REPLACE INTO t OVERWRITE ALL SELECT __time, key + 2 AS key, text, \"real\", wide, flag, amount, \"unset\" FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY text ORDER BY __time) AS r FROM t) WHERE r = 1",
-        "REPLACE INTO t OVERWRITE ALL SELECT * FROM t WHERE key = 8 UNION ALL SELECT __time, key + 2, text, \"real\", flag, amount, wide, \"unset\" FROM t WHERE key = 7",
         "REPLACE INTO t OVERWRITE ALL SELECT __time, key + 2 AS key, text, \"real\", wide, flag, amount, \"unset\" FROM t"
       })
   void anEventStaysErasedThoughItsRowHadBeenUpdated(String correction) {
@@ -112,10 +111,14 @@ final class TombstonesTest {
         .containsExactly(1);
   }
 
-  @Test
-  void aGroupingRestatesOnlyWhatItComputes() {
-    String sql =
-        "REPLACE INTO t OVERWRITE ALL SELECT __time, key, text, \"real\", flag, SUM(amount) AS amount, wide, \"unset\" FROM t GROUP BY 1, 2, 3, 4, 5, 7, 8";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT __time, key, text, \"real\", flag, SUM(amount) AS amount, wide, \"unset\" FROM t GROUP BY 1, 2, 3, 4, 5, 7, 8",
+        "SELECT * FROM t WHERE key = 8 UNION ALL SELECT __time, key, text, \"real\", flag, 0, wide, \"unset\" FROM t WHERE key = 7"
+      })
+  void aGroupingOrAUnionRestatesOnlyWhatItComputes(String rows) {
+    String sql = "REPLACE INTO t OVERWRITE ALL " + rows;
     var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
 
     assertThat(SqlPlanner.planReplace(query, rig.timeline(), QueryMemory.UNCOUNTED).restated())
