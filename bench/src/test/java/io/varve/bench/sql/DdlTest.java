@@ -346,19 +346,19 @@ class DdlTest {
   @Test
   void aViewNeverTakesAnotherTableOfASnapshotForItsOwn() {
     run(
-        "CREATE TABLE billed (__time TIMESTAMP, n BIGINT)",
+        "CREATE TABLE owed (__time TIMESTAMP, n BIGINT)",
         "CREATE TABLE draft (__time TIMESTAMP, n BIGINT)",
-        "INSERT INTO billed VALUES (" + DAY + ", 100)",
-        "CREATE VIEW bills AS SELECT n FROM billed");
-    admin.send("PUT", "/v1/snapshots/billing", "{\"tables\": [\"billed\", \"draft\"]}").orThrow();
-    String past = "SELECT SUM(n) FROM bills AT SNAPSHOT 'billing'";
-    run("ALTER TABLE billed RENAME TO charged");
+        "INSERT INTO owed VALUES (" + DAY + ", 100)",
+        "CREATE VIEW dues AS SELECT n FROM owed");
+    admin.send("PUT", "/v1/snapshots/billing", "{\"tables\": [\"owed\", \"draft\"]}").orThrow();
+    String past = "SELECT SUM(n) FROM dues AT SNAPSHOT 'billing'";
+    run("ALTER TABLE owed RENAME TO charged");
     assertThat(values(admin, past)).isEqualTo("[[100]]");
 
     run("ALTER TABLE charged SWAP WITH draft");
 
     assertThat(admin.sql(past, Map.of()).body()).contains("was another table");
-    assertThat(admin.sql("SELECT n FROM bills", Map.of("snapshot", "billing")).body())
+    assertThat(admin.sql("SELECT n FROM dues", Map.of("snapshot", "billing")).body())
         .contains("was another table");
     run("ALTER TABLE charged SWAP WITH draft");
     assertThat(values(admin, past)).isEqualTo("[[100]]");
