@@ -33,7 +33,9 @@ A first recipe, which paused Kafka so that the worker would wait for a stream, d
 - A tenant ran 33 queries that fail on hidden values, through nine views with joins, windows, unions, groups, limits, subqueries and `UNNEST`, with fast paths on and off. None met a hidden row.
   Errors, `EXPLAIN`, listings, `sys` tables and exports showed no hidden value or column.
 - Retention guards, the lagging mark and the wait for streams applied through views, also after a rename.
-- Closed periods, undo and the undo of a drop held through renames.
+- Undo and the undo of a drop held through renames.
+- An `INSERT` that is too large gets 413 and adds nothing. A `CREATE TABLE AS` of 1.2 million rows filled a unique table.
+- A cluster of 0.5.0 refused every change until it was finalized, and then took each.
 - Inserts, pushes, swaps, renames, jobs and queries ran together on a plain and a unique table, while a writer, the worker and the router were killed. No row was lost or doubled. The machine was crowded, so each run had under 50 writes.
 
 ## Left
