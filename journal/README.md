@@ -46,6 +46,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 - [Where live rows are scanned](live-rows.md)
 - [Sightings ask for the log's end, and do not read it off fetches](sightings.md)
+- [An independent test of backlogs and of closing a month](testing-backlogs-and-months.md)
 - [An independent test of ages, marks and the upgrade from 0.5.0](testing-ages.md)
 - [Reading under Kafka's quotas](kafka-quotas.md)
 - [A reset knows what the table has](resets.md)
@@ -179,12 +180,14 @@ and B another broken promise. K was known at the release, and N was found while 
 - [The large variants at full size](large-runs.md)
 - [Random SQL is compared with DuckDB](sql-oracle.md)
 - [Testing the planner from outside](testing-the-plan.md)
+- [Testing kept rows and range reads from outside](testing-old-data.md)
 - [Workloads that the release fails](hard-workloads.md)
 - [Every workload at full size](at-full-size.md)
 - [The gate and the brake, beside the release](overload-figures.md)
 - [Repairs to the brake](brake-repairs.md)
 - [What a warm-up compiles](warm-up-flags.md)
 - [Warming up on real traffic](warming-on-traffic.md)
+- [Trying the warm-up and admission](trying-warm-up-and-admission.md)
 - [Backlogs and floods of rows, beside many queries](gradual-backlogs.md)
 - [The first seconds of a flood, and of a router](flood-onset.md)
 - [What a query costs, and a flag that slowed decoding](inlining.md)
