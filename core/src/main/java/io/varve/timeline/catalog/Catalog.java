@@ -174,7 +174,8 @@ public final class Catalog {
       case Command.AlterColumns alter ->
           tables.define(() -> new ColumnRules(state, tables, rollups).alter(alter));
       case Command.DropTable drop -> tables.drop(drop.table());
-      case Command.RenameTable rename -> new RenameRules(state, locks, rollups).rename(rename);
+      case Command.RenameTable rename ->
+          new RenameRules(state, locks, rollups, tasks).rename(rename);
       case Command.PutView put -> new ViewRules(state).put(put.view());
       case Command.DropView drop -> new ViewRules(state).drop(drop.view());
       case Command.Once once -> repeats.once(once, this::decide);
@@ -240,7 +241,7 @@ public final class Catalog {
       case Command.NoteEnds ends -> arrivals.noteEnds(ends);
       case Command.SubmitJob submit -> jobs.submit(submit);
       case Command.RecallJob recall -> repeats.recall(recall.contents());
-      case Command.ClaimJob claim -> jobs.claim(claim.job(), claim.session());
+      case Command.ClaimJob claim -> jobs.claim(claim);
       case Command.ReportProgress report -> jobs.progress(report.lock(), report.fraction());
       case Command.CancelJob cancel -> jobs.cancel(cancel.job());
       case Command.RefuseJob refuse -> jobs.refuse(refuse.job(), refuse.why());

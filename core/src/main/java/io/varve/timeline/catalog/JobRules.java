@@ -12,6 +12,7 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.WaitingBackfill;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.util.Objects;
 
 /**
  * The queue of replaces that workers run. Each attempt has a lock of its own, and only one can
@@ -103,8 +104,14 @@ final class JobRules {
     succeed(records.add(spec, KEPT_JOBS).reviving(revived), figures);
   }
 
-  Outcome claim(long id, long session) {
+  Outcome claim(Command.ClaimJob claim) {
+    long id = claim.job();
+    long session = claim.session();
     Job job = job(id);
+    if (!Objects.equals(claim.submittedAs(), job.spec().submittedAs())) {
+      // Its worker would read whichever tables have the names that it knows.
+      throw Refusal.conflict("A table of job " + id + " has been renamed: claim it again");
+    }
     Timeline timeline = state.timeline();
     if (state.node(session).draining()
         || !timeline.claimable(job)
@@ -124,6 +131,13 @@ final class JobRules {
     Arrival arrival = new BackfillCuts(table).ofJob(id);
     if (arrival != null && idle == null) {
       return backfills.claim(job, arrival, session, locks);
+    }
+    if (idle == null && cameWith(table, job) && !table.buckets().isEmpty()) {
+      if (!state.book(table.name()).replacedIndex().isEmpty()) {
+        return failAtClaim(job, "its new table has had another replace meanwhile");
+      }
+      state.jobs = state.jobs.with(job.claimed(session, state.commit, table.id()));
+      return locks.grantAtCreation(table, job);
     }
     WaitingBackfill backfill = stranding.waiting(job);
     Interval hours = job.spec().interval();
@@ -145,6 +159,11 @@ final class JobRules {
     return idle == null
         ? locks.grant(job.spec().table(), job.spec().locked(), null, id, 0)
         : locks.handOn(idle);
+  }
+
+  /** Whether it is the job of a CREATE TABLE AS, which must hide none of the table's rows. */
+  private static boolean cameWith(TableView table, Job job) {
+    return job.id() == table.id() && job.spec().kind() == JobSpec.Kind.REPLACE;
   }
 
   /** The refusal is returned and not thrown, because the failure must stay. */
