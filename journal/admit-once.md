@@ -25,6 +25,8 @@ bin/varve bench --variant cold --stores 1 --writers 2 --meta 1 --events 30000 --
 
 **What went wrong.** In that first burst, refusals came after 7 s. A queue stood only once 32 scans had passed its oldest, and four old weeks ended in a second. A cold line now counts its progress in files.
 
+A tester then found a deadlock that this design brought. A scan that passed 100 ms moved to the cold line, and waited there while its wave held room that the placed scans were waiting for. We had not checked what a moving scan holds.
+
 | Option | Verdict |
 | --- | --- |
 | A fixed number of cold places | The prototype needed 4 for old weeks of 116 requests, and 32 for `month`. So a scan takes a place for each file that it lacks. |
@@ -45,3 +47,12 @@ A store has as many such threads as a router, up to 16, where it had a quarter o
 
 The class `SHORT` was meant to go, and stays as the name of those lines. A scan of 1 to 5 ms goes on in the run queue, and something must bound how many do. In `MEDIUM`'s line, it would wait behind scans of 100 ms.
 A scan that cannot be sliced is still dropped from the I/O thread after 6 ms, but the rest that follows applies only to its shape and its thread.
+
+One run each, on 8 cores of a machine whose load was about 125, with one store and the old brake. The bench's client had at most 512 connections a thread.
+
+| Offered a second | 10,000 | 14,000 | 18,000 | 24,000 |
+| --- | --- | --- | --- | --- |
+| Served before | 6,911 | 6,171 | 8,067 | 8,646 |
+| Served with a line for each thread | 10,029 | 14,020 | 16,121 | 18,252 |
+
+The second run also got more of the machine, so this overstates the gain. At 3,000 a second, a query took 0.88 and 0.86 ms of CPU. [The next entry](credit.md#on-32-cores) has 32 cores.

@@ -799,8 +799,21 @@ public sealed interface Command {
   /**
    * Starts an attempt of a {@link Timeline#claimable} job, under a lock that lasts as long as the
    * session. The commit of {@link Outcome.Done} is the lock's id.
+   *
+   * @param submittedAs as in the record of the job that the worker is going to run
    */
-  record ClaimJob(long request, long job, long session) implements Identified {}
+  record ClaimJob(
+      long request,
+      long job,
+      long session,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable Map<String, String> submittedAs)
+      implements Identified {
+    /** Of a job none of whose tables has been renamed. */
+    public ClaimJob(long request, long job, long session) {
+      this(request, job, session, null);
+    }
+  }
 
   /** {@link Outcome.Done}. */
   record ReportProgress(long lock, double fraction) implements Command {}
@@ -1012,7 +1025,12 @@ public sealed interface Command {
    * @param contents as in {@link RecallJob}
    */
   @Since(6)
-  record Once(long id, long contents, List<Command> changes) implements Command {}
+  record Once(long id, long contents, List<Command> changes) implements Command {
+    /** The producer of an INSERT's one batch, by which that statement is recalled. */
+    public static String producerOf(long contents) {
+      return "insert-" + Long.toHexString(contents);
+    }
+  }
 
   /**
    * Gives a table another name. Send it in a {@link Define} for each of the two. {@link
