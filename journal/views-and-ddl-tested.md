@@ -36,7 +36,10 @@ A first recipe, which paused Kafka so that the worker would wait for a stream, d
 - Undo and the undo of a drop held through renames.
 - An `INSERT` that is too large gets 413 and adds nothing. A `CREATE TABLE AS` of 1.2 million rows filled a unique table.
 - A cluster of 0.5.0 refused every change until it was finalized, and then took each.
-- Inserts, pushes, swaps, renames, jobs and queries ran together on a plain and a unique table, while a writer, the worker and the router were killed. No row was lost or doubled. The machine was crowded, so each run had under 50 writes.
+- Inserts, pushes, swaps, renames, jobs and queries ran together on a plain and a unique table, while a writer, the worker and the router were killed. In a second run a writer and the only metadata replica were killed. No row was lost or doubled, but the machine was crowded, and each table got only 27 to 244 writes.
+- A restore kept a view, a swap, a rename, a queued `CREATE TABLE AS` with a row appended to its table, and the ids of repeated statements.
+  A first restore named missing files. That cluster's log had claims from before the fix of N2627, which the changed rule refuses on replay, so the jobs' inputs came back. A fresh cluster with the same load had none.
+  So a folder of an earlier build of 0.6.0 that ran a job after a rename must not be opened with this one. No release has renames.
 
 ## Left
 
@@ -44,3 +47,5 @@ A first recipe, which paused Kafka so that the worker would wait for a stream, d
 - A write refuses some sound statements: a fallback of -1 beside epoch milliseconds, and a union that has times in one branch and counts in another. The watermark of N2626 still fails its job while its table is empty.
 - A rebuilt table does not know what retention had dropped from its source. After the swap, a `REPLACE` from it is no longer guarded.
 - An `INSERT` is forgotten once its table is dropped.
+- The report of a restore has a line for the producer of each `INSERT`.
+- Stored rollups were not tried with renames, since no table was large enough to get one.
