@@ -49,3 +49,4 @@ A first recipe, which paused Kafka so that the worker would wait for a stream, d
 - An `INSERT` is forgotten once its table is dropped.
 - The report of a restore has a line for the producer of each `INSERT`.
 - Stored rollups were not tried with renames, since no table was large enough to get one.
+- One run of `DdlTest` in five failed, because a random query id had the letters of the hidden column `fee`. The column is now `tax`, which no hexadecimal id can spell.

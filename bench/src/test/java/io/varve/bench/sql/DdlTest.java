@@ -137,10 +137,10 @@ class DdlTest {
   @Test
   void aTenantLearnsNothingOfWhatAViewHides() {
     run(
-        "CREATE TABLE bills (__time TIMESTAMP, advertiser BIGINT, note VARCHAR, fee VARCHAR, vetted BOOLEAN)",
+        "CREATE TABLE bills (__time TIMESTAMP, advertiser BIGINT, note VARCHAR, tax VARCHAR, vetted BOOLEAN)",
         "INSERT INTO bills VALUES (%1$s, 1, '7', 'secret-1', TRUE), (%1$s, 1, 'secret-2', '0', FALSE), (%1$s, 2, 'secret-3', '0', TRUE), (%1$s, NULL, 'secret-4', '0', TRUE), (%1$s, 1, 'secret-5', '0', NULL)"
             .formatted(DAY),
-        "CREATE VIEW report AS SELECT advertiser, note, PARSE_JSON(fee) AS net FROM bills WHERE vetted",
+        "CREATE VIEW report AS SELECT advertiser, note, PARSE_JSON(tax) AS net FROM bills WHERE vetted",
         "CREATE VIEW recent AS SELECT note FROM bills WHERE __time > CURRENT_TIMESTAMP",
         "CREATE VIEW daily AS SELECT advertiser, TIME_FLOOR(__time, 'P1D') AS d, MAX(note) AS note FROM bills WHERE vetted GROUP BY 1, 2");
     VarveClient tenant = as("tenant");
@@ -187,7 +187,7 @@ class DdlTest {
     assertThat(tenant.job(job).toString()).doesNotContain("secret");
     assertThat(replies)
         .allSatisfy(
-            reply -> assertThat(reply.body()).doesNotContain("secret", "bills", "fee", "vetted"));
+            reply -> assertThat(reply.body()).doesNotContain("secret", "bills", "tax", "vetted"));
     assertThat(tenant.sql("DESCRIBE bills", Map.of()).body()).contains("Table bills not found");
     assertThat(tenant.sql("SELECT 1 FROM bills", Map.of()).body())
         .contains("Table bills not found");
@@ -205,11 +205,11 @@ class DdlTest {
     // Neither an old snapshot nor a name that has passed to another column shows more.
     admin.send("PUT", "/v1/snapshots/bills", "{\"tables\": [\"bills\"]}").orThrow();
     run(
-        "ALTER TABLE bills RENAME note TO spare, RENAME fee TO note, RENAME spare TO fee",
+        "ALTER TABLE bills RENAME note TO spare, RENAME tax TO note, RENAME spare TO tax",
         "ALTER TABLE bills RENAME TO old_bills");
     assertThat(values(tenant, "SELECT note FROM report")).isEqualTo("[[7]]");
     run(
-        "CREATE OR REPLACE VIEW report AS SELECT advertiser, fee AS kept FROM old_bills WHERE vetted");
+        "CREATE OR REPLACE VIEW report AS SELECT advertiser, tax AS kept FROM old_bills WHERE vetted");
     assertThat(values(tenant, "SELECT * FROM report AT SNAPSHOT 'bills'")).isEqualTo("[[1, 7]]");
     assertThat(values(tenant.sql("SELECT * FROM report", Map.of("snapshot", "bills"))))
         .isEqualTo("[[1, 7]]");
