@@ -41,11 +41,14 @@ A first recipe, which paused Kafka so that the worker would wait for a stream, d
   A first restore named missing files. That cluster's log had claims from before the fix of N2627, which the changed rule refuses on replay, so the jobs' inputs came back. A fresh cluster with the same load had none.
   So a folder of an earlier build of 0.6.0 that ran a job after a rename must not be opened with this one. No release has renames.
 
+## Fixed after the trial
+
+- **N2561.** A rebuilt table did not know what retention had dropped from its source, so after the swap a `REPLACE` from it overwrote old totals unguarded. A swap now gives both tables the later of their bounds. A table that was filled from older files is then guarded without need, and `acceptLoss` passes that.
+- **N2562.** A write took a date as a number if a function of a time stood around it, as in `TIME_FLOOR(CAST((SELECT MAX(20261101) FROM t) AS TIMESTAMP), 'P1D')`. Every cast to a time is now followed back, and not only the sides of comparisons.
+
 ## Left
 
-- A write still takes a date as a number if a function of a time stands around it, as in `TIME_FLOOR(CAST((SELECT MAX(20261101) FROM t) AS TIMESTAMP), 'P1D')`.
 - A write refuses some sound statements: a fallback of -1 beside epoch milliseconds, and a union that has times in one branch and counts in another. The watermark of N2626 still fails its job while its table is empty.
-- A rebuilt table does not know what retention had dropped from its source. After the swap, a `REPLACE` from it is no longer guarded.
 - An `INSERT` is forgotten once its table is dropped.
 - The report of a restore has a line for the producer of each `INSERT`.
 - Stored rollups were not tried with renames, since no table was large enough to get one.

@@ -94,8 +94,8 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
     new TombstoneRules(state, tasks).share(one, other);
     TableBook first = state.book(one.name());
     TableBook second = state.book(other.name());
-    state.put(first.withProducers(second.producers()));
-    state.put(second.withProducers(first.producers()));
+    state.put(first.withProducers(second.producers()).lackingAsMuchAs(second));
+    state.put(second.withProducers(first.producers()).lackingAsMuchAs(first));
   }
 
   /** An erasure must wait for the snapshots that have the table under an earlier name. */

@@ -417,6 +417,18 @@ record TableBook(
     return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, rest, losses);
   }
 
+  /** For a table that may have been filled from another, and so lack what retention took there. */
+  TableBook lackingAsMuchAs(TableBook other) {
+    long end = other.lostEnd();
+    if (end <= lostEnd()) {
+      return this;
+    }
+    Expired own =
+        Objects.requireNonNullElse(expired, new Expired(new Interval(end - 1, end), 0, null));
+    Expired both = new Expired(own.span(), own.commit(), end);
+    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, both, losses);
+  }
+
   TableBook withoutReplaced(long bucket) {
     return new TableBook(
         name,

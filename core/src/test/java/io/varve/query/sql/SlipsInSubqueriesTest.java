@@ -41,6 +41,8 @@ final class SlipsInSubqueriesTest {
         "n IN (SELECT n FROM t, (SELECT DAY d UNION ALL SELECT 0) WHERE __time > d)",
         "n IN (SELECT n FROM (SELECT n, MAX(__time) m, MAX(DAY) d FROM t GROUP BY n) WHERE m > d)",
         "__time > (SELECT MAX(d) FROM (SELECT DAY d FROM t GROUP BY n))",
+        "__time > TIME_FLOOR(CAST((SELECT MAX(DAY) FROM t) AS TIMESTAMP), 'P1D')",
+        "__time > (SELECT DAY FROM t LIMIT 1) + INTERVAL '1' HOUR",
         "__time NOT IN (SELECT d FROM (SELECT DAY d, n FROM t) GROUP BY d)"
       })
   void aDateIsRefusedWhereEpochMillisPass(String filter) {

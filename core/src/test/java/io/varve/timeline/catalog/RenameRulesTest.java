@@ -14,6 +14,7 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,23 @@ class RenameRulesTest {
         .isFalse();
     world.done(new Command.ReportTask(table.tasks().getFirst().id(), "heard"));
     assertThat(world.follower.requireTable(OTHER).tasks().getFirst().error()).isEqualTo("heard");
+  }
+
+  @Test
+  void aRebuiltTableLearnsInTheSwapWhatRetentionHadDropped() {
+    world.push(H, ids(0, 3));
+    var kept = World.schema(Duration.ofHours(2), World.SCHEMA.columns().get(1));
+    world.done(new Command.PutTable(world.request(), TABLE, kept));
+    world.wall = H + 9 * World.HOUR;
+    world.done(new Command.AcceptCalendar(world.wall));
+    world.submit(new Command.Tick());
+    createOther();
+
+    world.done(swap());
+    world.restart();
+
+    assertThat(world.catalog.image().retainedFrom(TABLE)).isEqualTo(THE_HOUR.end());
+    assertThat(world.catalog.image().retainedFrom(OTHER)).isEqualTo(THE_HOUR.end());
   }
 
   @Test

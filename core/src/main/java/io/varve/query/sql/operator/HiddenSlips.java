@@ -93,6 +93,11 @@ public final class HiddenSlips {
           candidates.forEach(candidate -> compare(operand, candidate, row));
       case Subquery in when in.kind() == Subquery.Kind.IN ->
           compare(origins(in.operands().getLast(), row), listedIn((Stage) in.rows()));
+      case Expr.Cast(Expr number, ColumnType type) when type == ColumnType.TIMESTAMP ->
+          origins(number, row).stream()
+              .filter(
+                  origin -> Exprs.isOwnConstant(origin) && !Outcomes.of(number).contains(origin))
+              .forEach(slips::checkAsTime);
       default -> {}
     }
     expr.children().forEach(child -> check(child, row));
