@@ -31,6 +31,8 @@ At 100 queries a second, two stores copied for 13 and 10 s. A trace of one's tri
 Each has its own case in `WarmUpTest`. Running the last minute's requests as filler was not built, since their commits go, and repeats only test the cache of results.
 Afterwards, three restarts at about 30 queries a second and one at 100 each copied for 4.1 to 4.3 s, on a machine that was less busy. Three more at 150 took 2.0 to 4.1 s. The first trial mostly fails, since it counts the backlog as offered.
 
+**It is not cured where the cores are full.** In a `RollingRestartTest` that we stopped half way, with the machine's load at 200, two new stores on empty disks copied for 6 and 19 s. Their peers were often slow too.
+
 ## What reached the disk
 
 The manual says that `recent-scans` holds no text values. We sent 16 kinds of query with marked texts, and searched the file. No literal was in it, but **a row's value was**:
