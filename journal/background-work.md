@@ -19,7 +19,7 @@ In the long run, **half of the worker's tasks' time went to days' stored rollups
 So the cost follows the history, and it ends. But it was about a microsecond a row, for two reasons.
 
 1. **Rolling up a rollup treated each of its aggregates as a measure.** Five measures have 21, and each got a sum, a minimum and a maximum, of which one was kept. `CombinedTotals` computes only that one.
-2. **Merges added up every measure of a rollup before they judged it.** With even keys, a small segment's rollups seldom pay. They were half of the merges' time, and nearly all of that was before the judgement.
+2. **Merges added up every measure of a rollup before they judged it.** With even keys, a small segment's rollups seldom pay. They were half of the merges' time, and most of that was before the judgement.
    With three measures or more, a segment of up to 131,072 rows now tries its groups alone first.
 
 A loop timed each, in CPU ns a raw row, with the best of four rounds. The machine was six times overbooked. All files were the same, by their hashes.
@@ -33,6 +33,9 @@ A loop timed each, in CPU ns a raw row, with the best of four rounds. The machin
 | Of 200,000 rows, whose code is the same | 690, 565 | 1,160, 704, 740 | None, so this shows the noise |
 
 Adding up short runs without a branch at each one's end gained nothing clear, and was not kept.
+
+In the long run the worker took 0.86 cores before and 0.51 after, the cluster 2.2 and 1.8, and the p99 was 16.7 and 6.8 ms. That overstates the gain: the first had a profiler on and a busier machine, and the second has other changes too.
+**There is no figure for 0.2.0 here.** In both of its long runs, beside the whole test suite, its p99 was 10 s and thousands of queries failed.
 
 ## What is left
 

@@ -49,6 +49,31 @@ Old and new then ran alternately, on one slice:
 
 **Slices cost a third more and 100 bytes an event,** for each has its own dictionaries, and they must be joined. A task now slices only while further records wait. In a backlog it still does.
 
+## In a cluster
+
+```sh
+bin/varve bench --meta 1 --writers 1 --stores 1 --partitions 24 --events 250000 --queries 50 --warmup 35 --duration 20 --history-hours 12 --history-rows 2000 --replace-every 1000 --seed 1
+```
+
+One run each, on 8 cores, with no wrong answer: the writer took 10.2 CPU seconds before and 7.4 after, so **490,000 and 680,000 events a CPU second. The goal of 800,000 is not met.**
+Of the 7.4, the thread that fetches, inflates and parses took 4.7, uploads 1.2, compilers 0.5 and the collector 0.4. That thread takes 940 ns an event where the loop's two steps take about 650. The rest was not traced.
+
+## The light writers' extra sixth
+
+The standard run's 48 writers took 36 CPU seconds where 0.5.0's took 31. That run was not repeated. Three clusters of five light writers, each with 6,200 events a second, ran side by side instead.
+The figures are each writer's CPU milliseconds and wake-ups a second.
+
+| Threads | 0.5.0 | Before the scanner | After |
+| --- | --- | --- | --- |
+| Calls to and from other nodes | 7.3, 27 | 10.9, 39 | 6.1, 33 |
+| The timers of heartbeats and pulses | 2.4, 17 | 3.7, 23 | 2.7, 21 |
+| Fetching and parsing | 22.5, 7 | 25.9, 9 | 20.0, 11 |
+| All but compilers and the collector | 50.1 | 59.2 | 43.8 |
+
+**This proves no gain.** The first two were starved, and looked for metadata's leader, while the third had a calm stretch. It only suggests where the sixth lies: over half in calls and their timers, and the rest on Kafka's thread.
+Each second a writer now sends six pulses, answers a router twice, and asks Kafka four more questions. None of those was removed, since leases and answers' ages rest on them.
+By the loop, the scanner saves a light writer 220 to 490 ns an event, which would be 1.3 to 2.9 of the 5 seconds.
+
 ## Why a field at a time
 
 An earlier prototype matched whole records to a shape, and gained nothing clear in a cluster. Within one record each field waits for the end of the one before, and each turn of the loop has another type.
