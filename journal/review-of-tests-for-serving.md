@@ -43,3 +43,8 @@ It asked whether each check is as strict as before, and whether a fault test's l
 - `TimekeeperTest` only gains a case, for the open bug N2560.
 - The split of `FrozenClusterTest` keeps every line of its cases, and all five releases. `bin/freeze` and `.ci/times` name both halves.
 - The remaining changes add checks or follow signatures. No existing file of `audit` changed.
+
+## Restored
+
+The last four rows of the first table are restored: `isIdle`, the light and steady query, the simulation's flag, and the store that returns cold.
+That last case fails, with a p99 of 84 ms against its limit of 50, so deleting the slow start did cost something. It is the known bug N2563. The other six rows, all of `CreditTest`, are still weaker.

@@ -7,6 +7,7 @@ import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.StoreApi;
+import io.varve.known.KnownBug;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import java.util.ArrayList;
@@ -146,14 +147,26 @@ final class BrakeTest {
 
   @Test
   void aRestartedStoreGetsLittleUntilItIsWarm() {
+    restartAStore(true);
+  }
+
+  @Test
+  @KnownBug(id = "N2563", failsWith = "the p99 as it returns")
+  void soDoesOneThatSkipsItsWarmUp() {
+    restartAStore(false);
+  }
+
+  private void restartAStore(boolean warmsUp) {
     List<Query> queries = send(1_000, 20_000, this::mixed);
     world.run(2_000);
-    script.cluster.storesWarmUp = true;
+    script.cluster.storesWarmUp = warmsUp;
     meter(script.cluster.start("store-1").host, coldCost(100));
     world.run(20_000);
 
     assertThat(queries).allMatch(it -> it.answer != null && !it.answer.partial());
-    assertThat(p99(queries.stream().filter(it -> it.sentAtMillis / 6_000 == 0))).isLessThan(50);
+    assertThat(p99(queries.stream().filter(it -> it.sentAtMillis / 6_000 == 0)))
+        .as("the p99 as it returns")
+        .isLessThan(50);
     assertThat(p99(queries.stream())).isLessThan(50);
     assertThat(after(18_000, queries).filter(it -> it.readFrom("store-1")).count())
         .as("its share in the end")

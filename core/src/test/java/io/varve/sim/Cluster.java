@@ -12,6 +12,7 @@ import io.varve.store.warm.SavedScans;
 import io.varve.timeline.Node;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
+import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
@@ -192,7 +193,9 @@ final class Cluster {
 
   void submitJob(Correction correction) {
     clientMetadata.settle(
-        new Command.SubmitJob(ledger.intend(correction), correction.job(Repeats.areIn(world))),
+        new Command.SubmitJob(
+            ledger.intend(correction),
+            correction.job(Repeats.areIn(world), world.rules == Rules.CURRENT)),
         outcome -> outcome.expect(Outcome.Done.class));
   }
 }

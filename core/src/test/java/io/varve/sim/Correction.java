@@ -45,14 +45,14 @@ record Correction(Interval interval, long raise, int every, JobSpec.Kind kind, J
   }
 
   /** The ledger does not know which of a unique table's repeats a tombstone would drop. */
-  JobSpec job(boolean unique) {
+  JobSpec job(boolean unique, boolean finalized) {
     String request =
         kind == JobSpec.Kind.COMPACT
             ? null
             : new JobRequest(
                     new SqlQuery(sql(), List.of(), SqlQuery.DEFAULT_ZONE, 0),
                     false,
-                    mode != JobSpec.Mode.FINAL || !unique)
+                    mode == JobSpec.Mode.FINAL ? !unique : finalized)
                 .toJson();
     Interval locked = mode == JobSpec.Mode.FINAL ? Interval.ALL : interval;
     return new JobSpec(Table.NAME, locked, request, null, kind, mode, null, null, null, List.of());

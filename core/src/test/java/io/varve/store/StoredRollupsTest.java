@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What workers build, as a store reads it. */
@@ -419,13 +420,14 @@ final class StoredRollupsTest {
     }
   }
 
-  @Test
-  void aQueryThatStaysInUseGetsAStoredProjection() {
+  @ParameterizedTest
+  @CsvSource({"120, 1, 12", "10, 8, 144"})
+  void aQueryThatStaysInUseGetsAStoredProjection(int aMinute, int minutesWithout, int minutes) {
     fill(List.of("key"), 1_500);
     store.publish(WHOLE, true);
-    for (int minute = 0; minute < 12; minute++) {
-      assertThat(minute > 1 || built().isEmpty()).isTrue();
-      IntStream.range(0, 120).forEach(_ -> store.ask(BY_DAY, WHOLE));
+    for (int minute = 0; minute < minutes; minute++) {
+      assertThat(minute > minutesWithout || built().isEmpty()).isTrue();
+      IntStream.range(0, aMinute).forEach(_ -> store.ask(BY_DAY, WHOLE));
       rig.loop.run(60_000);
     }
     assertThat(rig.timeline().requireTable(Rig.TABLE).rollups().chosen())

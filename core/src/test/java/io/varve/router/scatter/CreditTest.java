@@ -346,6 +346,9 @@ class CreditTest {
     run(0.1, 0, 0, this::anyKey);
 
     assertThat(travelled).isGreaterThan(990);
+    eachStep = () -> {};
+    run(0.1, 0, 0, this::anyKey);
+    assertThat(creditOf(NEIGHBOUR).isIdle(now + Duration.ofHours(1).toNanos())).isTrue();
   }
 
   /** Offers a leg that does not wait in the store's queue. */
