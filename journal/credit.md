@@ -67,6 +67,8 @@ The two changes were not timed apart. With them, 30,000 a second on limited conn
 For bystanders **they show no gain beyond the noise,** and their p99 was 1 to 3 s. A key's flood got fewer answers with them: 5,400 and 3,900 a second, against 6,300 and 8,700.
 **This has not run on 32 cores, and K18 stays open.**
 
+**The second change (e42d4038) is undone.** It let one round read any number of new connections, and `HttpServerTest` holds that bound, since a flood opens thousands. So the figures just above are not of the present code, and a bystander's new connections can still be refused (K18).
+
 ## On 32 cores
 
 Three alternate runs of `5a9c9020` and `1aac205a`, which has short scans on I/O threads, credit and shared answers, and others' work on warming and fetching. **They were not timed apart.** No answer was wrong.

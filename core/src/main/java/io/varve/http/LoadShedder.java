@@ -9,8 +9,7 @@ import java.time.Duration;
  * thread's queue is the connections that are ready in one round.
  *
  * <p>Nothing is known of an unread request but its connection. Those whose requests keep being
- * refused once they are read go first. One that is new or keeps being answered is always read,
- * since a pool opens more connections as its answers get slower.
+ * refused once they are read go first, then new ones, and those that keep being answered never.
  *
  * <p>A flood opens thousands of connections, and reading several requests of each would take
  * seconds. Late in a long round, one refusal is enough against any that is not trusted.
@@ -40,8 +39,7 @@ final class LoadShedder {
 
   /** Call on the connection's I/O thread. */
   boolean admits(EventLoop loop) {
-    if ((refusals > 0 && IoTurn.requests() >= MOST_IN_A_ROUND)
-        || (refusals > TRUSTED && mustGiveWay())) {
+    if (refusals > TRUSTED && (IoTurn.requests() >= MOST_IN_A_ROUND || mustGiveWay())) {
       return false;
     }
     IoTurn.noteRequest(loop);
