@@ -97,3 +97,77 @@ Of that, 2 ms were the round trip, 1.1 the stores' scans and 0.4 the router's wo
 2. **A backlog takes 13 times its limit.** A third of that passes before a row is read, and in the rest tasks mostly wait. That is coordination.
 3. **A query costs the stores 0.4 ms at best,** four times its roofline.
 4. A replace is within three times its limit, which storage sets. Events wait for timers that were chosen to save requests, and are well within the promised 5 s.
+
+## At `dc3b1dd8`
+
+This build commits backlogs as files, runs short scans on I/O threads, warms nodes on copies of traffic, and bounds a cache by the free room. The run was the same, on new machines, with three more of 4 cores to send events.
+None of 2,032,690 answers was wrong. **The hosts were much busier.** They withheld 14% of the stores' cores and 22% of the writers', against 6 and 5, and storage's small PUTs took twice as long.
+So the two runs do not separate the code from the machines. The limits are those above.
+
+| Phase | Took | Before | Limit |
+| --- | --- | --- | --- |
+| A query | About 11 ms, and the slowest 1% 54 to 64 ms | 7.5, and 34 to 41 | 4.1 ms |
+| An event, until visible, the slowest 1% | 0.7 to 1.3 s | 0.5 to 1.6 | 8 ms |
+| A commit, after its gathering | 216/423/432 ms | 100/111/117 | 29 ms |
+| Compacting the live hour, 387 and 412 million rows | 42 and 36 s | 31 and 37 | 12 s |
+| A backfill of 753 million rows | 57 s | 52 | 23 s |
+| A backlog: the first row read | 47/67/67 s | 36/50/54 | |
+| A backlog: cleared | 59/69/71 s, at up to 3.5 million rows a second | 74/88/106, at up to 1.7 | 8 s |
+| A killed store | Ready after 24 s. No query failed. | 21 | 3 s |
+| The first queries after the load | 25 s with a p99 over 1 s, 1,630 refusals and one failure | 609 timeouts | None |
+| Loading history | 556 s | 504 | 390 s |
+| The most queries a second | 5,000 at a p99 under 100 ms. **10,000 had a p99 of 1.2 s, and 15,000 of 2.7 s with refusals.** Of 40,000 it served 23,000. | 111 ms, 77 ms, and 34,800 | 320,000 |
+| The most events a second | At 2,000,000 it fell behind, and then caught up at 2,500,000. Rows showed after up to 8 s, and queries had a p99 of 339 ms. | Not found | 4,300,000 |
+
+| Phase | Writers | Stores | Workers | Routers | They waited for |
+| --- | --- | --- | --- | --- | --- |
+| Steady | 13, 7, 0, 22, 58 | 19, 12, 0, 14, 56 | 15, 10, 0, 16, 58 | 8, 13, 0, 21, 57 | Timers, as before. A commit's PUT took 83 ms, and the leader 123. |
+| Backlog, 20 to 70 s | 75, 15, 0, 2, 7 | 26, 19, 1, 15, 38 | 26, 16, 0, 14, 43 | 6, 10, 0, 30, 53 | The writers' cores, of which compilers took 9.3 of 20. Then storage: a PUT took 0.9/1.7/2.6 s. Hardly a task was held. |
+| A store's restart | 25, 8, 0, 10, 58 | 33, 17, 1, 12, 37 | 31, 22, 0, 15, 30 | 8, 13, 0, 19, 59 | Its warm-up, on 528 copies |
+| The first 30 s | 23, 7, 0, 11, 59 | 42, 20, 0, 20, 17 | 13, 7, 0, 17, 62 | 17, 13, 0, 18, 51 | The stores' cores: layouts took 4.3, scans 4.0, compilers 2.9 and I/O threads 2.4. |
+| 15,000 queries | 14, 6, 0, 4, 77 | 48, 18, 0, 15, 18 | 27, 13, 0, 6, 54 | 29, 26, 0, 10, 34 | The stores' cores. I/O threads took 7.4, layouts 3.9 and scan threads 2.8. |
+| 40,000 queries | 14, 6, 0, 5, 77 | 52, 16, 0, 22, 8 | 31, 23, 0, 15, 29 | 46, 30, 0, 9, 14 | The stores' cores |
+| 2,000,000 events | 31, 9, 0, 2, 59 | 27, 18, 0, 16, 39 | 25, 16, 0, 32, 26 | 8, 16, 0, 31, 44 | Not traced. Commits took 350 to 550 ms. |
+
+The last were last mostly because of their machines. In the steady part, the host of the writers with the slowest commits withheld 58% of their cores, and that of the slower router 41%.
+
+What stands in the way:
+
+- **A backlog now waits for cold writers.** Sixteen JVMs that start on 8 cores need 47 s or more to read a row, and the backlog is gone 4 to 12 s later.
+- **Queries suffered as it cleared.** 4,147 were refused and 17 failed within 20 s. Storage was saturated, a backfill had filled the stores' caches, and queries had to fetch. Before, 823 were lost.
+- **Queries may have become slower at real density.** At 15,000 a second a query took the stores' scan and I/O threads 0.68 ms. The earlier run had 0.40 at 30,000, and fewer queries share an answer at the lower rate.
+  Busier hosts, full caches and scans on I/O threads are all suspects. Run `full` with a ladder on one quiet machine, for both builds, before changing anything.
+- **Layouts** still take 2.2 cores at the steady load, and 4 to 5 under a replace.
+
+## Comparisons on one machine
+
+Each pair ran alternately, three times, on a quiet machine of 32 cores with thin history.
+
+```sh
+bin/varve bench --variant catch-up --writers 8 --history-hours 48 --history-rows 20000 --warmup 15 --calm 5 --surge 120 --duration 180 --seed 1
+bin/varve bench --variant restarts --history-rows 20000 --warmup 30 --duration 10 --replace-every 15 --calm 3
+bin/varve bench --variant overload --overload queries --query-capacity 35000 --times 2 --surge 10 --calm 4 --history-rows 20000 \
+  --queries 6000 --warmup 35 --duration 5 --ladder 24000,32000,40000,50000 --every-step --step 6
+```
+
+No answer of these was wrong.
+
+| Run, old and new | Figure | Old | New |
+| --- | --- | --- | --- |
+| `catch-up`, `5a9c9020` and `5dac33fe` | Cleared, s after the restart | Not in 55, 44.1, 43.8 | 14.6, 15.3, 14.3 |
+| | Query p99 meanwhile, ms | 1,672, 141, 175 | 30.5, 15.1, 17.5 |
+| | Stores' CPU seconds | 413, 314, 314 | 244, 224, 240 |
+| | Writers' CPU seconds | 262, 213, 223 | 257, 250, 262 |
+| `restarts`, `3f8b0e69` and `53e061d5` | A killed store: the worst second's p99, ms | 16, 738, 358 | 18, 982, 35 |
+| | An empty disk | 19, 20, 102 | 31, 18, 24 |
+| | A router | 24, 100, 402 | 53, 43, 69 |
+| | Lost of 180,000 queries in a first start | 612, 0, 556 | 48,341, 42,701, 48,332. The rehearsal was therefore kept for first starts. |
+| `overload`, `5a9c9020` and `1aac205a` | Refused at 24,000 a second | 805, 16,604, 19,438 | 0, 1,493, 0 |
+| | Thousands served of 32,000 | 29.1, 26.9, 26.6 | All, at a p99 of 72, 201 and 55 ms |
+| | Of 40,000 | 18.7, 28.9, 29.0 | 37.6, 31.9, 34.9 |
+| | Of 70,000 | 25.3, 23.3, 24.6 | 32.4, 22.5, 29.5 |
+| | Those answers' p99, ms | 654, 497, 484 | 1,175, 1,888, 1,627 |
+
+**The comparison of `cold` failed.** We allowed 215 s a run, and all six were cut off before their verdicts, so their answers count as unchecked. Days took 85 s to roll up.
+The options were `--writers 8 --history-rows 100000 --warmup 25 --duration 10 --surge 6 --calm 4`. The progress lines show no gain at that size. Of about 32,000 queries in the three bursts,
+`871af76a` refused 8,875 and 11,894, and `dc3b1dd8` 16,473, 12,262 and 8,389. They do not say which were on the last day.
