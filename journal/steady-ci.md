@@ -61,3 +61,16 @@ A mutant loads the product afresh, and most are caught within 30 seeds. So most 
 **On an idle machine** it passed in 754 s, with 14,000 CPU seconds. 0.5.0 took 805 to 876 s there, with two classes of mutants where there are now four. **The goal of ten minutes is missed.**
 The fault tests ended after 324 s, and their 12 cores then idled while `bench` went on until 588 s. The whole-machine tests took another 164 s.
 So the next steps are to hand those cores back, and to split `bench`'s longest classes. The simulation and its mutants take 2,800 CPU seconds, and the rest of `core` 1,800.
+
+## With the cores handed back
+
+The fault tests' cores now go to the other parts when they end, and `FrozenClusterTest` is two classes. **Ten minutes is still missed.** These runs were on another host, of 2.3 GHz, with more tests, so they do not show what either change gains.
+
+| Run | Load | Seconds | Failures |
+| --- | --- | --- | --- |
+| Beside eight builds | 200 to 250 | Stopped after 1,400 | A replica's collection took 540 ms, and an overload test got a 503. We take both for starvation, but did not trace the second. Two seeds showed faults of the simulation's users. |
+| The same, with more weight for CI | 100 to 250 | 1,453 | Two tutorials used one table's name, and a mutant's patch no longer applied. A test's doubled batch went unnoticed, probably as it was never stored. |
+| Nearly idle | | About 1,030 | A change to the shedder broke its test, and was undone. |
+
+In the last, the fault tests ended after 477 s, `core` and the simulation after 655, and the mutants after 721. `bench` then ran one class alone for over two minutes: a class that runs in two parts had two lines in `.ci/times`, and the shorter put it last. Each class now has one.
+The longest chain is the mutants', whose two largest classes take 650 s each at a low priority. Splitting those is next.
