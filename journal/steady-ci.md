@@ -70,7 +70,7 @@ The fault tests' cores now go to the other parts when they end, and `FrozenClust
 | --- | --- | --- | --- |
 | Beside eight builds | 200 to 250 | Stopped after 1,400 | A replica's collection took 540 ms, and an overload test got a 503. We take both for starvation, but did not trace the second. Two seeds showed faults of the simulation's users. |
 | The same, with more weight for CI | 100 to 250 | 1,453 | Two tutorials used one table's name, and a mutant's patch no longer applied. A test's doubled batch went unnoticed, probably as it was never stored. |
-| Nearly idle | | About 1,030 | A change to the shedder broke its test, and was undone. |
+| Nearly idle | Up to 135, mostly its own | 968 | A change to the shedder broke its test, and was undone. |
 
 In the last, the fault tests ended after 477 s, `core` and the simulation after 655, and the mutants after 721. `bench` then ran one class alone for over two minutes: a class that runs in two parts had two lines in `.ci/times`, and the shorter put it last. Each class now has one.
 The longest chain is the mutants', whose two largest classes take 650 s each at a low priority. Splitting those is next.
