@@ -129,7 +129,7 @@ So the two runs do not separate the code from the machines. The limits are those
 | 40,000 queries | 14, 6, 0, 5, 77 | 52, 16, 0, 22, 8 | 31, 23, 0, 15, 29 | 46, 30, 0, 9, 14 | The stores' cores |
 | 2,000,000 events | 31, 9, 0, 2, 59 | 27, 18, 0, 16, 39 | 25, 16, 0, 32, 26 | 8, 16, 0, 31, 44 | Not traced. Commits took 350 to 550 ms. |
 
-The last were last mostly because of their machines. In the steady part, the host of the writers with the slowest commits withheld 58% of their cores, and that of the slower router 41%.
+The last were probably last because of their machines. In the steady part, one host withheld 58% of its writers' cores, and another 41% of a router's.
 
 What stands in the way:
 
@@ -141,13 +141,14 @@ What stands in the way:
 
 ## Comparisons on one machine
 
-Each pair ran alternately, three times, on a quiet machine of 32 cores with thin history.
+Each pair ran alternately, three times, on a machine of 32 cores that ran nothing else, with thin history.
 
 ```sh
 bin/varve bench --variant catch-up --writers 8 --history-hours 48 --history-rows 20000 --warmup 15 --calm 5 --surge 120 --duration 180 --seed 1
 bin/varve bench --variant restarts --history-rows 20000 --warmup 30 --duration 10 --replace-every 15 --calm 3
 bin/varve bench --variant overload --overload queries --query-capacity 35000 --times 2 --surge 10 --calm 4 --history-rows 20000 \
   --queries 6000 --warmup 35 --duration 5 --ladder 24000,32000,40000,50000 --every-step --step 6
+bin/varve bench --history-rows 20000 --warmup 25 --duration 20
 ```
 
 No answer of these was wrong.
@@ -167,6 +168,10 @@ No answer of these was wrong.
 | | Of 40,000 | 18.7, 28.9, 29.0 | 37.6, 31.9, 34.9 |
 | | Of 70,000 | 25.3, 23.3, 24.6 | 32.4, 22.5, 29.5 |
 | | Those answers' p99, ms | 654, 497, 484 | 1,175, 1,888, 1,627 |
+| Standard, `3487abb5` and `56321d3d` | Query p99, ms | 12.5 on a busy host, 5.3, 5.8 | 5.5, 5.7, 6.4 |
+| | The cluster's cores | 6.7, 5.5, 6.3 | 5.9, 5.8, 6.0 |
+| | Writers' CPU seconds | 41, 34, 37 | 35, 36, 38 |
+| | Queries lost in the warm-up | 980, 0, 0 | 0, 0, 1,052 |
 
 **The comparison of `cold` failed.** We allowed 215 s a run, and all six were cut off before their verdicts, so their answers count as unchecked. Days took 85 s to roll up.
 The options were `--writers 8 --history-rows 100000 --warmup 25 --duration 10 --surge 6 --calm 4`. The progress lines show no gain at that size. Of about 32,000 queries in the three bursts,
