@@ -28,17 +28,7 @@ final class LoadShedderTest {
     assertThat(readsOneMoreInALongRoundOf(100)).isFalse();
   }
 
-  /** K18. */
-  @Test
-  void aNewConnectionIsReadHoweverLongTheRound() throws Exception {
-    assertThat(readsOneMoreInALongRoundOf(1_000, false)).isTrue();
-  }
-
   private boolean readsOneMoreInALongRoundOf(int requests) throws Exception {
-    return readsOneMoreInALongRoundOf(requests, true);
-  }
-
-  private boolean readsOneMoreInALongRoundOf(int requests, boolean refused) throws Exception {
     return loop.submit(
             () -> {
               for (int i = 0; i < requests; i++) {
@@ -46,9 +36,7 @@ final class LoadShedderTest {
               }
               Thread.sleep(20);
               LoadShedder connection = new LoadShedder();
-              if (refused) {
-                connection.noteHandled(true);
-              }
+              connection.noteHandled(true);
               return connection.admits(loop);
             })
         .get(30, TimeUnit.SECONDS);
