@@ -73,4 +73,5 @@ The fault tests' cores now go to the other parts when they end, and `FrozenClust
 | Nearly idle | Up to 135, mostly its own | 968 | A change to the shedder broke its test, and was undone. |
 
 In the last, the fault tests ended after 477 s, `core` and the simulation after 655, and the mutants after 721. `bench` then ran one class alone for over two minutes: a class that runs in two parts had two lines in `.ci/times`, and the shorter put it last. Each class now has one.
+The next run took 893 s, and found [N2564](bugs/N2564-a-flood-strands-scans.md) and a test of the change that had been undone.
 The longest chain is the mutants', whose two largest classes take 650 s each at a low priority. Splitting those is next.

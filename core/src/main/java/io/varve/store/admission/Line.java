@@ -5,9 +5,11 @@ import io.varve.cluster.api.Timeouts;
 import io.varve.store.scheduler.FairQueue;
 import io.varve.store.scheduler.RunQueue;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -47,6 +49,35 @@ final class Line {
 
   /** A long queue is cut a part at a time, or the scan that came upon it would wait for that. */
   private static final int REFUSED_AT_ONCE = 8;
+
+  private static final ThreadLocal<Teller> TELLER = ThreadLocal.withInitial(Teller::new);
+
+  /**
+   * Tells scans on one thread that their waits have ended. One that is told may free its place at
+   * once, and so may thousands in turn, which must not each add to the stack.
+   */
+  private static final class Teller {
+    private static final int DEEPEST = 32;
+
+    private final Queue<Runnable> putOff = new ArrayDeque<>();
+    private int depth;
+
+    void tell(List<Runnable> ends) {
+      if (depth == DEEPEST) {
+        putOff.addAll(ends);
+        return;
+      }
+      depth++;
+      try {
+        ends.forEach(Runnable::run);
+        while (depth == 1 && !putOff.isEmpty()) {
+          putOff.remove().run();
+        }
+      } finally {
+        depth--;
+      }
+    }
+  }
 
   private enum State {
     NEW,
@@ -222,7 +253,7 @@ final class Line {
       ended = untold;
       untold = new ArrayList<>();
     }
-    ended.forEach(Runnable::run);
+    TELLER.get().tell(ended);
   }
 
   private void admit(FairQueue.Turn<Claim> turn, long now) {

@@ -270,6 +270,20 @@ final class ScanGateTest implements Clock {
     assertThat(backlog.stream().filter(Job::answered)).hasSize(9);
   }
 
+  /** N2564. Each that moves on frees a place for the next, which then does the same. */
+  @Test
+  void thousandsOfWaitingScansFollowTheirFloodToAnotherLine() {
+    IntFunction<Ticket> issue = id -> gate.issue(id, flow(1, 1), false, MINUTE.toNanos(), _ -> {});
+    List<Ticket> tickets = IntStream.range(0, 15_000).mapToObj(issue).toList();
+    tickets.forEach(ticket -> assertThat(ticket.enter()).isNotCompletedExceptionally());
+    tickets.subList(14_970, 15_000).forEach(ticket -> ticket.spent(MINUTE.toNanos()));
+
+    tickets.subList(0, 4).forEach(Ticket::close);
+
+    assertThat(gate.line(ScanClass.SHORT).placed()).isZero();
+    assertThat(gate.line(ScanClass.LONG).waiting()).isEqualTo(15_000 - 4 - 2);
+  }
+
   private static Flow flow(long shape, long key) {
     return new Flow("a", 1, shape, key);
   }
