@@ -57,6 +57,12 @@ final class Credit<T extends Credit.Waiter> {
   /** A queue that has so many more legs than a moment ago is growing. */
   private static final int GROWTH = 8;
 
+  /**
+   * The most legs while the queue lies in the router's own sockets. No store need be late then, but
+   * only refusals show which connections to turn away unread. So many still keep a store busy.
+   */
+  private static final int IN_A_FULL_ROUTER = 256;
+
   /** A standing queue keeps no older leg, and a queue's length is compared over this time. */
   private static final long STANDING_NANOS = Duration.ofMillis(400).toNanos();
 
@@ -105,10 +111,15 @@ final class Credit<T extends Credit.Waiter> {
     }
   }
 
+  /** A leg that has waited in the router's sockets is not held as well. */
+  synchronized boolean fitsInAFullRouter(int key, long now) {
+    return fits(key, binds(now) ? Math.min(limit(), IN_A_FULL_ROUTER) : IN_A_FULL_ROUTER);
+  }
+
   /**
    * Whether a key may add to a queue of so many legs. Others have that many beside a flooding key.
    */
-  synchronized boolean fits(int key, int room) {
+  private boolean fits(int key, int room) {
     int others = legs() - (key == busiestKey ? 0 : legsByKey.get(busiestKey));
     return others < room || withinShare(key, room);
   }
@@ -170,8 +181,8 @@ final class Credit<T extends Credit.Waiter> {
     return late;
   }
 
-  /** The store has refused a leg, so a queue stands there. */
-  synchronized void refused(T leg, long now) {
+  /** The store has refused a leg or let it time out, so a queue stands there. */
+  synchronized void unserved(T leg, long now) {
     ended(leg);
     bind(now);
     stand(now);

@@ -32,31 +32,9 @@ final class StoreLink {
   /** A view may be megabytes, so what the store would refuse is refused before it is encoded. */
   private static final int MAX_VIEWS = 256;
 
-  /**
-   * A router's stores may hold this many legs between them before a young queue stands. That is a
-   * fifth of a second at 30,000 queries a second, and four seconds at 1,500.
-   */
-  private static final int CROWD = 6_144;
-
-  private static final int LEAST_CROWD = 512;
-
-  /**
-   * A queue of at least that many stands once it has outlasted so many answers. That of a client
-   * which limits its connections gets neither huge nor old here, but does so in the client.
-   */
-  private static final int LASTING = 16_384;
-
-  /**
-   * The legs of one shape, while the queue lies in the router's own sockets. No store is late then,
-   * but only refusals show which connections to turn away unread. So many still keep a store busy.
-   */
-  private static final int IN_A_FULL_ROUTER = 256;
-
   /** One call seems stuck, as on a slow disk, after this and a third of its time. */
   private static final Duration STUCK_CALL = Timeouts.STORE_WORKING;
 
-  private static final int RECENT_ANSWERS = 256;
-  private static final float FEW_LATE = 0.25f;
   private static final int WATCHES_A_SWEEP = 16;
   private static final int MAX_HANDICAP = 3;
   private static final int FAR_RANK = 1 << 30;
@@ -132,8 +110,7 @@ final class StoreLink {
   private final Loop loop;
   private final Rpc rpc;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
-  private final Map<Integer, Credit<Call>> credits = new ConcurrentHashMap<>();
-  private final AtomicInteger outstanding = new AtomicInteger();
+  private final Credits<Call> credits = new Credits<>(this::send);
   private final Semaphore views = new Semaphore(MAX_VIEWS);
   private final Silences silences = new Silences();
   private volatile Status status = Status.UNKNOWN;
@@ -143,11 +120,6 @@ final class StoreLink {
   private volatile long noticeAtNanos;
   private long advancedAtNanos;
   private int watches;
-  private volatile int crowd = CROWD;
-
-  // Any thread writes these two, since a lost update does no harm.
-  private float lateShare = 1;
-  private int answersInAQueue;
 
   /** Whether its last status came on time and had no news, as when it hears none from metadata. */
   private boolean idle;
@@ -171,7 +143,7 @@ final class StoreLink {
 
   /** Notes how many stores the router has. */
   void shareWith(int stores) {
-    crowd = Math.max(LEAST_CROWD, CROWD / stores);
+    credits.shareWith(stores);
   }
 
   String address() {
@@ -201,7 +173,7 @@ final class StoreLink {
   }
 
   int outstanding() {
-    return outstanding.get();
+    return credits.outstanding();
   }
 
   /** Sends a slot's queries to one of its stores unless that is busier, which suits its caches. */
@@ -281,11 +253,8 @@ final class StoreLink {
 
   /** Whether a leg may wait here now. */
   boolean admits(Flow flow) {
-    Credit<Call> credit = credits.get(flow.shape());
     long now = loop.nanos();
-    if (credit == null
-        || (credit.admits(flow.key(), outstanding() > crowd, answersInAQueue == LASTING, now)
-            && (!IoTurn.backlogged() || credit.fits(flow.key(), IN_A_FULL_ROUTER)))) {
+    if (credits.admits(flow, IoTurn.backlogged(), now)) {
       return true;
     }
     refusedAtNanos = now;
@@ -313,18 +282,9 @@ final class StoreLink {
     }
     long now = loop.nanos();
     Call call = new Call(request, flow.key(), now, deadlineNanos, onSilence);
-    Credit<Call> credit = creditOf(flow, now);
-    outstanding.incrementAndGet();
     calls.add(call);
-    if (credit.offer(call, now)) {
-      send(call, credit, now);
-    }
+    credits.offer(call, flow.shape(), now);
     return hasView ? call.reply.whenComplete((_, _) -> views.release()) : call.reply;
-  }
-
-  private Credit<Call> creditOf(Flow flow, long now) {
-    Credit<Call> known = credits.get(flow.shape());
-    return known != null ? known : credits.computeIfAbsent(flow.shape(), _ -> new Credit<>(now));
   }
 
   private void send(Call call, Credit<Call> credit, long now) {
@@ -338,7 +298,7 @@ final class StoreLink {
         reply.whenComplete((answer, failure) -> {
           noteEnd(call, credit, now, answer, failure);
           if (freesRoom) {
-            sendHeld(credit);
+            credits.sendHeld(credit, loop.nanos());
           }
           if (failure == null) {
             call.reply.complete(answer);
@@ -348,27 +308,12 @@ final class StoreLink {
         });
   }
 
-  private void sendHeld(Credit<Call> credit) {
-    long now = loop.nanos();
-    for (Call next; (next = credit.next(now)) != null; ) {
-      send(next, credit, now);
-    }
+  private void refuseHeld(Call call) {
+    refusedAtNanos = loop.nanos();
+    endUnsent(call);
   }
 
-  /** Refuses the legs that have been held for too long, and forgets shapes that are out of use. */
-  private void reviewCredits(long now) {
-    for (Credit<Call> credit : credits.values()) {
-      for (Call late : credit.review(lateShare < FEW_LATE, now)) {
-        refusedAtNanos = now;
-        endUnsent(late);
-      }
-      sendHeld(credit);
-    }
-    credits.values().removeIf(credit -> credit.isIdle(now));
-  }
-
-  private void endUnsent(Call call) {
-    outstanding.decrementAndGet();
+  private static void endUnsent(Call call) {
     call.reply.complete(new ScanReply.Refused());
   }
 
@@ -379,20 +324,17 @@ final class StoreLink {
       @Nullable ScanReply reply,
       @Nullable Throwable failure) {
     long now = loop.nanos();
-    answersInAQueue =
-        outstanding.decrementAndGet() < LEAST_CROWD ? 0 : Math.min(answersInAQueue + 1, LASTING);
+    ErrorCode error = failure == null ? null : VarveException.of(failure).code();
     if (reply instanceof ScanReply.Scanned scan) {
-      boolean late = credit.scanned(call, now - sentAt, scan.ranNanos(), IoTurn.lagNanos(), now);
-      lateShare += ((late ? 1 : 0) - lateShare) / RECENT_ANSWERS;
-    } else if (reply instanceof ScanReply.Refused) {
-      credit.refused(call, now);
-      refusedAtNanos = now;
+      credits.scanned(call, credit, now - sentAt, scan.ranNanos(), IoTurn.lagNanos(), now);
+    } else if (reply instanceof ScanReply.Refused || error == ErrorCode.TIMEOUT) {
+      credits.unserved(call, credit, now);
     } else {
-      credit.ended(call);
       // A lack of memory is no sign of a queue, since a few large queries can cause it.
-      if (failure != null && VarveException.of(failure).code() == ErrorCode.OVERLOADED) {
-        refusedAtNanos = now;
-      }
+      credits.ended(call, credit);
+    }
+    if (reply instanceof ScanReply.Refused || error == ErrorCode.OVERLOADED) {
+      refusedAtNanos = now;
     }
     if (failure != null || reply instanceof ScanReply.Scanned) {
       silences.noteReply(now - sentAt);
@@ -404,10 +346,7 @@ final class StoreLink {
 
   @SuppressWarnings("FutureReturnValueIgnored") // A scan that misses this stops at its deadline.
   void cancel(long query, Flow flow) {
-    Credit<Call> credit = credits.get(flow.shape());
-    if (credit != null) {
-      credit.drop(flow.key(), call -> call.query == query).forEach(this::endUnsent);
-    }
+    credits.drop(flow, call -> call.query == query, StoreLink::endUnsent);
     rpc.call(address, StoreApi.CANCEL, query, Timeouts.STATUS_TIMEOUT);
   }
 
@@ -440,7 +379,7 @@ final class StoreLink {
   private @Nullable Call oldestCall() {
     if (++watches % WATCHES_A_SWEEP == 0) {
       calls.removeIf(call -> call.reply.isDone());
-      reviewCredits(loop.nanos());
+      credits.review(loop.nanos(), this::refuseHeld);
     }
     Call oldest;
     while ((oldest = calls.peek()) != null && oldest.reply.isDone()) {

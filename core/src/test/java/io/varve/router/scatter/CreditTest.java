@@ -32,8 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CreditTest {
   private static final int STEPS_A_SECOND = 10_000;
   private static final Flow NEIGHBOUR = new Flow(10, 99);
-
-  private static final int CROWD = 3_072;
+  private static final Trip QUEUED = new Trip(0, 0, 0);
 
   private record Leg(Flow flow, long sinceNanos, long deadlineNanos) implements Credit.Waiter {
     @Override
@@ -42,22 +41,22 @@ class CreditTest {
     }
   }
 
-  private record Call(Leg leg, long sentAt) {}
+  private record Call(Leg leg, Credit<Leg> credit, long sentAt, Trip trip) {}
 
   private record Trip(long nanos, long ranNanos, long ownLagNanos) {}
 
   private final Map<Integer, Trip> trips = new HashMap<>();
   private final Queue<Call> travelling =
-      new PriorityQueue<>(Comparator.comparingLong(this::arrivalOf));
+      new PriorityQueue<>(Comparator.comparingLong(CreditTest::arrivalOf));
   private final boolean storeRefuses;
   private final Random random = new Random(1);
-  private final Map<Integer, Credit<Leg>> credits = new HashMap<>();
+  private final Credits<Leg> credits = new Credits<>(this::send);
   private final Deque<Call> waiting = new ArrayDeque<>();
   private final LongArrayList delayMillis = new LongArrayList();
   private Duration timeout = Duration.ofMinutes(1);
   private long now;
   private long pausedUntil;
-  private int outstanding;
+  private boolean routerFull;
   private int travelled;
 
   /** By the router, and by the store. */
@@ -68,6 +67,7 @@ class CreditTest {
 
   CreditTest(boolean storeRefuses) {
     this.storeRefuses = storeRefuses;
+    credits.shareWith(2);
   }
 
   @Test
@@ -302,7 +302,7 @@ class CreditTest {
   void aClientWithFewConnectionsGetsAllThatTheStoreCanAnswer() {
     eachStep =
         () -> {
-          if (outstanding < 500) {
+          if (credits.outstanding() < 500) {
             offer(anyKey());
           }
         };
@@ -310,10 +310,69 @@ class CreditTest {
 
     assertThat(delayMillis.size()).isGreaterThan(4_990);
     assertThat(waiting).hasSizeLessThan(250);
+    assertThat(delayMillis.longStream().max().orElseThrow()).isLessThan(Timeouts.LONG_QUEUE.toMillis());
   }
 
   @Test
+  void butOneWithManyIsRefusedOnceItsQueueHasLasted() {
+    eachStep =
+        () -> {
+          if (credits.outstanding() < 1_000) {
+            offer(anyKey());
+          }
+        };
+    run(1, 0, 5_000, this::anyKey);
+    assertThat(refused + dropped).isZero();
+    run(4, 0, 5_000, this::anyKey);
+
+    assertThat(refused).isPositive();
+    assertThat(delayMillis.size()).isGreaterThan(24_950);
+    assertThat(credits.outstanding()).isLessThan(500);
+    assertThat(delayMillis.getLong(delayMillis.size() - 1)).isLessThan(250);
+  }
+
+  @Test
+  void callsThatTimeOutShortenTheQueueAtAnyRate() {
+    run(10, 100, 0, this::anyKey);
+    assertThat(refused + dropped).isZero();
+    for (int i = 0; i < 20; i++) {
+      Call call = waiting.remove();
+      credits.unserved(call.leg, call.credit, now);
+    }
+    run(1, 100, 0, this::anyKey);
+
+    assertThat(refused).isEqualTo(100);
+  }
+
+  @Test
+  void aFewPromptAnswersFromAColdStoreDoNotMakeAFlowAFlood() {
+    eachStep =
+        () -> {
+          if (now % 2_000_000 == 0) {
+            travel(NEIGHBOUR, random.nextBoolean() ? 0 : 60_000_000, 0, 0);
+          }
+        };
+    run(3, 40, 0, () -> new Flow(11, 100));
+
+    assertThat(refused + dropped).isZero();
+  }
+
+  @Test
+  void aQueueInTheRoutersOwnSocketsBrakesTheFloodAlone() {
+    run(0.5, 6_000, 5_000, () -> new Flow(10, 100));
+    assertThat(refused).isZero();
+
+    routerFull = true;
+    eachStep = () -> assertThat(admits(NEIGHBOUR)).isTrue();
+    run(1, 6_000, 5_000, () -> new Flow(10, 100));
+
+    assertThat(credits.outstanding()).isLessThan(200);
+  }
+
+  /** K18. The flood fills the router's sockets, which delays its neighbour. */
+  @Test
   void anotherTableIsNotRefusedForTheDelayThatAFloodCauses() {
+    routerFull = true;
     eachStep =
         () -> {
           if (now % 2_000_000 == 0) {
@@ -323,7 +382,7 @@ class CreditTest {
         };
     run(5, 20_000, 2_000, () -> new Flow(20 + random.nextInt(8), 100 + random.nextInt(10_000)));
 
-    assertThat(waiting).hasSizeLessThan(1_500);
+    assertThat(credits.outstanding()).isLessThan(1_500);
   }
 
   /** As when both processes wait for cores. Fewer legs in flight would not be answered sooner. */
@@ -348,7 +407,8 @@ class CreditTest {
     assertThat(travelled).isGreaterThan(990);
     eachStep = () -> {};
     run(0.1, 0, 0, this::anyKey);
-    assertThat(creditOf(NEIGHBOUR).isIdle(now + Duration.ofHours(1).toNanos())).isTrue();
+    credits.review(now + Duration.ofHours(1).toNanos(), _ -> refused++);
+    assertThat(credits.isEmpty()).isTrue();
   }
 
   /** Offers a leg that does not wait in the store's queue. */
@@ -372,24 +432,22 @@ class CreditTest {
           && capacity > 0
           && !waiting.isEmpty()
           && waitedTooLong(waiting.element())) {
-        Leg leg = waiting.remove().leg;
-        creditOf(leg.flow).refused(leg, now);
-        outstanding--;
+        Call call = waiting.remove();
+        credits.unserved(call.leg, call.credit, now);
         dropped++;
       }
       pausedUntil = capacity == 0 ? now : pausedUntil;
       for (long i = dueAt(step, capacity); i > 0 && !waiting.isEmpty(); i--) {
         Call call = waiting.remove();
-        answer(call, 0, 0);
+        answer(call);
         delayMillis.add((now - call.leg.sinceNanos) / 1_000_000);
       }
       while (!travelling.isEmpty() && arrivalOf(travelling.element()) <= now) {
-        Call call = travelling.remove();
-        answer(call, tripOf(call).ranNanos, tripOf(call).ownLagNanos);
+        answer(travelling.remove());
         travelled++;
       }
       if (now % 80_000_000 == 0) {
-        credits.values().forEach(this::review);
+        credits.review(now, _ -> refused++);
       }
       for (long i = dueAt(step, offered); i > 0; i--) {
         offer(flows.get());
@@ -398,36 +456,20 @@ class CreditTest {
     }
   }
 
-  private void review(Credit<Leg> credit) {
-    int late = credit.review(trips.containsKey(NEIGHBOUR.shape()), now).size();
-    refused += late;
-    outstanding -= late;
-    sendHeld(credit);
+  private void answer(Call call) {
+    Trip trip = call.trip;
+    credits.scanned(call.leg, call.credit, now - call.sentAt, trip.ranNanos, trip.ownLagNanos, now);
+    credits.sendHeld(call.credit, now);
   }
 
-  private void answer(Call call, long ranNanos, long ownLagNanos) {
-    Credit<Leg> credit = creditOf(call.leg.flow);
-    credit.scanned(call.leg, now - call.sentAt, ranNanos, ownLagNanos, now);
-    outstanding--;
-    sendHeld(credit);
+  private void send(Leg leg, Credit<Leg> credit, long at) {
+    Trip trip = trips.get(leg.flow.shape());
+    (trip == null ? waiting : travelling)
+        .add(new Call(leg, credit, at, Objects.requireNonNullElse(trip, QUEUED)));
   }
 
-  private void sendHeld(Credit<Leg> credit) {
-    for (Leg leg; (leg = credit.next(now)) != null; ) {
-      send(leg);
-    }
-  }
-
-  private void send(Leg leg) {
-    (trips.containsKey(leg.flow.shape()) ? travelling : waiting).add(new Call(leg, now));
-  }
-
-  private Trip tripOf(Call call) {
-    return Objects.requireNonNull(trips.get(call.leg.flow.shape()));
-  }
-
-  private long arrivalOf(Call call) {
-    return call.sentAt + tripOf(call).nanos;
+  private static long arrivalOf(Call call) {
+    return call.sentAt + call.trip.nanos;
   }
 
   /** A store times a call from when it reads it. */
@@ -435,23 +477,15 @@ class CreditTest {
     return now - Math.max(call.sentAt, pausedUntil) > Timeouts.waitedOutNanos(timeout.toNanos());
   }
 
-  private Credit<Leg> creditOf(Flow flow) {
-    return credits.computeIfAbsent(flow.shape(), _ -> new Credit<>(now));
-  }
-
   private boolean admits(Flow flow) {
-    return creditOf(flow).admits(flow.key(), outstanding > CROWD, false, now);
+    return credits.admits(flow, routerFull, now);
   }
 
   private void offer(Flow flow) {
-    Leg leg = new Leg(flow, now, now + timeout.toNanos());
-    if (!admits(flow)) {
+    if (admits(flow)) {
+      credits.offer(new Leg(flow, now, now + timeout.toNanos()), flow.shape(), now);
+    } else {
       refused++;
-      return;
-    }
-    outstanding++;
-    if (creditOf(flow).offer(leg, now)) {
-      send(leg);
     }
   }
 
