@@ -151,7 +151,6 @@ final class BrakeTest {
   }
 
   @Test
-  @KnownBug(id = "N2563", failsWith = "the p99 as it returns")
   void soDoesOneThatSkipsItsWarmUp() {
     restartAStore(false);
   }

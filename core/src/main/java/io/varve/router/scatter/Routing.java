@@ -96,7 +96,7 @@ record Routing(
     long slot = range.slots();
     Leg usual = fetching ? best(range, link -> link.rankFor(slot)) : null;
     return usual == null
-        ? best(range, link -> link.outstanding() + link.handicapFor(slot))
+        ? best(range, link -> link.load() + link.handicapFor(slot))
         : best(range, link -> link.outstanding() + (link == usual.store() ? 0 : LEGS_TO_LEAVE));
   }
 

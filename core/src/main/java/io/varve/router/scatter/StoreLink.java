@@ -37,6 +37,7 @@ final class StoreLink {
 
   private static final int WATCHES_A_SWEEP = 16;
   private static final int MAX_HANDICAP = 3;
+  private static final Duration QUIET_FOR_A_LEG = Duration.ofMillis(1);
   private static final int FAR_RANK = 1 << 30;
   private static final Duration STATUS_RETRY = Duration.ofMillis(100);
 
@@ -118,6 +119,10 @@ final class StoreLink {
   private volatile long heardAtNanos;
   private volatile long refusedAtNanos;
   private volatile long noticeAtNanos;
+
+  /** When a leg last ended, or came to the idle store. */
+  private volatile long movedAtNanos;
+
   private long advancedAtNanos;
   private int watches;
 
@@ -174,6 +179,16 @@ final class StoreLink {
 
   int outstanding() {
     return credits.outstanding();
+  }
+
+  /**
+   * How busy it seems, in legs. A store that has legs and ends none is cold, paused or short of
+   * cores. It soon counts as busier than any idle copy, and so gets one leg at a time.
+   */
+  int load() {
+    int legs = outstanding();
+    long quiet = legs == 0 ? 0 : (loop.nanos() - movedAtNanos) / QUIET_FOR_A_LEG.toNanos();
+    return legs + Math.clamp(quiet, 0, MAX_HANDICAP);
   }
 
   /** Sends a slot's queries to one of its stores unless that is busier, which suits its caches. */
@@ -282,6 +297,9 @@ final class StoreLink {
     }
     long now = loop.nanos();
     Call call = new Call(request, flow.key(), now, deadlineNanos, onSilence);
+    if (outstanding() == 0) {
+      movedAtNanos = now;
+    }
     calls.add(call);
     credits.offer(call, flow.shape(), now);
     return hasView ? call.reply.whenComplete((_, _) -> views.release()) : call.reply;
@@ -324,6 +342,7 @@ final class StoreLink {
       @Nullable ScanReply reply,
       @Nullable Throwable failure) {
     long now = loop.nanos();
+    movedAtNanos = now;
     ErrorCode error = failure == null ? null : VarveException.of(failure).code();
     if (reply instanceof ScanReply.Scanned scan) {
       credits.scanned(call, credit, now - sentAt, scan.ranNanos(), IoTurn.lagNanos(), now);
