@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** One measure's count, sum, min and max in each group of a {@link RollupAggregator}. */
+/** One measure's count and sum, and maybe its extremes, in each group of a {@link RollupAggregator}. */
 final class MeasureTotals implements Totals {
   private static final int SUM = 0;
   private static final int MIN = 1;
@@ -26,6 +26,11 @@ final class MeasureTotals implements Totals {
   /** Whether it has only longs, so small that no sum or difference of them can overflow. */
   private final boolean modest;
 
+  private final boolean extremes;
+
+  /** How many figures an open group has. With its sum alone, four times as many fit the cache. */
+  private final int stride;
+
   /** The figures of the groups that may still grow. A double's min and max are ordinals. */
   private long[] open = {};
 
@@ -34,7 +39,8 @@ final class MeasureTotals implements Totals {
 
   private long overflows;
 
-  MeasureTotals(Block block, int measure) {
+  MeasureTotals(Block block, int measure, boolean extremes) {
+    this.extremes = extremes;
     type = block.type(measure);
     nullable = block.hasNulls(measure);
     long most = MODEST_LIMIT / block.rows();
@@ -43,15 +49,16 @@ final class MeasureTotals implements Totals {
             && !nullable
             && -most <= block.min(measure)
             && block.max(measure) <= most;
+    stride = modest && !extremes ? 1 : FIGURES;
     // Without nulls, the count is the group's size.
-    for (int figure = 0; figure < (nullable ? FIGURES : COUNT); figure++) {
+    for (int figure = 0; figure < Math.min(stride, nullable ? FIGURES : COUNT); figure++) {
       finished.add(new ArrayList<>());
     }
   }
 
   @Override
   public int bytesPerOpenGroup() {
-    return FIGURES * Long.BYTES;
+    return stride * Long.BYTES;
   }
 
   @Override
@@ -66,12 +73,16 @@ final class MeasureTotals implements Totals {
 
   @Override
   public void grow(int capacity) {
-    int old = open.length / FIGURES;
-    open = Arrays.copyOf(open, capacity * FIGURES);
+    int old = open.length / stride;
+    open = Arrays.copyOf(open, capacity * stride);
     reset(old, capacity);
   }
 
   private void reset(int from, int to) {
+    if (stride == 1) {
+      Arrays.fill(open, from, to, 0);
+      return;
+    }
     for (int at = from * FIGURES; at < to * FIGURES; at += FIGURES) {
       open[at + SUM] = 0;
       open[at + MIN] = modest ? MODEST_LIMIT : Long.MAX_VALUE;
@@ -84,10 +95,29 @@ final class MeasureTotals implements Totals {
   public void add(Chunk chunk, RowGroups found) {
     if (!modest) {
       addCarefully(chunk, found.expanded());
+    } else if (stride == 1) {
+      addSums(chunk.values, chunk.size, found);
     } else if (found.runs > 0) {
       addRuns(chunk.values, found);
     } else {
       addModest(chunk.values, chunk.size, found.ofRow);
+    }
+  }
+
+  private void addSums(long[] values, int count, RowGroups found) {
+    long[] sums = open;
+    for (int run = 0, start = 0; run < found.runs; start = found.ends[run++]) {
+      long sum = 0;
+      for (int row = start, end = found.ends[run]; row < end; row++) {
+        sum += values[row];
+      }
+      sums[found.first + run] += sum;
+    }
+    if (found.runs == 0) {
+      int[] groups = found.ofRow;
+      for (int row = 0; row < count; row++) {
+        sums[groups[row]] += values[row];
+      }
     }
   }
 
@@ -171,7 +201,7 @@ final class MeasureTotals implements Totals {
     for (int figure = 0; figure < finished.size(); figure++) {
       long[] values = new long[order.length];
       for (int i = 0; i < order.length; i++) {
-        values[i] = open[order[i] * FIGURES + figure];
+        values[i] = open[order[i] * stride + figure];
       }
       if (type == ColumnType.DOUBLE && (figure == MIN || figure == MAX)) {
         Arrays.setAll(values, i -> RowSorter.ordinalOfDouble(values[i]));
@@ -181,7 +211,7 @@ final class MeasureTotals implements Totals {
     reset(0, order.length);
   }
 
-  /** The count, sum, min and max. */
+  /** The count and the sum, and then any min and max. */
   @Override
   public List<Vector> lanes(Vector rowCounts) {
     Vector counts =
@@ -193,7 +223,7 @@ final class MeasureTotals implements Totals {
       empty[group] = counts.values()[group] == 0;
     }
     List<Vector> lanes = new ArrayList<>(List.of(counts));
-    for (int figure = SUM; figure <= MAX; figure++) {
+    for (int figure = SUM; figure <= (extremes ? MAX : SUM); figure++) {
       long[] values = RollupAggregator.join(finished.get(figure));
       for (int group = 0; group < empty.length; group++) {
         values[group] = empty[group] ? 0 : values[group];

@@ -1,5 +1,6 @@
 package io.varve.segment.rollup;
 
+import io.varve.schema.Slots;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Projection;
 import io.varve.segment.bytes.Bits;
@@ -17,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Groups a sorted block's rows by time bucket and dimensions, and adds up their measures, in one
  * pass. If the block's key leads the groups, they are finished every few keys, so that the open
- * ones stay in the processor's cache.
+ * ones stay in the processor's cache. A key with very many rows has too many groups for that, so it
+ * takes two passes, with {@link GroupRanks}.
  */
 final class RollupAggregator {
   private static final int STEP_ROWS = 2 * Block.ZONE_ROWS;
   private static final int FINISH_FROM_GROUPS = 1024;
+
+  /** The groups of fewer rows of one key stay in the cache when they are hashed. */
+  private static final int LEAST_RANKED_ROWS = 1 << 14;
 
   private final Block block;
   private final long grain;
@@ -31,6 +36,7 @@ final class RollupAggregator {
   private final List<Integer> groupedBy;
 
   private final List<Integer> measures;
+  private final boolean extremes;
   private final List<KeyPacking.Key> keys;
   private final KeyPacking packing;
   private final GroupIndex index;
@@ -43,6 +49,11 @@ final class RollupAggregator {
   private final long[][] words;
   private final RowGroups rowGroups;
   private long[] openSizes = {};
+  private int indexCapacity;
+  private @Nullable GroupRanks ranks;
+
+  /** What the keys after the first take of a packed word. */
+  private final int innerBits;
 
   private final List<long[][]> finishedKeys = new ArrayList<>();
   private final List<long[]> finishedSizes = new ArrayList<>();
@@ -51,9 +62,14 @@ final class RollupAggregator {
   private @Nullable Vector sizes;
   private @Nullable Vector firstKey;
 
-  /** Nothing is read before {@link #addUp}. It takes over a scope of a budget. */
+  /**
+   * Nothing is read before {@link #addUp}. It takes over a scope of a budget.
+   *
+   * @param extremes whether raw rows' measures get a min and a max
+   */
   RollupAggregator(
-      Block block, long grain, List<Integer> groupedBy, List<Integer> measures, HeapBudget budget) {
+      Block block, long grain, List<Integer> groupedBy, List<Integer> measures, boolean extremes, HeapBudget budget) {
+    this.extremes = extremes;
     this.block = block;
     this.grain = grain;
     named = groupedBy;
@@ -69,6 +85,7 @@ final class RollupAggregator {
             : null;
     keys = this.groupedBy.stream().map(this::keyOf).toList();
     packing = new KeyPacking(keys, 0);
+    innerBits = new KeyPacking(keys.subList(1, keys.size()), 0).bits();
     index = new GroupIndex(packing.words(), followsSortOrder());
     totals = measures.stream().map(this::totalsOf).toList();
     int step = Math.min(block.rows(), STEP_ROWS);
@@ -81,7 +98,7 @@ final class RollupAggregator {
   private Totals totalsOf(int measure) {
     return block instanceof Rollup finer
         ? new CombinedTotals(finer, measure)
-        : new MeasureTotals(block, measure);
+        : new MeasureTotals(block, measure, extremes);
   }
 
   /** Time counts grains since the epoch. */
@@ -124,33 +141,108 @@ final class RollupAggregator {
   boolean addUp(long[] ranges, long maxGroups) {
     int leader = groupedBy.getFirst();
     boolean keyLeads = !coarsens(leader) && leader == block.sortColumn(0);
+    int least = keyLeads ? leastRankedRows() : Integer.MAX_VALUE;
     for (long range : ranges) {
-      for (int from = RowRange.from(range), to; from < RowRange.to(range); from = to) {
-        int limit = Math.min(RowRange.to(range), from + STEP_ROWS);
-        boolean finishing = keyLeads && index.size() >= FINISH_FROM_GROUPS;
-        to = finishing ? RowRange.endOfRun(block, leader, from, limit) : limit;
-        add(from, to - from);
-        rowsRead += to - from;
-        if (groups + index.size() > maxGroups) {
+      int end = RowRange.to(range);
+      for (int from = RowRange.from(range); from < end; ) {
+        long large = nextKeyWith(least, from, end);
+        if (!addHashed(from, RowRange.from(large), keyLeads, maxGroups)
+            || (RowRange.size(large) > 0 && !addRanked(large, maxGroups))) {
           return false;
         }
-        if (to < limit || (finishing && to == RowRange.to(range))) {
-          finishOpenGroups();
-        }
+        from = RowRange.to(large);
       }
     }
-    if (index.size() > 0) {
-      finishOpenGroups();
+    finishHashedGroups();
+    return true;
+  }
+
+  /** With fewer rows than its ranks have cells, a key would spend its time on empty ones. */
+  private int leastRankedRows() {
+    boolean suits =
+        sieve == null && words.length == 1 && innerBits <= GroupRanks.MAX_BITS && !followsSortOrder();
+    return suits ? Math.max(LEAST_RANKED_ROWS, GroupRanks.cellsFor(innerBits) / 2) : Integer.MAX_VALUE;
+  }
+
+  /** The first key with so many rows among some whole keys, or an empty range at their end. */
+  private long nextKeyWith(int least, int from, int to) {
+    int leader = groupedBy.getFirst();
+    // Steps of that size cannot pass over such a key.
+    for (long row = (long) from + least - 1; row < to; ) {
+      int end = RowRange.endOfRun(block, leader, (int) row, to);
+      int start =
+          block.isNull(leader, (int) row)
+              ? from
+              : RowRange.firstAtLeast(
+                  block, leader, RowRange.of(from, end), block.get(leader, (int) row));
+      if (end - start >= least) {
+        return RowRange.of(start, end);
+      }
+      row = (long) end + least - 1;
+    }
+    return RowRange.of(to, to);
+  }
+
+  private boolean addHashed(int start, int end, boolean keyLeads, long maxGroups) {
+    for (int from = start, to; from < end; from = to) {
+      int limit = Math.min(end, from + STEP_ROWS);
+      boolean finishing = keyLeads && index.size() >= FINISH_FROM_GROUPS;
+      to = finishing ? RowRange.endOfRun(block, groupedBy.getFirst(), from, limit) : limit;
+      makeRoom(index.size() + to - from, true);
+      pack(0, from, to - from);
+      index.assign(words, to - from, rowGroups);
+      addMeasures(from, to - from);
+      rowsRead += to - from;
+      if (groups + index.size() > maxGroups) {
+        return false;
+      }
+      if (to < limit || (finishing && to == end)) {
+        finishHashedGroups();
+      }
     }
     return true;
   }
 
-  private void add(int from, int count) {
-    makeRoom(index.size() + count);
+  /** Adds up and finishes all the rows of one key. */
+  private boolean addRanked(long range, long maxGroups) {
+    finishHashedGroups();
+    if (ranks == null) {
+      ranks = new GroupRanks(innerBits, budget);
+    }
+    int end = RowRange.to(range);
+    int start = RowRange.from(range);
+    ranks.makeRoom(end - start);
+    for (int from = start; from < end; from += STEP_ROWS) {
+      int count = Math.min(STEP_ROWS, end - from);
+      pack(1, from, count);
+      ranks.mark(words[0], count, from - start);
+    }
+    int found = ranks.count();
+    groups += found;
+    rowsRead += RowRange.size(range);
+    if (groups > maxGroups) {
+      return false;
+    }
+    makeRoom(found, false);
+    for (int from = start; from < end; from += STEP_ROWS) {
+      int count = Math.min(STEP_ROWS, end - from);
+      ranks.assign(from - start, count, rowGroups.ofRow);
+      addMeasures(from, count);
+    }
+    takeForFinished(found);
+    pack(0, start, 1);
+    int[] order = new int[found];
+    Arrays.setAll(order, group -> group);
+    finish(new long[][] {ranks.drain(words[0][0] & -1L << innerBits)}, order);
+    return true;
+  }
+
+  /** Packs some rows' keys, from one of them on, into {@link #words}. */
+  private void pack(int firstKey, int from, int count) {
     for (long[] word : words) {
       Arrays.fill(word, 0, count, 0);
     }
-    for (int key = 0; key < keys.size(); key++) {
+    for (int key = firstKey; key < keys.size(); key++) {
       if (!keys.get(key).isConstant()) {
         chunk.load(block, groupedBy.get(key), from, count);
         if (groupedBy.get(key) == 0) {
@@ -162,7 +254,9 @@ final class RollupAggregator {
         packing.pack(key, chunk, words);
       }
     }
-    index.assign(words, count, rowGroups);
+  }
+
+  private void addMeasures(int from, int count) {
     rowGroups.count(count, openSizes);
     for (int measure = 0; measure < totals.size(); measure++) {
       chunk.load(block, measures.get(measure), from, count);
@@ -181,35 +275,51 @@ final class RollupAggregator {
     }
   }
 
-  private void makeRoom(int openGroups) {
-    if (openGroups > openSizes.length) {
-      int capacity = 1 << Bits.needed(openGroups - 1L);
-      long bytesPerGroup =
-          index.bytesPerGroup()
-              + Long.BYTES
-              + totals.stream().mapToLong(Totals::bytesPerOpenGroup).sum();
-      // Twice, for the arrays that are outgrown, and since the collector rounds large ones up.
-      openBudget.resize(2L * capacity * bytesPerGroup);
-      index.grow(capacity);
+  private void makeRoom(int openGroups, boolean hashed) {
+    if (openGroups <= (hashed ? indexCapacity : openSizes.length)) {
+      return;
+    }
+    // Ranked groups are known at once, and need no room to grow.
+    int indexed = hashed ? 1 << Bits.needed(openGroups - 1L) : indexCapacity;
+    int capacity = Math.max(Math.max(openGroups, indexed), openSizes.length);
+    long bytesPerGroup = Long.BYTES + totals.stream().mapToLong(Totals::bytesPerOpenGroup).sum();
+    // Twice, for the arrays that are outgrown, and since the collector rounds large ones up.
+    openBudget.resize(2 * (capacity * bytesPerGroup + (long) indexed * index.bytesPerGroup()));
+    if (indexed > indexCapacity) {
+      index.grow(indexed);
+      indexCapacity = indexed;
+    }
+    if (capacity > openSizes.length) {
       openSizes = Arrays.copyOf(openSizes, capacity);
       totals.forEach(measure -> measure.grow(capacity));
     }
   }
 
-  private void finishOpenGroups() {
-    long bytesPerGroup =
-        (words.length + 1L) * Long.BYTES
-            + totals.stream().mapToLong(Totals::bytesPerFinishedGroup).sum();
-    budget.take(index.size() * bytesPerGroup);
+  private void finishHashedGroups() {
+    if (index.size() == 0) {
+      return;
+    }
+    takeForFinished(index.size());
     int[] order = index.order();
-    finishedKeys.add(index.drain(order));
-    finishedSizes.add(Vector.take(openSizes, order));
-    Arrays.fill(openSizes, 0, order.length, 0);
-    totals.forEach(measure -> measure.finish(order));
+    finish(index.drain(order), order);
     groups += order.length;
     if (sieve != null) {
       sieve.clear();
     }
+  }
+
+  private void takeForFinished(int count) {
+    long bytesPerGroup =
+        (words.length + 1L) * Long.BYTES
+            + totals.stream().mapToLong(Totals::bytesPerFinishedGroup).sum();
+    budget.take(count * bytesPerGroup);
+  }
+
+  private void finish(long[][] sortedKeys, int[] order) {
+    finishedKeys.add(sortedKeys);
+    finishedSizes.add(Vector.take(openSizes, order));
+    Arrays.fill(openSizes, 0, order.length, 0);
+    totals.forEach(measure -> measure.finish(order));
   }
 
   /** Groups to rows, of those read so far. */
@@ -242,18 +352,11 @@ final class RollupAggregator {
   /** The rollup, leaving out any measure whose sum would not be exact. It may be asked once. */
   RollupRows rollup() {
     Lanes lanes = lanes();
-    return new RollupRows(RollupShape.of(grain, named, lanes.measures), lanes.vectors);
+    return new RollupRows(RollupShape.of(grain, named, lanes.measures, extremes, Slots.ALL), lanes.vectors);
   }
 
   /** The groups' columns, their sizes, and then the {@link Totals#lanes} of each measure. */
-  record Lanes(int groups, List<Integer> measures, List<Vector> vectors) {
-    static final int FIGURES = 4;
-
-    /** For raw rows. */
-    Vector of(int measure, int figure) {
-      return vectors.get(groups + 1 + FIGURES * measures.indexOf(measure) + figure);
-    }
-  }
+  record Lanes(List<Integer> measures, List<Vector> vectors) {}
 
   /** The same, for measures that need not be a table's columns. */
   Lanes lanes() {
@@ -269,7 +372,7 @@ final class RollupAggregator {
         lanes.addAll(totals.get(measure).lanes(sizes()));
       }
     }
-    return new Lanes(keys.size(), kept, lanes);
+    return new Lanes(kept, lanes);
   }
 
   private Vector firstKey() {

@@ -116,7 +116,7 @@ public final class RollupChooser {
     }
     try (HeapBudget scope = budget.scope()) {
       var grouping =
-          new RollupAggregator(block, groups.grain(), groups.groupedBy(), List.of(), scope);
+          new RollupAggregator(block, groups.grain(), groups.groupedBy(), List.of(), true, scope);
       return !pays(grouping, (long) (maxShare * block.rows()));
     } catch (HeapBudget.Exceeded _) {
       return false;
@@ -133,7 +133,7 @@ public final class RollupChooser {
       Groups groups, List<Integer> measures, double maxShare, HeapBudget scope) {
     Block block = rows.get();
     RollupAggregator grouping =
-        new RollupAggregator(block, groups.grain(), groups.groupedBy(), measures, scope);
+        new RollupAggregator(block, groups.grain(), groups.groupedBy(), measures, true, scope);
     try {
       if (Projection.isSample(groups.groupedBy().getLast()) && grouping.addUp(block.rows())) {
         RollupRows sample = Samples.thinned(grouping.rollup());

@@ -27,7 +27,7 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
     try {
       RollupAggregator grouping =
           new RollupAggregator(
-              source, shape.grainMillis(), shape.groupedBy(), measures, new HeapBudget(maxBytes));
+              source, shape.grainMillis(), shape.groupedBy(), measures, shape.hasExtremes(), new HeapBudget(maxBytes));
       if (!grouping.addUp(ranges, maxRows)) {
         return null;
       }
@@ -38,29 +38,16 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
     if (!all.measures().equals(measures)) {
       return null;
     }
-    List<Vector> lanes = new ArrayList<>(all.vectors().subList(0, groups));
+    List<Vector> lanes = new ArrayList<>(all.vectors());
     if (source instanceof Rollup) {
-      lanes.addAll(all.vectors().subList(groups + 1, all.vectors().size()));
-    } else {
-      aggregates.forEach(column -> lanes.add(fromRaw(all, column)));
+      lanes.remove(groups); // The groups' sizes count finer groups, and not rows.
     }
     return Samples.thinned(new RollupRows(shape, lanes));
   }
 
-  /** Which of a measure's count, sum, min and max an aggregate's column is, from 0. */
-  private static int figureOf(int column) {
-    return (column - Rollup.countOf(0)) % RollupAggregator.Lanes.FIGURES;
-  }
-
   /** The measure that an aggregate's column is of. */
   static int measureOf(int column) {
-    return (column - Rollup.countOf(0)) / RollupAggregator.Lanes.FIGURES;
-  }
-
-  private static Vector fromRaw(RollupAggregator.Lanes all, int column) {
-    return column == Rollup.ROW_COUNT
-        ? all.vectors().get(all.groups())
-        : all.of(measureOf(column), figureOf(column));
+    return (column - Rollup.countOf(0)) / (Rollup.countOf(1) - Rollup.countOf(0));
   }
 
   public int rows() {

@@ -72,8 +72,11 @@ public final class RollupShape {
   }
 
   public RollupShape inSlots(long others) {
-    boolean extremes = !measures.isEmpty() && has(Rollup.minOf(measures.getFirst()));
-    return others == slots ? this : of(grainMillis, groupedBy, measures, extremes, others);
+    return others == slots ? this : of(grainMillis, groupedBy, measures, hasExtremes(), others);
+  }
+
+  boolean hasExtremes() {
+    return !measures.isEmpty() && has(Rollup.minOf(measures.getFirst()));
   }
 
   /** The slots of the keys whose rows it stands for. */

@@ -58,7 +58,7 @@ public final class KeyPacking {
   }
 
   /** The bits that a row takes, counting every word but the last as full. */
-  int bits() {
+  public int bits() {
     return word * Long.SIZE + usedBits;
   }
 
