@@ -27,6 +27,9 @@ public final class FileSet {
   /** Beside the files, so that a query on one key passes over the others' without a load. */
   private final long[] slots;
 
+  /** Likewise, so that a search for a bucket touches no file. */
+  private final long[] minTimes;
+
   /** The sum of the coverages of the first so many files. */
   private final long[] coverageBefore;
 
@@ -47,6 +50,7 @@ public final class FileSet {
     lastCommit = files.stream().mapToLong(HeldFile::lastCommit).max().orElse(0);
     this.files = files.toArray(HeldFile[]::new);
     slots = files.stream().mapToLong(HeldFile::slots).toArray();
+    minTimes = files.stream().mapToLong(HeldFile::minTime).toArray();
     coverageBefore = new long[slots.length + 1];
     newestBefore = new long[slots.length + 1];
     newestBefore[0] = Long.MIN_VALUE;
@@ -76,7 +80,7 @@ public final class FileSet {
     int high = files.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (files[middle].minTime() < bucketStart) {
+      if (minTimes[middle] < bucketStart) {
         low = middle + 1;
       } else {
         high = middle;
