@@ -47,4 +47,15 @@ It asked whether each check is as strict as before, and whether a fault test's l
 ## Restored
 
 The last four rows of the first table are restored: `isIdle`, the light and steady query, the simulation's flag, and the store that returns cold.
-That last case fails, with a p99 of 84 ms against its limit of 50, so deleting the slow start did cost something. It is the known bug N2563. The other six rows, all of `CreditTest`, are still weaker.
+That last case fails, with a p99 of 84 ms against its limit of 50, so deleting the slow start did cost something. That was [N2563](bugs/N2563-a-cold-store-gets-its-whole-share.md).
+
+The six rows of `CreditTest` were restored later, by a model that had written none of them. The rig now drives `Credits`, which has every rule that a router applies. Three of the restored cases failed, and the product changed:
+
+| Case | It found | Change |
+| --- | --- | --- |
+| A queue in the router's own sockets | 256 legs, against the old limit of 200 | A full router holds no legs for a store that is late. |
+| Another table beside such a flood | 2,064 legs, against 1,500 | The same |
+| Calls that time out | They started no refusals. This was changed before the case first ran. | A timeout makes its shape's queue stand. |
+
+A client with 500 connections waits for 1.6 s at most, where the mean is 0.5 s, since a shape's credit follows its own answers. That case's new bound is the 2.5 s that any queue is waited out. A first guess of 1 s failed.
+The neighbour of a flood is still refused if its 400 ms do not show as the router's own lag, because 200 legs then look like a queue at the store. The grace for cold stores stays deleted, and so does its case.

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * A rollup that is kept in the process's own memory and in no file. It is laid out as those in
  * segments are, and has dictionaries of its own.
  *
- * @param rowsLeftOut the raw rows of the keys that are too small for it
+ * @param rowsLeftOut the raw rows that are outside its scope
  */
 public record DerivedRollup(Rollup rollup, MemorySegment memory, long rowsLeftOut) {
   private static final int BYTES_PER_CELL = 2;
@@ -44,36 +44,35 @@ public record DerivedRollup(Rollup rollup, MemorySegment memory, long rowsLeftOu
    *
    * @param types those of the table's columns
    * @param groups has the shape's {@link RollupShape#columns}
-   * @param minKeyRows see {@link Rollup#minKeyRows}
    */
   public static @Nullable DerivedRollup of(
       RollupShape shape,
       List<ColumnType> types,
       RowBatch groups,
-      int minKeyRows,
+      Rollup.Scope scope,
       long rowsLeftOut,
       long maxBytes) {
     RollupRows sorted = new RollupRows(shape, sortedLanes(shape, groups));
-    return of(sorted, types, minKeyRows, rowsLeftOut, maxBytes);
+    return of(sorted, types, scope, rowsLeftOut, maxBytes);
   }
 
   /**
    * Rolls up some raw rows of the shape's slots, or a finer rollup. Null if that takes more rows or
    * heap than given, or a sum does not fit.
    *
-   * @param ranges ascending {@link RowRange ranges} of whole keys, at least one
+   * @param ranges ascending {@link RowRange ranges}, at least one, of which no two share a key
    */
   public static @Nullable DerivedRollup of(
       RollupShape shape,
       List<ColumnType> types,
       Block source,
       long[] ranges,
-      int minKeyRows,
+      Rollup.Scope scope,
       long maxRows,
       long maxBytes) {
     RollupRows rows = RollupRows.of(shape, source, ranges, maxRows, maxBytes);
     long rowsLeftOut = source.rows() - Arrays.stream(ranges).map(RowRange::size).sum();
-    return rows == null ? null : of(rows, types, minKeyRows, rowsLeftOut, maxBytes);
+    return rows == null ? null : of(rows, types, scope, rowsLeftOut, maxBytes);
   }
 
   /** Whether a rollup whose strings take so much once decoded can be written in some heap. */
@@ -82,7 +81,7 @@ public record DerivedRollup(Rollup rollup, MemorySegment memory, long rowsLeftOu
   }
 
   static @Nullable DerivedRollup of(
-      RollupRows rolled, List<ColumnType> types, int minKeyRows, long rowsLeftOut, long maxBytes) {
+      RollupRows rolled, List<ColumnType> types, Rollup.Scope scope, long rowsLeftOut, long maxBytes) {
     if (!stringsFit(rolled.lanes().stream().mapToLong(Vector::decodedBytes).sum(), maxBytes)) {
       return null;
     }
@@ -113,7 +112,7 @@ public record DerivedRollup(Rollup rollup, MemorySegment memory, long rowsLeftOu
       columns.add(new Vector(types.get(column), new long[0], null, dictionary));
     }
     Cursor cursor = new Cursor(bytes, contentsOffset);
-    Rollup rollup = new RollupBlock(cursor, RowBatch.of(0, columns), shape, minKeyRows);
+    Rollup rollup = new RollupBlock(cursor, RowBatch.of(0, columns), shape, scope);
     return new DerivedRollup(rollup, memory, rowsLeftOut);
   }
 

@@ -20,7 +20,7 @@ public final class IndexedSegment extends RowsWithRollups {
 
   private static List<Rollup> smallestFirst(Segment segment, List<DerivedRollup> derived) {
     record Ranked(Rollup rollup, long rows) {}
-    // A rollup that leaves out small keys is ranked as if it had their raw rows.
+    // A rollup that leaves out some rows is ranked as if it had them raw.
     Stream<Ranked> outside =
         derived.stream()
             .map(each -> new Ranked(each.rollup(), each.rollup().rows() + each.rowsLeftOut()));

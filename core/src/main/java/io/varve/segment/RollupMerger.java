@@ -78,13 +78,13 @@ public final class RollupMerger {
   }
 
   private boolean willDo(Rollup rollup) {
-    return rollup.minKeyRows() == 0 && shape.followsFrom(rollup.shape());
+    return rollup.scope().equals(Rollup.Scope.ALL) && shape.followsFrom(rollup.shape());
   }
 
   /** Null if it has no rows or too many, or its strings or a sum does not fit. */
   public @Nullable DerivedRollup finish() {
     RollupRows groups = groups();
-    return groups == null ? null : DerivedRollup.of(groups, types, 0, 0, maxBytes);
+    return groups == null ? null : DerivedRollup.of(groups, types, Rollup.Scope.ALL, 0, maxBytes);
   }
 
   /** Null if there are none, or it has {@link #failed}. */

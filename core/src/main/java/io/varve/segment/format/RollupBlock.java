@@ -37,7 +37,7 @@ public final class RollupBlock extends StoredBlock implements Rollup {
   private final Block raw;
 
   private final RollupShape shape;
-  private final int minKeyRows;
+  private final Scope scope;
   private final int laneTable;
 
   /** Each lane's min and place. Its nulls are seldom needed, and their offset stays in the file. */
@@ -47,14 +47,14 @@ public final class RollupBlock extends StoredBlock implements Rollup {
   private final long[] maxes;
 
   public RollupBlock(Cursor contents, Block raw) {
-    this(contents, raw, null, 0);
+    this(contents, raw, null, Scope.ALL);
   }
 
   /** The contents cannot say all of a {@code derived} rollup's shape. */
-  public RollupBlock(Cursor contents, Block raw, @Nullable RollupShape derived, int minKeyRows) {
+  public RollupBlock(Cursor contents, Block raw, @Nullable RollupShape derived, Scope scope) {
     super(contents);
     this.raw = raw;
-    this.minKeyRows = minKeyRows;
+    this.scope = scope;
     RollupShape stored =
         RollupShape.of(
             contents.nextLong(),
@@ -200,8 +200,8 @@ public final class RollupBlock extends StoredBlock implements Rollup {
   }
 
   @Override
-  public int minKeyRows() {
-    return minKeyRows;
+  public Scope scope() {
+    return scope;
   }
 
   @Override

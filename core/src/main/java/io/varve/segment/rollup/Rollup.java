@@ -1,5 +1,6 @@
 package io.varve.segment.rollup;
 
+import io.varve.base.Interval;
 import io.varve.segment.column.Block;
 
 /**
@@ -33,8 +34,17 @@ public interface Rollup extends Block {
 
   RollupShape shape();
 
-  /** Unless this is 0, it holds only the non-null keys that have at least so many raw rows. */
-  default int minKeyRows() {
-    return 0;
+  /**
+   * Which of a file's rows a rollup stands for.
+   *
+   * @param minKeyRows unless this is 0, only those of the non-null keys that have so many in all
+   * @param times whole grains
+   */
+  record Scope(int minKeyRows, Interval times) {
+    public static final Scope ALL = new Scope(0, Interval.ALL);
+  }
+
+  default Scope scope() {
+    return Scope.ALL;
   }
 }

@@ -137,7 +137,7 @@ final class RollupAggregator {
     return addUp(new long[] {RowRange.of(0, block.rows())}, maxGroups);
   }
 
-  /** The same for some ascending {@link RowRange ranges} of whole keys. */
+  /** The same for some ascending {@link RowRange ranges}, of which no two share a key. */
   boolean addUp(long[] ranges, long maxGroups) {
     int leader = groupedBy.getFirst();
     boolean keyLeads = !coarsens(leader) && leader == block.sortColumn(0);
@@ -164,7 +164,7 @@ final class RollupAggregator {
     return suits ? Math.max(LEAST_RANKED_ROWS, GroupRanks.cellsFor(innerBits) / 2) : Integer.MAX_VALUE;
   }
 
-  /** The first key with so many rows among some whole keys, or an empty range at their end. */
+  /** The first key with so many rows in a range, or an empty range at their end. */
   private long nextKeyWith(int least, int from, int to) {
     int leader = groupedBy.getFirst();
     // Steps of that size cannot pass over such a key.

@@ -16,7 +16,7 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
    * Rolls up some raw rows, or those of a finer rollup that has the shape's columns. Null if that
    * takes more rows or heap than given, or a sum does not fit.
    *
-   * @param ranges ascending {@link RowRange ranges} of whole keys, at least one
+   * @param ranges ascending {@link RowRange ranges}, at least one, of which no two share a key
    */
   public static @Nullable RollupRows of(
       RollupShape shape, Block source, long[] ranges, long maxRows, long maxBytes) {

@@ -1,5 +1,7 @@
 package io.varve.store.layout;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import io.varve.base.Interval;
 import io.varve.schema.Granularity;
 import java.time.Duration;
@@ -25,13 +27,25 @@ final class Demand {
   /** A window that ends within this of a bucket's newest stored row means "until now". */
   private static final long NOW_MILLIS = 10_000;
 
+  /** Grains below a minute are wanted from the ends that were seen until so long after them. */
+  private static final long FINE_AHEAD_MILLIS = 4 * Grains.MINUTE;
+
+  /**
+   * A query that seeks reads about a two-thousandth of what rolling up its bucket would cost. So
+   * its ends count only while a bucket has had so many, each of which fades by half in this time.
+   */
+  private static final int LEAST_SOUGHT_ENDS = LayoutPlanner.MIN_QUERIES;
+
+  private static final Duration ENDS_HALF_LIFE = Duration.ofSeconds(15);
+
   /**
    * What one bucket's queries need.
    *
    * @param groups the grain that fits the boundaries by which they group
    * @param ends the grain that fits the ends of their windows
+   * @param nearEnds whole minutes, outside which ends need no grain below a minute
    */
-  record Want(long groups, long ends) {}
+  record Want(long groups, long ends, Interval nearEnds) {}
 
   /** The finest grain that was needed lately. */
   private static final class Finest {
@@ -58,11 +72,44 @@ final class Demand {
     final Finest groups = new Finest();
     final Finest ends = new Finest();
     long atNanos;
+    private double recentEnds;
+    private long endAtNanos;
+
+    /** When an end last fell within each minute. */
+    private final NavigableMap<Long, Long> cutMinutes = new TreeMap<>();
+
+    private Interval nearEnds = Interval.NONE;
+
+    /** Counts an end, and tells how many there have lately been. */
+    double countEnd(long now) {
+      double halvings = (now - endAtNanos) / (double) ENDS_HALF_LIFE.toNanos();
+      recentEnds = recentEnds == 0 ? 1 : recentEnds * StrictMath.pow(0.5, halvings) + 1;
+      endAtNanos = now;
+      return recentEnds;
+    }
+
+    /** Each change has rollups made again, so it comes only as the ends are about to leave. */
+    Interval nearEnds(long bucketEnd, long now) {
+      cutMinutes.values().removeIf(at -> now - at > GRAIN_MEMORY.toNanos());
+      if (!cutMinutes.isEmpty()) {
+        long first = cutMinutes.firstKey();
+        long last = cutMinutes.lastKey();
+        if (!nearEnds.encloses(new Interval(first, Math.min(last + 2 * Grains.MINUTE, bucketEnd)))) {
+          nearEnds = new Interval(first, last + Grains.MINUTE + FINE_AHEAD_MILLIS);
+        }
+      }
+      return nearEnds;
+    }
   }
 
   private record Reach(Interval starts, long grain) {}
 
   private final Map<Long, Use> uses = new HashMap<>();
+  private final boolean seeks;
+
+  Demand(boolean seeks) {
+    this.seeks = seeks;
+  }
 
   /** Notes some queries on the table's present files, and tells what each bucket now wants. */
   Map<Long, Want> update(List<LayoutQuery> samples, TableFiles table, long now) {
@@ -78,7 +125,10 @@ final class Demand {
             .filter(starts::overlaps)
             .forEach(gap -> reaches.add(new Reach(starts.intersect(gap), grain)));
         noteEnd(window.start(), window.start(), bucket, now);
-        noteEnd(window.start(), window.start() + LOOK_AHEAD_MILLIS, bucket, now);
+        long next = bucket.floor(window.start() + LOOK_AHEAD_MILLIS);
+        if (next > window.start()) {
+          noteEnd(window.start(), next, bucket, now);
+        }
         if (window.end() < table.newestIn(last) - NOW_MILLIS) {
           noteEnd(window.end(), window.end(), bucket, now);
         }
@@ -94,14 +144,21 @@ final class Demand {
     Map<Long, Want> wants = new HashMap<>();
     long width = bucket.millis();
     uses.forEach((start, use) ->
-        wants.put(start, new Want(use.groups.orElse(width, now), use.ends.orElse(width, now))));
+        wants.put(start, new Want(use.groups.orElse(width, now), use.ends.orElse(width, now), use.nearEnds(start + width, now))));
     return wants;
   }
 
   private void noteEnd(long end, long within, Granularity bucket, long now) {
     long grain = Grains.fitting(end, bucket.millis());
-    if (grain < bucket.millis()) {
-      use(bucket.floor(within), now).ends.note(grain, now);
+    if (grain == bucket.millis()) {
+      return;
+    }
+    Use use = use(bucket.floor(within), now);
+    if (!seeks || use.countEnd(now) >= LEAST_SOUGHT_ENDS) {
+      use.ends.note(grain, now);
+      if (grain < Grains.MINUTE) {
+        use.cutMinutes.put(Granularity.MINUTE.floor(within), now);
+      }
     }
   }
 

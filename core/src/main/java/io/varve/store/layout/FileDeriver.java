@@ -1,5 +1,10 @@
 package io.varve.store.layout;
 
+import io.varve.store.layout.FileExtras.Step;
+import io.varve.query.exec.read.Span;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import io.varve.base.Interval;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
@@ -28,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * and all keys together do not shrink, it holds only the large ones: the others are quick to read
  * raw. Where a rollup lets queries seek rows that they would otherwise have to test, it is kept
  * even if it does not shrink, as a second sort order.
+ *
+ * <p>A grain below a minute that only the ends of windows need is made just for the minutes around
+ * those. A sliding window reaches few others before the file is rewritten.
  */
 final class FileDeriver {
   /** A smaller file is soon read or soon merged. */
@@ -43,18 +51,22 @@ final class FileDeriver {
 
   private static final int MIN_SHRINK = 3;
 
+  /** Fewer are quick to read, and that they do not shrink says nothing of other files. */
+  private static final int LEAST_ROLLED_ROWS = 1 << 10;
+
   // The least that a key must have in a file, for rollups that hold only large keys.
   private static final int FIRST_KEY_ROWS = 1 << 10;
   private static final int FIRST_KEY_ROWS_BELOW_A_MINUTE = 1 << 14;
-  private static final int LAST_KEY_ROWS = 1 << 18;
+  private static final int HUGE_KEY_ROWS = 1 << 18;
   private static final int KEY_ROWS_STEP = 4;
+  private static final int FORGOTTEN_ONE_IN = 32;
 
   /** With fewer values than this, testing all rows is nearly as quick as seeking. */
   private static final int MIN_SOUGHT_VALUES = 16;
 
-  /** Some of a file's keys and where their rows are: those with {@code minRows}, or all for 0. */
-  private record Keys(int minRows, long[] ranges) {
-    long rows() {
+  /** Where the rows of a scope are. */
+  private record Rows(Rollup.Scope scope, long[] ranges) {
+    long count() {
       return Arrays.stream(ranges).map(RowRange::size).sum();
     }
   }
@@ -93,18 +105,33 @@ final class FileDeriver {
     if (file.rows() < (indexed || largeKeys ? MIN_ROWS_IF_COSTLY : MIN_ROWS)) {
       return FileExtras.Plan.NOTHING;
     }
-    Set<Long> grains = new TreeSet<>(Comparator.reverseOrder());
-    grains.addAll(List.of(bucket, Math.max(Grains.SECOND, want.groups())));
+    NavigableMap<Long, Interval> grains = new TreeMap<>(Comparator.reverseOrder());
+    Interval nearEnds = within(file, want.nearEnds());
     for (long grain : List.of(Grains.HOUR, Grains.MINUTE, Grains.SECOND)) {
       // An end that needs a grain between two of these is served by the finer.
       if (grain < bucket && want.ends() < Math.min(bucket, 60 * grain)) {
-        grains.add(grain);
+        grains.put(grain, grain < Grains.MINUTE ? nearEnds : Interval.ALL);
       }
     }
     if (indexed && Grains.TEN_SECONDS < bucket) {
-      grains.add(Grains.TEN_SECONDS);
+      grains.put(Grains.TEN_SECONDS, nearEnds);
     }
-    return new FileExtras.Plan(List.copyOf(grains), indexed);
+    grains.put(bucket, Interval.ALL);
+    grains.put(Math.max(Grains.SECOND, want.groups()), Interval.ALL);
+    grains.values().removeIf(Interval.NONE::equals);
+    return new FileExtras.Plan(
+        grains.entrySet().stream().map(each -> new Step(each.getKey(), each.getValue())).toList(),
+        indexed);
+  }
+
+  /** Some minutes, or all times if those cannot be set apart in a file, or none if it has none. */
+  private static Interval within(Segment file, Interval minutes) {
+    Interval own = new Interval(file.minTime(), file.maxTime() + 1);
+    if (!minutes.overlaps(own)) {
+      return Interval.NONE;
+    }
+    boolean searchable = file.raw().sortColumn(0) == 0 || file.raw().sortColumn(1) == 0;
+    return searchable && !minutes.encloses(own) ? minutes : Interval.ALL;
   }
 
   long rowsRead() {
@@ -113,18 +140,19 @@ final class FileDeriver {
 
   /** The rollups of a plan. Those of an {@code earlier} one are not made again. */
   List<DerivedRollup> derive(FileExtras.Plan plan, @Nullable FileExtras earlier) {
-    List<Long> grains = new ArrayList<>(plan.grains());
-    if (earlier != null && !grains.isEmpty()) {
+    List<Step> steps = new ArrayList<>(plan.steps());
+    if (earlier != null && !steps.isEmpty()) {
       for (DerivedRollup kept : earlier.rollups()) {
         long grain = kept.rollup().shape().grainMillis();
-        if (grains.contains(grain) || grain == Grains.EXACT) {
+        if (steps.contains(new Step(grain, kept.rollup().scope().times())) || grain == Grains.EXACT) {
           rollups.add(kept);
         }
       }
-      grains.removeAll(earlier.plan().grains());
+      steps.removeAll(earlier.plan().steps());
     }
-    for (long grain : grains) {
-      if (!hasAlready(layout.shape(grain)) && !offer(layout.shape(grain))) {
+    for (Step step : steps) {
+      RollupShape shape = layout.shape(step.grain());
+      if (!hasAlready(shape) && !offer(shape, step.times())) {
         break; // A finer one would shrink still less.
       }
     }
@@ -139,9 +167,10 @@ final class FileDeriver {
       // A young file spans a minute or two, so a coarser grain would shrink nothing.
       boolean alike =
           wanted.grainMillis() % grain == 0
-              && rollup.minKeyRows() == 0
+              && rollup.scope().minKeyRows() == 0
               && (segment.maxTime() - segment.minTime()) / grain < MIN_SHRINK;
       if ((grain == wanted.grainMillis() || grain == Grains.EXACT || alike)
+          && rollup.scope().times().equals(Interval.ALL)
           && shape.groupedBy().size() == wanted.groupedBy().size()
           && wanted.columns().stream().allMatch(shape::has)
           && (shape.slots() == wanted.slots() || shape.has(schema.keyColumn()))
@@ -153,57 +182,62 @@ final class FileDeriver {
   }
 
   /** Tells whether the file's rows shrink to this shape. */
-  private boolean offer(RollupShape shape) {
+  private boolean offer(RollupShape shape, Interval times) {
     if (layout.keyed() && segment.raw().sortColumn(0) == schema.keyColumn()) {
-      return offerForLargeKeys(shape);
+      return offerForLargeKeys(shape, times);
     }
     long grain = shape.grainMillis();
     // A bucket's files are much alike, and below a minute the time index serves in any case.
     if (grain >= Grains.MINUTE
         || segment.rows() / 2 > layout.unshrunkRows().getOrDefault(grain, 0)) {
-      if (offer(shape, keysWith(0), MIN_SHRINK)) {
+      Rows wanted = rowsIn(0, times);
+      if (wanted.count() < LEAST_ROLLED_ROWS || offer(shape, wanted, MIN_SHRINK)) {
         return true;
       }
       layout.unshrunkRows().merge(grain, segment.rows(), Math::max);
     }
     if (seeksWell()) {
       rollups.clear();
-      offer(layout.shape(Grains.EXACT), keysWith(0), 1);
+      offer(layout.shape(Grains.EXACT), rowsIn(0, Interval.ALL), 1);
     }
     return false;
   }
 
   /** How large a key must be is learned from the files before. */
-  private boolean offerForLargeKeys(RollupShape shape) {
+  private boolean offerForLargeKeys(RollupShape shape, Interval times) {
     long grain = shape.grainMillis();
     int least = grain < Grains.MINUTE ? FIRST_KEY_ROWS_BELOW_A_MINUTE : 0;
     while (true) {
       int minRows = layout.minKeyRows().merge(grain, least, Math::max);
-      Keys keys = keysWith(minRows);
-      if (keys.rows() == 0) {
+      Rows large = rowsIn(minRows, times);
+      boolean huge = minRows >= HUGE_KEY_ROWS;
+      if (large.count() < LEAST_ROLLED_ROWS) {
+        if (huge) {
+          // The largest keys are tried again in time, since one odd file may have raised it.
+          layout.minKeyRows().put(grain, Math.max(HUGE_KEY_ROWS, minRows - minRows / FORGOTTEN_ONE_IN));
+        }
         return false;
       }
-      boolean last = minRows >= LAST_KEY_ROWS;
       boolean whole = grain == schema.segmentGranularity().millis();
       // With all its keys, it can go into a summary.
-      boolean nearlyAll = !last && grain >= Grains.MINUTE && keys.rows() >= segment.rows() / 4 * 3L;
-      int shrink = last && whole && seeksWell() ? 1 : MIN_SHRINK;
-      if (offer(shape, nearlyAll ? keysWith(0) : keys, shrink)) {
+      boolean nearlyAll = !huge && grain >= Grains.MINUTE && large.count() >= segment.rows() / 4 * 3L;
+      int shrink = huge && whole && seeksWell() ? 1 : MIN_SHRINK;
+      if (offer(shape, nearlyAll ? rowsIn(0, times) : large, shrink)) {
         return true;
       }
-      if (last) {
-        return false;
-      }
-      least = Math.max(FIRST_KEY_ROWS, minRows * KEY_ROWS_STEP);
+      least = Math.clamp((long) minRows * KEY_ROWS_STEP, FIRST_KEY_ROWS, Integer.MAX_VALUE);
     }
   }
 
-  private boolean offer(RollupShape shape, Keys keys, int shrink) {
-    long raw = keys.rows();
-    RollupQuery query = new RollupQuery(schema, shape, valuesOf(keys), raw / shrink, maxBytes);
-    long cost = query.cost(rows());
+  private boolean offer(RollupShape shape, Rows wanted, int shrink) {
+    long raw = wanted.count();
+    Rollup.Scope scope = wanted.scope;
+    RollupQuery query = new RollupQuery(schema, shape, keysOf(wanted), raw / shrink, maxBytes);
+    long cost = Math.min(raw, query.cost(rows()));
     // The way that segments are written is several times as quick as a query.
-    Block source = cost >= raw ? segment.raw() : keys.minRows == 0 ? finerRollup(shape) : null;
+    Block source =
+        cost == raw ? segment.raw() : scope.equals(Rollup.Scope.ALL) ? finerRollup(shape) : null;
+    Span times = new Span(scope.times().start(), scope.times().end() - 1);
     DerivedRollup made =
         source != null
                 && (slots & ~shape.slots()) == 0
@@ -212,11 +246,11 @@ final class FileDeriver {
                 shape,
                 schema.types(),
                 source,
-                cost >= raw ? keys.ranges : new long[] {RowRange.of(0, source.rows())},
-                keys.minRows,
+                cost == raw ? wanted.ranges : new long[] {RowRange.of(0, source.rows())},
+                scope,
                 raw / shrink,
                 maxBytes)
-            : query.run(scan -> scan.add(rows()), keys.minRows, segment.rows() - raw);
+            : query.run(scan -> scan.add(rows(), times, 0, 1), scope, segment.rows() - raw);
     rowsRead += cost;
     if (made != null && (seeksWell() || made.rollup().rows() <= cost / 2)) {
       rollups.add(made);
@@ -226,7 +260,7 @@ final class FileDeriver {
 
   private @Nullable Rollup finerRollup(RollupShape shape) {
     return rows().projections().stream()
-        .filter(each -> each.minKeyRows() == 0 && shape.followsFrom(each.shape()))
+        .filter(each -> each.scope().equals(Rollup.Scope.ALL) && shape.followsFrom(each.shape()))
         .findFirst()
         .orElse(null);
   }
@@ -249,31 +283,58 @@ final class FileDeriver {
     return values >= MIN_SOUGHT_VALUES;
   }
 
-  private Keys keysWith(int minRows) {
+  /** The rows of the keys that have so many in all, or of all keys for 0, within some times. */
+  private Rows rowsIn(int minRows, Interval times) {
     Block raw = segment.raw();
-    if (minRows == 0) {
-      return new Keys(0, new long[] {RowRange.of(0, raw.rows())});
+    boolean always = times.equals(Interval.ALL);
+    LongStream ranges =
+        minRows > 0
+            ? keysWith(minRows)
+            : always || raw.sortColumn(0) == 0 ? LongStream.of(RowRange.of(0, raw.rows())) : allKeys();
+    if (!always) {
+      ranges =
+          ranges.map(range ->
+              RowRange.of(
+                  RowRange.firstAtLeast(raw, 0, range, times.start()),
+                  RowRange.firstAtLeast(raw, 0, range, times.end())));
     }
+    return new Rows(
+        new Rollup.Scope(minRows, times), ranges.filter(range -> RowRange.size(range) > 0).toArray());
+  }
+
+  private LongStream allKeys() {
+    Block raw = segment.raw();
+    LongStream.Builder ranges = LongStream.builder();
+    for (int row = 0, end; row < raw.rows(); row = end) {
+      end = RowRange.endOfRun(raw, raw.sortColumn(0), row, raw.rows());
+      ranges.add(RowRange.of(row, end));
+    }
+    return ranges.build();
+  }
+
+  private LongStream keysWith(int minRows) {
+    Block raw = segment.raw();
     int column = schema.keyColumn();
     LongStream.Builder ranges = LongStream.builder();
     // Steps of that size cannot pass over such a key.
-    for (int row = 0, end; row < raw.rows(); row = Math.max(end, row + minRows)) {
-      long range = raw.isNull(column, row) ? RowRange.EMPTY : raw.keyRange(raw.get(column, row));
+    for (long row = 0, end; row < raw.rows(); row = Math.max(end, row + minRows)) {
+      long range =
+          raw.isNull(column, (int) row) ? RowRange.EMPTY : raw.keyRange(raw.get(column, (int) row));
       end = RowRange.to(range);
       if (RowRange.size(range) >= minRows) {
         ranges.add(range);
       }
     }
-    return new Keys(minRows, ranges.build().toArray());
+    return ranges.build();
   }
 
   /** None stands for all. */
-  private List<Value> valuesOf(Keys keys) {
+  private List<Value> keysOf(Rows wanted) {
     Block raw = segment.raw();
     int column = schema.keyColumn();
     List<Value> values = new ArrayList<>();
-    for (int i = 0; keys.minRows > 0 && i < keys.ranges.length; i++) {
-      long key = raw.get(column, RowRange.from(keys.ranges[i]));
+    for (int i = 0; wanted.scope.minKeyRows() > 0 && i < wanted.ranges.length; i++) {
+      long key = raw.get(column, RowRange.from(wanted.ranges[i]));
       values.add(
           raw.type(column) == ColumnType.STRING
               ? Value.ofString(raw.dictionary(column).get((int) key))

@@ -1,5 +1,6 @@
 package io.varve.store.layout;
 
+import io.varve.base.Interval;
 import io.varve.segment.DerivedRollup;
 import io.varve.segment.IndexedSegment;
 import io.varve.segment.TimeIndex;
@@ -12,8 +13,11 @@ import java.util.List;
  * @param rows the file as queries read it
  */
 record FileExtras(Plan plan, List<DerivedRollup> rollups, IndexedSegment rows) {
-  /** The grains to try, coarsest first, and whether to index the times. */
-  record Plan(List<Long> grains, boolean indexed) {
+  /** A grain to try, for some times. */
+  record Step(long grain, Interval times) {}
+
+  /** The steps, coarsest first, and whether to index the times. */
+  record Plan(List<Step> steps, boolean indexed) {
     static final Plan NOTHING = new Plan(List.of(), false);
   }
 

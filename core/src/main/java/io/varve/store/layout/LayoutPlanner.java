@@ -41,7 +41,7 @@ final class LayoutPlanner {
   final Summarizer summarizer;
   final LayoutValue value;
 
-  private final Demand demand = new Demand();
+  private final Demand demand;
   private final GroupRota rota = new GroupRota();
 
   /** Where the search for extras that are no longer wanted has got to. */
@@ -56,6 +56,7 @@ final class LayoutPlanner {
 
   LayoutPlanner(Layout layout, Clock clock, long workBytes, BooleanSupplier backlog) {
     this.layout = layout;
+    demand = new Demand(layout.seeks());
     summarizer = new Summarizer(layout, clock, workBytes, backlog);
     usedAtNanos = clock.nanos();
     value = new LayoutValue(usedAtNanos);
@@ -95,7 +96,7 @@ final class LayoutPlanner {
     for (int left = GroupRota.FILES_EACH_REVIEW; left > 0 && unchecked.hasNext(); left--) {
       Map.Entry<CachedSegment, FileExtras> each = unchecked.next();
       if (each.getKey().opened() == null
-          || planFor(each.getValue().rows().segment()).grains().isEmpty()) {
+          || planFor(each.getValue().rows().segment()).steps().isEmpty()) {
         layout.setExtras(each.getKey(), null);
       }
     }
@@ -168,7 +169,7 @@ final class LayoutPlanner {
     FileExtras.Plan plan = planFor(segment);
     boolean current =
         extras == null
-            ? plan.grains().isEmpty()
+            ? plan.steps().isEmpty()
             : extras.plan().equals(plan) && extras.rows().segment() == segment;
     return !current && (isPaid(segment) || layout.hasCredit());
   }
@@ -213,7 +214,7 @@ final class LayoutPlanner {
       }
       whole &=
           segment != null
-              && (layout.files().containsKey(file.copy()) || planFor(segment).grains().isEmpty());
+              && (layout.files().containsKey(file.copy()) || planFor(segment).steps().isEmpty());
     }
     if (whole) {
       paid.add(bucket);

@@ -93,7 +93,7 @@ final class RollupQuery {
    * The rollup of what {@code input} adds to a scan. Null if that has no rows or too many, or a sum
    * that does not fit.
    */
-  @Nullable DerivedRollup run(Consumer<Scan> input, int minKeyRows, long rowsLeftOut) {
+  @Nullable DerivedRollup run(Consumer<Scan> input, Rollup.Scope scope, long rowsLeftOut) {
     RowBatch groups;
     try {
       input.accept(scan);
@@ -106,6 +106,6 @@ final class RollupQuery {
     }
     return groups.rows() == 0
         ? null
-        : DerivedRollup.of(shape, schema.types(), groups, minKeyRows, rowsLeftOut, maxBytes);
+        : DerivedRollup.of(shape, schema.types(), groups, scope, rowsLeftOut, maxBytes);
   }
 }

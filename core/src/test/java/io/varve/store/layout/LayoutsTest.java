@@ -1,5 +1,7 @@
 package io.varve.store.layout;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.function.LongFunction;
 import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +34,7 @@ final class LayoutsTest {
   /** New York's clocks change on the second day. */
   private static final long START = Instant.parse("2026-10-31T00:00:00Z").toEpochMilli();
 
+  private static final long MINUTE = 60_000;
   private static final int HOURS = 150;
   private static final long END = START + HOURS * HOUR;
   private static final long ROOMY = 256 << 20;
@@ -161,6 +164,56 @@ final class LayoutsTest {
     choose(store, sql);
     assertThat(store.readBy(sql).rawRows()).isLessThan(LARGE / 200 * 12 / 10);
     assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+  }
+
+  /** Sorted by key and time, by time alone, and so that times cannot be searched. */
+  @ParameterizedTest
+  @CsvSource({"key, true", "key, false", "'', false", "key text, true", "key text, false"})
+  void secondsAreRolledUpOnlyNearAWindowsEndAndFollowIt(String clusterBy, boolean oneKey) {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    store.alter(clusterBy.isEmpty() ? List.of() : List.of(clusterBy.split(" ")));
+    RowBatch rows = SampleRows.random(random, LARGE, START);
+    Arrays.setAll(rows.column(0).values(), _ -> START + random.nextLong(20 * MINUTE));
+    Arrays.setAll(rows.column(1).values(), row -> rows.isNull(1, row) ? 0 : random.nextInt(3));
+    store.append(START, rows);
+    LongFunction<String> from =
+        millis ->
+            "SELECT \"key\", SUM(amount), MIN(amount) FROM t WHERE %s %s GROUP BY 1"
+                .formatted(since(START + millis), oneKey ? "AND \"key\" = 1" : "");
+    long twoSeconds = LARGE / 600;
+
+    for (long start = 61_234; start < 11 * MINUTE; start += 40_000) {
+      choose(store, from.apply(start));
+      store.pass(Duration.ofSeconds(39));
+      for (int other = 0; other < 3; other++) {
+        String sql = from.apply(Math.max(0, start + random.nextLong(-2 * MINUTE, 6 * MINUTE)));
+        assertThat(store.ask(sql, Slots.ALL, true)).as(sql).isEqualTo(store.ask(sql, Slots.ALL, false));
+      }
+      if (clusterBy.length() <= 3) {
+        assertThat(store.readBy(from.apply(start + 40_000)).rawRows()).isLessThan(twoSeconds);
+      }
+    }
+    if (clusterBy.length() <= 3) {
+      assertThat(store.readBy(from.apply(19 * MINUTE + 1_234)).rawRows()).isGreaterThan(5 * twoSeconds);
+    }
+  }
+
+  @Test
+  void aRareRaggedEndOnOneKeyHasNothingDerivedForIt() {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    RowBatch rows = SampleRows.random(random, LARGE, START);
+    Arrays.setAll(rows.column(1).values(), row -> rows.isNull(1, row) ? 0 : 7);
+    store.append(START, rows);
+    String sql = "SELECT flag, SUM(amount) FROM t WHERE \"key\" = 7 AND %s GROUP BY 1";
+    String ragged = sql.formatted(since(START + 30 * MINUTE));
+    for (int round = 0; round < 10; round++) {
+      choose(store, sql.formatted(since(START)));
+      assertThat(store.readBy(ragged).rawRows()).isPositive();
+      store.pass(Duration.ofSeconds(10));
+    }
+
+    choose(store, ragged);
+    assertThat(store.readBy(ragged).rawRows()).isZero();
   }
 
   @Test

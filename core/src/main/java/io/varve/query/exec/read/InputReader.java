@@ -199,13 +199,14 @@ public final class InputReader {
         return false;
       }
     }
-    if (rollup.minKeyRows() == 0) {
+    int minKeyRows = rollup.scope().minKeyRows();
+    if (minKeyRows == 0) {
       return true;
     }
     ValueFilter keys = keysSoughtIn(rollup);
     return keys != null
         && keys.isExact()
-        && keys.passesOnlyKeysWith(rollup.minKeyRows(), ((RowSet) set).raw());
+        && keys.passesOnlyKeysWith(minKeyRows, ((RowSet) set).raw());
   }
 
   public void read(Block block, @Nullable Tags tags) {
@@ -311,7 +312,7 @@ public final class InputReader {
   /** {@link #canRead} looks keys up in the raw rows, if a rollup leaves out small ones. */
   private boolean canChooseAmong(RowSet set, WantedPages pages) {
     for (Rollup rollup : set.projections()) {
-      ValueFilter keys = rollup.minKeyRows() == 0 ? null : keysSoughtIn(rollup);
+      ValueFilter keys = rollup.scope().minKeyRows() == 0 ? null : keysSoughtIn(rollup);
       if (keys != null && keys.isExact()) {
         return PageFinder.wantKeys(set.raw(), keys, pages);
       }

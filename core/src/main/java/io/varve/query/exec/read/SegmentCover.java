@@ -1,5 +1,6 @@
 package io.varve.query.exec.read;
 
+import io.varve.base.Interval;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupSet;
 import java.util.List;
@@ -45,12 +46,18 @@ public final class SegmentCover {
     List<Rollup> rollups = segment.projections();
     for (int index = fromIndex; index < rollups.size(); index++) {
       Rollup rollup = rollups.get(index);
-      if (rollup.shape().grainMillis() < finerThan && usable.test(segment, rollup)) {
+      if (rollup.shape().grainMillis() < finerThan
+ && holds(rollup, first, last) && usable.test(segment, rollup)) {
         coverWith(segment, index, first, last, spans);
         return;
       }
     }
     emit(segment, null, first, last, spans);
+  }
+
+  private static boolean holds(Rollup rollup, long first, long last) {
+    Interval times = rollup.scope().times();
+    return times.start() <= first && last < times.end();
   }
 
   private void coverWith(RollupSet segment, int index, long first, long last, Spans spans) {
