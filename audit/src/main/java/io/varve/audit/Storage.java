@@ -2,19 +2,13 @@ package io.varve.audit;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.varve.bench.rig.SeaweedServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,8 +20,10 @@ import java.util.regex.Pattern;
 /** SeaweedFS's S3 server, behind a relay that adds Amazon's latency and can hold traffic back. */
 final class Storage {
   /** How many ports it takes. */
-  static final int PORTS = 9;
+  static final int PORTS = 1 + SeaweedServer.PORTS;
 
+  private static final String KEY = "audit";
+  private static final String SECRET = "audit-secret";
   private static final double MEDIAN_MILLIS = 25;
 
   /** Of the latency's logarithm. It puts p99 at 200 ms. */
@@ -43,30 +39,7 @@ final class Storage {
   /** Starts {@code weed} from the PATH. It ends with the audit. */
   Storage(Path dir, int port) throws IOException {
     this.port = port;
-    Path data = Files.createDirectories(dir.resolve("objects"));
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                """
-                weed server -s3 -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false
-                -master.peers=none -master.volumeSizeLimitMB=1024 -volume.max=100 -s3.port.iceberg=0
-                -volume.minFreeSpace=200MiB -filer.localSocket=filer.sock -s3.localSocket=s3.sock\
-                """
-                    .split("\\s", -1)));
-    int next = port + 1;
-    for (String part : List.of("s3", "filer", "master", "volume")) {
-      command.add("-" + part + ".port=" + next++);
-      command.add("-" + part + ".port.grpc=" + next++);
-    }
-    ProcessBuilder weed = new ProcessBuilder(command).directory(data.toFile());
-    admit(weed.environment());
-    Process process =
-        weed.redirectErrorStream(true).redirectOutput(dir.resolve("weed.log").toFile()).start();
-    Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
-    if (!Tasks.await(() -> status("POST", port + 3, "/buckets/varve/") == 201)
-        || !Tasks.await(() -> status("GET", port + 1, "/status") == 200)) {
-      throw new IOException("SeaweedFS did not start. See " + dir.resolve("weed.log"));
-    }
+    var _ = new SeaweedServer(dir.resolve("objects"), port + 1, KEY, SECRET);
     ServerSocket listener = new ServerSocket(port, 4096, LOOPBACK);
     var _ = Tasks.spawn(() -> accept(listener));
   }
@@ -74,8 +47,8 @@ final class Storage {
   /** Gives a process the server's key, and has each node name itself in its requests. */
   static void admit(Map<String, String> environment) {
     environment.keySet().removeIf(name -> name.startsWith("AWS_"));
-    environment.put("AWS_ACCESS_KEY_ID", "audit");
-    environment.put("AWS_SECRET_ACCESS_KEY", "audit-secret");
+    environment.put("AWS_ACCESS_KEY_ID", KEY);
+    environment.put("AWS_SECRET_ACCESS_KEY", SECRET);
     environment.put("AWS_EC2_METADATA_DISABLED", "true");
     environment.merge("VARVE_JAVA_OPTS", "-Dsdk.ua.appId=%n", (a, b) -> a + " " + b);
   }
@@ -172,20 +145,6 @@ final class Storage {
   private void hold(String node) {
     while (cutOff.test(node)) {
       Tasks.sleep(20);
-    }
-  }
-
-  private static int status(String method, int port, String path) {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
-            .method(method, HttpRequest.BodyPublishers.noBody())
-            .build();
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return client.send(request, BodyHandlers.discarding()).statusCode();
-    } catch (IOException _) {
-      return 0;
-    } catch (InterruptedException e) {
-      throw new IllegalStateException(e);
     }
   }
 }

@@ -53,7 +53,8 @@ import picocli.CommandLine.Spec;
       MetadataCommand.class,
       YearsCommand.class,
       IdleCommand.class,
-      HourCommand.class
+      HourCommand.class,
+      StandbyCommand.class
     },
     sortOptions = false,
     description = {

@@ -7,6 +7,7 @@ import io.varve.cli.admin.DownCommand;
 import io.varve.cli.admin.FinalizeUpgradeCommand;
 import io.varve.cli.admin.MoveReplicaCommand;
 import io.varve.cli.admin.NodeCommand;
+import io.varve.cli.admin.PromoteCommand;
 import io.varve.cli.admin.RestoreCommand;
 import io.varve.cli.admin.SecretsCommand;
 import io.varve.cli.admin.StartCommand;
@@ -45,6 +46,7 @@ public final class Main {
           VerifyCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          PromoteCommand.class,
           MoveReplicaCommand.class,
           FinalizeUpgradeCommand.class);
 

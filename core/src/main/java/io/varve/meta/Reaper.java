@@ -211,6 +211,8 @@ final class Reaper {
       return false;
     }
     left.forEach(objects::delete);
+    // A follower's put may have arrived after this storage was promoted.
+    objects.list(UnfinishedCopy.STANDBY).forEach(late -> objects.delete(late.key()));
     beginnings.retire(reign.incarnation());
     return true;
   }

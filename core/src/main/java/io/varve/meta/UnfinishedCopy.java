@@ -12,6 +12,9 @@ public final class UnfinishedCopy {
   /** Says whose files an unfinished copy has, since clusters name theirs alike. */
   public static final String ORIGIN = "meta/copy-of";
 
+  /** Holds a standby's states until it is promoted. */
+  public static final String STANDBY = "meta/standby/";
+
   private static final String ONLY_DATA =
       "holds a cluster's data/ but no metadata in meta/witness/. If it is being moved, start the nodes once all of it is there. If that folder is lost, start a replica that has its log, or else run `bin/varve restore`. For a new cluster, use an empty location.";
 
@@ -31,6 +34,9 @@ public final class UnfinishedCopy {
     }
     if (!new Witness(storage, Clock.SYSTEM).isBlank()) {
       return null;
+    }
+    if (!storage.list(STANDBY).isEmpty()) {
+      return "holds a standby. To make it a cluster, run `bin/varve promote` on it, and then start the nodes.";
     }
     if (storage.has(ORIGIN)) {
       return "holds an unfinished copy of a cluster. Let `bin/varve restore --to` end, or run it again, and then start the nodes.";

@@ -93,7 +93,8 @@ public record Verify(ObjectStore objects, boolean readContents) {
     return faultsOf(needed, condemned, sizes());
   }
 
-  private List<Fault> faultsOf(
+  /** The same, where the caller knows the size of each object. */
+  public List<Fault> faultsOf(
       List<NeededFile> needed, Set<String> condemned, Map<String, Long> sizes) {
     Set<FileRef> seen = new HashSet<>();
     List<NeededFile> files = needed.stream().filter(each -> seen.add(each.file())).toList();

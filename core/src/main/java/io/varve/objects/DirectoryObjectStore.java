@@ -166,6 +166,11 @@ final class DirectoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public long size(String key) {
+    return read(key, 0, 0, FileChannel::size);
+  }
+
+  @Override
   public void download(String key, long offset, long length, Path target) {
     read(
         key,

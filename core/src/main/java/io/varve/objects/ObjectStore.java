@@ -64,6 +64,11 @@ public interface ObjectStore {
     return CompletableFuture.supplyAsync(() -> get(key, offset, length), blocking);
   }
 
+  /** An object's length in bytes. */
+  default long size(String key) {
+    return get(key).length;
+  }
+
   /** Whether a small object exists. */
   default boolean has(String key) {
     try {

@@ -14,12 +14,17 @@ import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsPro
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 
 /**
- * {@code s3://BUCKET/PREFIX?region=REGION&endpoint=URL}, in which only the bucket is required.
+ * {@code s3://BUCKET/PREFIX?region=REGION&endpoint=URL&profile=NAME}, in which only the bucket is required.
  *
  * @param prefix empty, or ending in a slash
  * @param endpoint set for a server other than Amazon's
+ * @param profile names its credentials in the AWS files, for a process that uses two accounts
  */
-record S3Location(String bucket, String prefix, @Nullable String region, @Nullable URI endpoint) {
+record S3Location(String bucket, String prefix, @Nullable String region, @Nullable URI endpoint, @Nullable String profile) {
+  S3Location(String bucket, String prefix, @Nullable String region, @Nullable URI endpoint) {
+    this(bucket, prefix, region, endpoint, null);
+  }
+
   /** Messages don't quote the location: someone may have put a secret in it. */
   static S3Location parse(String location) {
     try {
@@ -28,7 +33,7 @@ record S3Location(String bucket, String prefix, @Nullable String region, @Nullab
       String endpoint = options.get("endpoint");
       if (uri.getAuthority() == null
           || location.contains("@")
-          || !Set.of("region", "endpoint").containsAll(options.keySet())
+          || !Set.of("region", "endpoint", "profile").containsAll(options.keySet())
           || (endpoint != null && !endpoint.matches("https?://.+"))) {
         throw malformed();
       }
@@ -37,7 +42,8 @@ record S3Location(String bucket, String prefix, @Nullable String region, @Nullab
           uri.getAuthority(),
           folder.isEmpty() ? "" : folder + "/",
           options.get("region"),
-          endpoint == null ? null : new URI(endpoint));
+          endpoint == null ? null : new URI(endpoint),
+ options.get("profile"));
     } catch (URISyntaxException e) {
       throw malformed();
     }
@@ -47,6 +53,9 @@ record S3Location(String bucket, String prefix, @Nullable String region, @Nullab
    * A machine's cloud role is for Amazon, so it is neither fetched for nor shown to another server.
    */
   AwsCredentialsProvider credentials() {
+    if (profile != null) {
+      return ProfileCredentialsProvider.create(profile);
+    }
     return endpoint == null
         ? DefaultCredentialsProvider.builder().build()
         : AwsCredentialsProviderChain.of(
@@ -67,7 +76,7 @@ record S3Location(String bucket, String prefix, @Nullable String region, @Nullab
 
   private static VarveException malformed() {
     return VarveException.badInput(
-        "An S3 location is s3://BUCKET/PREFIX, with an optional ?region=REGION&endpoint=https://HOST."
+        "An S3 location is s3://BUCKET/PREFIX, with an optional ?region=REGION&endpoint=https://HOST&profile=NAME."
             + " Credentials go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
   }
 }

@@ -85,6 +85,11 @@ final class S3ObjectStore implements ObjectStore {
     return range(key, offset, length, S3Calls.toArray(length));
   }
 
+  @Override
+  public long size(String key) {
+    return read(key, name -> s3.describe(name).map(object -> object.size()).orElse(0L));
+  }
+
   /** The SDK gets whatever is not a plain success, so it alone repeats and judges failures. */
   @Override
   public CompletableFuture<byte[]> fetch(String key, long offset, int length, Executor blocking) {

@@ -73,7 +73,7 @@ final class StorageLife {
   private long uploads;
 
   /** The keys of the table's files, of each correction's input, and of each snapshot's files. */
-  private record Contents(
+  record Contents(
       List<String> table, Map<Long, Undoable> history, Map<Long, List<String>> snapshots) {
     Contents with(List<String> files) {
       return new Contents(files, history, snapshots);
@@ -87,7 +87,7 @@ final class StorageLife {
     }
   }
 
-  private record Undoable(List<String> input, String output) {}
+  record Undoable(List<String> input, String output) {}
 
   StorageLife(long seed, Path dir) {
     this.random = new Random(seed);
@@ -101,6 +101,10 @@ final class StorageLife {
 
   List<String> story() {
     return story;
+  }
+
+  ObjectStore storage() {
+    return objects;
   }
 
   void step() {
@@ -147,7 +151,7 @@ final class StorageLife {
     assertThat(verify()).isEmpty();
   }
 
-  private static void assertHolds(ObjectStore storage, CatalogImage image, Contents expected) {
+  static void assertHolds(ObjectStore storage, CatalogImage image, Contents expected) {
     assertThat(keysIn(image.timeline())).containsExactlyInAnyOrderElementsOf(expected.table());
     assertThat(image.history("t").changes().stream().map(Change::commit))
         .containsExactlyInAnyOrderElementsOf(expected.history().keySet());
@@ -175,7 +179,7 @@ final class StorageLife {
 
   // Ordinary work
 
-  private void push() {
+  void push() {
     StoredSegment segment = upload();
     leader.submit(pushOf(segment));
     record(now().with(plus(now().table(), List.of(segment.file().key()))));
@@ -246,9 +250,18 @@ final class StorageLife {
     });
   }
 
-  /** Afterwards, no catalog in storage tells of the erased segment, unless a snapshot has it. */
   private void erase(Runnable whileASnapshotHoldsItUp) {
     push();
+    var _ = eraseTheLastPush(whileASnapshotHoldsItUp);
+  }
+
+  /** Returns the key of the erased file. */
+  String eraseTheLastPush() {
+    return eraseTheLastPush(() -> {});
+  }
+
+  /** Afterwards, no catalog in storage tells of the erased segment, unless a snapshot has it. */
+  private String eraseTheLastPush(Runnable whileASnapshotHoldsItUp) {
     Entry erased = lastEntry();
     leader.backUp();
     var _ = catchThrowable(() -> new Restore(stoppedBy(this::kill), null, false, false).run(null));
@@ -276,7 +289,7 @@ final class StorageLife {
 
     if (!now().snapshots().isEmpty()) {
       pass(20 * 60_000);
-      assertNoStoredTableHas(key);
+      assertNoStoredTableHas(objects, key);
       whileASnapshotHoldsItUp.run();
       assertThat(requireNonNull(leader.image().timeline().job(job)).purging()).isTrue();
       check();
@@ -287,11 +300,12 @@ final class StorageLife {
       assertThat(minutes).as("minutes until the erasure is complete").isLessThan(20);
       pass(60_000);
     }
-    assertNoStoredTableHas(key);
+    assertNoStoredTableHas(objects, key);
     note("erased");
+    return key;
   }
 
-  private void assertNoStoredTableHas(String key) {
+  static void assertNoStoredTableHas(ObjectStore objects, String key) {
     for (ObjectInfo object : objects.list("meta/")) {
       if (new String(objects.get(object.key()), ISO_8859_1).startsWith("VVCA")) {
         assertThat(keysIn(ImageObjects.read(objects, object.key()).timeline()))
@@ -485,7 +499,7 @@ final class StorageLife {
     note("copied");
   }
 
-  private void mergeAllPushedAndWait() {
+  void mergeAllPushedAndWait() {
     correct();
     undo();
     List<String> inputs = new ArrayList<>(now().table());
@@ -598,7 +612,7 @@ final class StorageLife {
     return leader.submit(command).expect(Outcome.Done.class).commit();
   }
 
-  private long commit() {
+  long commit() {
     return leader.image().timeline().commit();
   }
 
@@ -610,7 +624,7 @@ final class StorageLife {
     return anyOf(History.read(objects).backups()).number();
   }
 
-  private Contents now() {
+  Contents now() {
     return model.lastEntry().getValue();
   }
 

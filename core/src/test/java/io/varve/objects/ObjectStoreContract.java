@@ -47,6 +47,18 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void tellsAnObjectsSize() {
+    store.put("a/b", bytes("second"));
+    store.put("a/empty", new byte[0]);
+
+    assertThat(store.size("a/b")).isEqualTo(6);
+    assertThat(store.size("a/empty")).isZero();
+    assertThatExceptionOfType(VarveException.class)
+        .isThrownBy(() -> store.size("a/c"))
+        .returns(ErrorCode.NOT_FOUND, VarveException::code);
+  }
+
+  @Test
   void readsRanges() throws IOException {
     store.put("digits", bytes("0123456789"));
     Path target = Files.writeString(scratch.resolve("target"), "something longer than the range");

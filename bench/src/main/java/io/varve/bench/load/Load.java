@@ -227,6 +227,17 @@ public final class Load implements AutoCloseable {
 
   /** As {@link #finish()}, and says when the last answer is in and only the checks are left. */
   public Checker finish(Runnable onLastAnswer) {
+    Checker checker = finishWithTotals(onLastAnswer);
+    checker.checkAnswers();
+    return checker;
+  }
+
+  /** Checks only the final totals, for a run in which answers had commits that were given up. */
+  public void finishWithTotals() {
+    var _ = finishWithTotals(() -> {});
+  }
+
+  private Checker finishWithTotals(Runnable onLastAnswer) {
     queries.drain();
     crew.finish();
     pump.finish(ledger::sent);
@@ -242,7 +253,6 @@ public final class Load implements AutoCloseable {
     onLastAnswer.run();
     Checker checker = new Checker(ledger);
     checker.checkTotals(totals.receipt(), totals.body());
-    checker.checkAnswers();
     return checker;
   }
 

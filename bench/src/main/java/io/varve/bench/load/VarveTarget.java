@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -51,6 +53,7 @@ public final class VarveTarget implements Target {
   private boolean withoutUndo;
   private boolean unique;
   private @Nullable Consumer<Runnable> repeater;
+  private @Nullable LongPredicate lasting;
   private Runnable pace = () -> {};
 
   public VarveTarget(Events events, List<URI> routers, List<URI> appenders) {
@@ -79,6 +82,16 @@ public final class VarveTarget implements Target {
   /** Names what fills a layout that repeats. It is given the means to load the first hour. */
   public VarveTarget repeatedBy(Consumer<Runnable> copier) {
     repeater = copier;
+    return this;
+  }
+
+  /**
+   * For a cluster that fails over, and so forgets jobs or runs them again.
+   *
+   * @param commits waits to tell whether a commit is there to stay
+   */
+  public VarveTarget keeping(LongPredicate commits) {
+    lasting = commits;
     return this;
   }
 
@@ -201,12 +214,45 @@ public final class VarveTarget implements Target {
 
   private Rewritten await(Reply submitted, Interval hours) {
     String path = "/v1/jobs/" + submitted.json().path("job").asString();
+    if (lasting != null) {
+      return describe(awaitLasting(path, lasting), hours);
+    }
     JobWatch watch = new JobWatch();
     Processes.await(path, JOB_LIMIT, () -> watch.ended(control.get(path).json()));
     if (!watch.keptItsCut()) {
       return Rewritten.failed(watch.toString());
     }
-    JsonNode job = control.get(path).json();
+    return describe(control.get(path).json(), hours);
+  }
+
+  /** The job's last status, which is a failure if a failover has lost it. */
+  private JsonNode awaitLasting(String path, LongPredicate commits) {
+    AtomicReference<JsonNode> status = new AtomicReference<>();
+    Processes.await(
+        path,
+        JOB_LIMIT,
+        () -> {
+          JsonNode job = statusOrLost(path);
+          status.set(job);
+          String state = job.path("state").asString();
+          return state.equals("failed")
+              || (state.equals("succeeded") && commits.test(job.required("commit").asLong()));
+        });
+    return Objects.requireNonNull(status.get());
+  }
+
+  private JsonNode statusOrLost(String path) {
+    try {
+      return control.get(path).json();
+    } catch (IllegalStateException e) {
+      if (!String.valueOf(e.getMessage()).startsWith("HTTP 404")) {
+        throw e;
+      }
+      return Mappers.JSON.valueToTree(Map.of("state", "failed", "error", "a failover lost it"));
+    }
+  }
+
+  private Rewritten describe(JsonNode job, Interval hours) {
     if (job.path("state").asString().equals("failed")) {
       return Rewritten.failed(job.path("error").toString());
     }

@@ -61,6 +61,11 @@ final class MetaTarget {
     }
   }
 
+  /** The location of the cluster's object storage. */
+  String objects() {
+    return nodeFile().toConfig().objects();
+  }
+
   /** The storage for a command that writes to it, which must hold a cluster's metadata. */
   static ObjectStore adopted(ObjectStore objects) {
     if (Identity.readableIn(objects) != null) {

@@ -1,10 +1,12 @@
 package io.varve.cli.admin;
 
 import io.varve.base.Clock;
+import io.varve.base.VarveException;
 import io.varve.cli.node.NodeFile;
 import io.varve.cluster.link.MetaAdmin;
 import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
+import io.varve.meta.recovery.Follower;
 import io.varve.meta.recovery.Restore;
 import io.varve.meta.recovery.RestoreGuard;
 import io.varve.meta.recovery.RestoreReport;
@@ -49,8 +51,14 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Go on although damaged or missing objects lose commits or rows.")
   boolean acceptLoss;
 
+  @Mixin final Following following = new Following();
+
   @Override
   public Integer call() {
+    following.check();
+    if (following.follow) {
+      follow();
+    }
     return target.connect((_, objects, metadata) -> {
       try {
         if (dryRun) {
@@ -68,6 +76,20 @@ public final class RestoreCommand implements Callable<Integer> {
         return 1;
       }
     });
+  }
+
+  private void follow() {
+    if (to == null || dryRun || force || backup != null) {
+      throw VarveException.badInput(
+          "--follow needs --to, and takes none of --dry-run, --force and --backup");
+    }
+    String from = following.from == null ? target.objects() : NodeFile.absolute(following.from);
+    following.run(
+        new Follower(
+            ObjectStores.openExisting(from),
+            ObjectStores.open(NodeFile.absolute(to)),
+            acceptLoss,
+            Clock.SYSTEM));
   }
 
   private Restore restoreOf(ObjectStore objects) {

@@ -42,8 +42,9 @@ public final class NodeServer implements AutoCloseable {
   /** The status in {@code /health} of a node whose role does not run yet. */
   public static final String STARTING = "starting";
 
+  public static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
-  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   /** The body of {@code /health}. The pid tells a launcher that its own process is answering. */
   public record Health(String status, String name, Role role, long pid) {}

@@ -99,7 +99,7 @@ record Opening(ObjectStore storage, Mark source, CatalogImage state, long seen, 
     backups.write(state.timeline().commit(), state, scratch());
   }
 
-  private static Path scratch() {
+  static Path scratch() {
     try {
       return Files.createTempFile("varve-restore", null);
     } catch (IOException e) {

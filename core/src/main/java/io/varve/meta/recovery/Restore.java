@@ -121,17 +121,14 @@ public record Restore(
 
   /** Makes a new cluster in other storage, and changes nothing that counts here. */
   public RestoreReport copyTo(ObjectStore target) throws WouldLose {
-    Copy copy = new Copy(objects, target);
+    Copy copy = new Copy(target, String.valueOf(Identity.readableIn(objects)));
     copy.requireRoom();
     RestorePlan plan = plan();
     Mark last = plan.history().last();
     try (var _ = new Hold(objects, plan.commit())) {
       RestoreReport report = plan.report(objects, last, plan.faultsIn(objects, true));
       requireAskedFor(plan, report);
-      copy.make(
-          KnownStores.withoutAddresses(plan.withJobsCancelled().ofNoCluster()),
-          last,
-          report.faults());
+      copy.make(objects, plan.withJobsCancelled(), last, report.faults());
       return report;
     }
   }

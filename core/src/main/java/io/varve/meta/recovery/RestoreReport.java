@@ -67,12 +67,19 @@ public record RestoreReport(
     lines.add(
         "Uploads that this state does not name, and that will be deleted: %d, with %d bytes"
             .formatted(unnamed.size(), unnamed.stream().mapToLong(ObjectInfo::size).sum()));
-    state.timeline().tables().forEach(table -> describe(table, lines));
+    lines.addAll(linesOf(state, cancelled, faults));
+    return lines;
+  }
+
+  /** What a cluster begins with, and what its streams, producers and jobs do next. */
+  static List<String> linesOf(CatalogImage state, List<Long> cancelled, List<Verify.Fault> faults) {
+    List<String> lines = new ArrayList<>();
+    state.timeline().tables().forEach(table -> describe(state, table, cancelled, lines));
     faults.forEach(fault -> lines.add("Unreadable: " + fault));
     return lines;
   }
 
-  private void describe(TableView table, List<String> lines) {
+  private static void describe(CatalogImage state, TableView table, List<Long> cancelled, List<String> lines) {
     long rows =
         table.buckets().stream()
             .flatMap(bucket -> bucket.committed().stream())
@@ -90,12 +97,12 @@ public record RestoreReport(
             lines.add("  producer %s must send again from seq %d".formatted(name, seq)));
     for (Job job : state.timeline().jobs()) {
       if (!job.finished() && job.spec().table().equals(table.name())) {
-        lines.add("  job %d (%s) %s".formatted(job.id(), job.spec().kind(), fateOf(job)));
+        lines.add("  job %d (%s) %s".formatted(job.id(), job.spec().kind(), fateOf(job, cancelled)));
       }
     }
   }
 
-  private String fateOf(Job job) {
+  private static String fateOf(Job job, List<Long> cancelled) {
     if (cancelled.contains(job.id())) {
       return "is cancelled, since it or a job before it has corrected rows, or it is not known to have succeeded. Submit it again if you want it";
     }

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog at one commit. It never changes, so any thread may read it or write it out. */
@@ -381,6 +382,11 @@ public final class CatalogImage {
   public boolean unaccounted(String key) {
     ObjectKeys.Upload upload = ObjectKeys.parse(key);
     return upload != null && !state.files.references.has(upload);
+  }
+
+  /** Tells the keys that no later state can need, not even after going back to a backup. */
+  public Predicate<String> deadObjects() {
+    return new FileRules(state)::isDead;
   }
 
   /** How many objects are referred to, or were lately. */

@@ -84,6 +84,16 @@ final class FileRules {
         && (floor == null || upload.number() >= floor.number());
   }
 
+  /** Whether nothing counts an object, and no command can ever name it. */
+  boolean isDead(String key) {
+    Upload upload = ObjectKeys.parse(key);
+    if (upload == null || upload.session() > state.commit) {
+      return false;
+    }
+    References known = book.references.find(upload);
+    return known == null ? !committable(upload) : known.count() == 0;
+  }
+
   /** Drops a reference at once, with no grace. */
   void release(FileRef file) {
     release(uploadOf(file));
