@@ -22,6 +22,9 @@ import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.catalog.CatalogImage;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -139,19 +142,36 @@ final class StandbyLife {
   }
 
   private void followUntil(Runnable meanwhile) {
-    Follower follower = followerOn(new InterruptedStore(standby, random.nextInt(10), meanwhile));
+    Follower follower = followerOn(stoppedBy(meanwhile));
     Throwable failure = catchThrowable(follower::round);
     if (failure instanceof VarveException e && e.code() == ErrorCode.DAMAGED) {
       assertThat(e).hasMessageContaining("could not be copied");
       story.add("lost a file by lagging");
     } else if (failure instanceof VarveException e && promoted != null) {
-      assertThat(e).hasMessageContaining("has been promoted");
+      assertThat(e.code()).isEqualTo(ErrorCode.CONFLICT);
       story.add("fenced");
     } else if (failure == null) {
       promised = Math.max(promised, follower.commit());
     } else if (!(failure instanceof InterruptedStore.Killed)) {
       throw new AssertionError(failure);
     }
+  }
+
+  /** A pause of a process stops the reads of its other threads too. */
+  private ObjectStore stoppedBy(Runnable meanwhile) {
+    ObjectStore stopped = new InterruptedStore(standby, random.nextInt(10), meanwhile);
+    InvocationHandler oneAtATime =
+        (_, method, arguments) -> {
+          synchronized (stopped) {
+            try {
+              return method.invoke(stopped, arguments);
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
+          }
+        };
+    Class<?>[] types = {ObjectStore.class};
+    return (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, oneAtATime);
   }
 
   private void kill() {
@@ -172,7 +192,12 @@ final class StandbyLife {
   }
 
   private void promote() {
-    Runnable rival = () -> adopt(new Promotion(standby, false).run());
+    Runnable rival =
+        () -> {
+          if (new Witness(standby, time).isBlank()) {
+            adopt(new Promotion(standby, false).run());
+          }
+        };
     var stopped =
         new InterruptedStore(standby, random.nextInt(14), random.nextBoolean() ? this::kill : rival);
     Throwable failure = catchThrowable(() -> adopt(new Promotion(stopped, false).run()));

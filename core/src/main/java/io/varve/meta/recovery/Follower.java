@@ -84,11 +84,7 @@ public final class Follower {
     standby.note(sighting);
     List<NeededFile> needed = NeededFile.in(state);
     requireExcused(copied.fetch(original, needed, standby::requireUnfenced));
-    if (sighting.commit() > held) {
-      standby.requireUnfenced();
-      standby.add(sighting, state);
-    }
-    confirm();
+    publish(sighting, state, held);
     standby.deleteStates(commit -> commit < sighting.commit(), standby::requireUnfenced);
     copied.deleteDead(state, needed, standby::requireUnfenced);
     reached = sighting;
@@ -186,9 +182,12 @@ public final class Follower {
     }
   }
 
-  /** A promotion that has not begun by now takes this state or a later one. */
-  private void confirm() {
+  /** A promotion that has not begun when this returns takes this state or a later one. */
+  private void publish(Sighting sighting, CatalogImage state, long held) {
     try {
+      if (sighting.commit() > held) {
+        standby.add(sighting, state);
+      }
       standby.requireUnfenced();
     } catch (VarveException e) {
       if (e.code() == ErrorCode.CONFLICT && !new Witness(target, clock).isBlank()) {

@@ -46,6 +46,7 @@ record Standby(ObjectStore objects) {
   /** It is stored twice, since all the files are of no use without it. */
   void add(Sighting sighting, CatalogImage state) {
     for (int copy = 1; copy <= 2; copy++) {
+      requireUnfenced();
       var name = new NumberedKey(sighting.commit(), "-" + sighting.wallMillis() + "-" + copy);
       ImageObjects.write(objects, name.in(PREFIX), state::writeTo, Opening.scratch());
     }
