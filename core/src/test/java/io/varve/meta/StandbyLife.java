@@ -65,13 +65,14 @@ final class StandbyLife {
   }
 
   void step() {
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(11)) {
       case 0, 1, 2 -> live();
       case 3, 4 -> follow();
       case 5 -> followUntil(this::kill);
       case 6 -> followUntil(this::fallBehind);
       case 7 -> followUntil(this::overtake);
       case 8 -> erase();
+      case 9 -> bringBackAFile();
       default -> steady = followerOn(standby);
     }
     assertPromotable(new Promotion(standby, false).preview());
@@ -139,6 +140,22 @@ final class StandbyLife {
         .allMatch(original.storage()::has);
     StorageLife.assertNoStoredTableHas(standby, erased);
     story.add("erased");
+  }
+
+  /** A paused follower's commit does not need a file, and a later one does again. */
+  private void bringBackAFile() {
+    original.push();
+    original.backUp();
+    remember();
+    follow();
+    original.mergeTheLastPush();
+    remember();
+    followUntil(() -> {
+      original.goBackToTheNewest();
+      remember();
+      follow();
+      story.add("went back");
+    });
   }
 
   private void followUntil(Runnable meanwhile) {

@@ -13,7 +13,7 @@ class StandbyModelTest {
   @Test
   void itIsAWholeCommitAtEveryInstant(@TempDir Path dir) {
     assertThat(live(dir, Long.getLong("varve.seeds", 10), 15))
-        .contains("killed", "paused", "overtaken", "erased");
+        .contains("killed", "paused", "overtaken", "erased", "went back");
   }
 
   @Test

@@ -113,7 +113,7 @@ final class StorageLife {
       case 2, 3 -> correct();
       case 4 -> undo();
       case 5 -> nameOrDropSnapshot();
-      case 6 -> note("backup " + leader.backUp());
+      case 6 -> backUp();
       case 7 -> pass(random.nextInt(100_000));
       case 8 -> pushIntoAnOutage();
       case 9 -> loseDiskAndRestore();
@@ -209,6 +209,14 @@ final class StorageLife {
   private void merge() {
     push();
     pass(random.nextInt(3) * 20_000L);
+    mergeTheLastPush();
+  }
+
+  void backUp() {
+    note("backup " + leader.backUp());
+  }
+
+  void mergeTheLastPush() {
     Entry entry = lastEntry();
     StoredSegment output = upload();
     var swap = new Command.Swap(BUCKET.start(), List.of(entry.key()), List.of(output));
@@ -386,7 +394,7 @@ final class StorageLife {
     }
   }
 
-  private void goBackToTheNewest() {
+  void goBackToTheNewest() {
     long newest = History.read(objects).backups().getLast().number();
     restore(new Restore(objects, null, false, false));
     assertThat(resumeIfRestored(newest)).isTrue();
