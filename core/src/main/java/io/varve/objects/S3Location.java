@@ -14,13 +14,19 @@ import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsPro
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 
 /**
- * {@code s3://BUCKET/PREFIX?region=REGION&endpoint=URL&profile=NAME}, in which only the bucket is required.
+ * {@code s3://BUCKET/PREFIX?region=REGION&endpoint=URL&profile=NAME}, in which only the bucket is
+ * required.
  *
  * @param prefix empty, or ending in a slash
  * @param endpoint set for a server other than Amazon's
  * @param profile names its credentials in the AWS files, for a process that uses two accounts
  */
-record S3Location(String bucket, String prefix, @Nullable String region, @Nullable URI endpoint, @Nullable String profile) {
+record S3Location(
+    String bucket,
+    String prefix,
+    @Nullable String region,
+    @Nullable URI endpoint,
+    @Nullable String profile) {
   S3Location(String bucket, String prefix, @Nullable String region, @Nullable URI endpoint) {
     this(bucket, prefix, region, endpoint, null);
   }
@@ -43,7 +49,7 @@ record S3Location(String bucket, String prefix, @Nullable String region, @Nullab
           folder.isEmpty() ? "" : folder + "/",
           options.get("region"),
           endpoint == null ? null : new URI(endpoint),
- options.get("profile"));
+          options.get("profile"));
     } catch (URISyntaxException e) {
       throw malformed();
     }

@@ -216,7 +216,8 @@ final class StandbyLife {
           }
         };
     var stopped =
-        new InterruptedStore(standby, random.nextInt(14), random.nextBoolean() ? this::kill : rival);
+        new InterruptedStore(
+            standby, random.nextInt(14), random.nextBoolean() ? this::kill : rival);
     Throwable failure = catchThrowable(() -> adopt(new Promotion(stopped, false).run()));
     if (failure instanceof AssertionError) {
       throw new AssertionError(failure);

@@ -15,7 +15,9 @@ record Promoted(long commit, Instant wholeAt, long unfinishedJobs) {
 
   static Promoted by(Site standby) {
     Processes.run(
-        standby.varve("promote", standby.location()), standby.log("promote"), Duration.ofMinutes(5));
+        standby.varve("promote", standby.location()),
+        standby.log("promote"),
+        Duration.ofMinutes(5));
     try {
       String report = Files.readString(standby.log("promote"));
       Matcher state = STATE.matcher(report);

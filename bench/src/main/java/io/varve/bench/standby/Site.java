@@ -63,8 +63,7 @@ final class Site implements AutoCloseable {
 
   LocalCluster start(int port, LocalCluster.Shape shape) {
     cluster =
-        LocalCluster.up(
-            clusterDir(), port, shape, List.of("--objects=" + location), this::admit);
+        LocalCluster.up(clusterDir(), port, shape, List.of("--objects=" + location), this::admit);
     return cluster;
   }
 
@@ -86,9 +85,7 @@ final class Site implements AutoCloseable {
     kill();
     Processes.deleteTree(dir.resolve("objects"));
     if (Files.exists(clusterDir().resolve("cluster.json"))) {
-      LocalCluster.at(clusterDir())
-          .nodes()
-          .forEach(node -> Processes.deleteTree(node.dataDir()));
+      LocalCluster.at(clusterDir()).nodes().forEach(node -> Processes.deleteTree(node.dataDir()));
     }
   }
 

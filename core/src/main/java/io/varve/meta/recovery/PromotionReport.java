@@ -48,7 +48,8 @@ public record PromotionReport(
   public List<String> lines(@Nullable History original) {
     long commit = state.timeline().commit();
     List<String> lines = new ArrayList<>();
-    lines.add("Standby: commit %d, with all that was acknowledged by %s".formatted(commit, wholeAt));
+    lines.add(
+        "Standby: commit %d, with all that was acknowledged by %s".formatted(commit, wholeAt));
     long last = Math.max(seenCommit, original == null ? 0 : lastCommitOf(original));
     if (last > commit) {
       lines.add("Lacks: commits %d to %d".formatted(commit + 1, last));

@@ -79,7 +79,8 @@ public record RestoreReport(
     return lines;
   }
 
-  private static void describe(CatalogImage state, TableView table, List<Long> cancelled, List<String> lines) {
+  private static void describe(
+      CatalogImage state, TableView table, List<Long> cancelled, List<String> lines) {
     long rows =
         table.buckets().stream()
             .flatMap(bucket -> bucket.committed().stream())
@@ -97,7 +98,8 @@ public record RestoreReport(
             lines.add("  producer %s must send again from seq %d".formatted(name, seq)));
     for (Job job : state.timeline().jobs()) {
       if (!job.finished() && job.spec().table().equals(table.name())) {
-        lines.add("  job %d (%s) %s".formatted(job.id(), job.spec().kind(), fateOf(job, cancelled)));
+        lines.add(
+            "  job %d (%s) %s".formatted(job.id(), job.spec().kind(), fateOf(job, cancelled)));
       }
     }
   }
