@@ -235,8 +235,10 @@ public final class VarveTarget implements Target {
           JsonNode job = statusOrLost(path);
           status.set(job);
           String state = job.path("state").asString();
+          boolean keepsRows = job.path("type").asString("").equals("compact");
           return state.equals("failed")
-              || (state.equals("succeeded") && commits.test(job.required("commit").asLong()));
+              || (state.equals("succeeded")
+                  && (keepsRows || commits.test(job.required("commit").asLong())));
         });
     return Objects.requireNonNull(status.get());
   }

@@ -27,9 +27,12 @@ import java.util.SplittableRandom;
  */
 public final class Drill implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final int LOOKS_AT_A_REPLACE = 8;
   private static final Duration SAMPLE_GAP = Duration.ofMillis(200);
 
   /**
+   * What to run.
+   *
    * @param steady how long each standby is watched, once it is level
    * @param everySeconds the follower's {@code --every}
    */
@@ -118,8 +121,13 @@ public final class Drill implements AutoCloseable {
     try (var follower = levelFollower(load, original, standby)) {
       double cpu = follower.cpuSeconds();
       long began = load.clock().now();
-      double worstLag = watch(load, follower, killTime(load, replaces));
+      double worstLag = watch(load, follower, began + plan.steady().toNanos());
       cpu = (follower.cpuSeconds() - cpu) / ((load.clock().now() - began) / 1e9);
+      if (sitesMade % 2 == 0) {
+        awaitACopyOfAReplace(load, replaces, follower, router);
+      } else {
+        awaitAPointOfAReplace(follower, router);
+      }
       load.queries().setRate(0);
       long killed = load.clock().now();
       long killedMillis = System.currentTimeMillis();
@@ -152,12 +160,7 @@ public final class Drill implements AutoCloseable {
     }
     out.printf("the first copy took %.1f s%n", (load.clock().now() - began) / 1e9);
     var second = new FollowerProcess(original, standby, metrics, plan.everySeconds());
-    long resumed = load.clock().now();
-    Processes.await(
-        "a commit since the restart",
-        PATIENCE,
-        SAMPLE_GAP,
-        () -> second.lagSeconds() < (load.clock().now() - resumed) / 1e9);
+    awaitANewRound(load, second);
     Processes.await(
         "a level standby",
         PATIENCE,
@@ -166,24 +169,61 @@ public final class Drill implements AutoCloseable {
     return second;
   }
 
-  /** At random between a replace's start and the time by which the standby has seen its end. */
-  private long killTime(Load load, ReplaceSchedule replaces) {
-    long first = replaces.first().toNanos();
-    long every = replaces.every().toNanos();
-    long turn = Math.ceilDiv(load.clock().now() + plan.steady().toNanos() - first, every);
-    long window = Duration.ofSeconds(plan.everySeconds() + 3).toNanos();
-    return first + turn * every + random.nextLong(window);
+  /** The original dies at a random one of the looks that find a replace running. */
+  private void awaitAPointOfAReplace(FollowerProcess follower, Endpoints router) {
+    Processes.await(
+        "a replace",
+        PATIENCE,
+        () -> {
+          var _ = lagOf(follower);
+          return replaces(router) && random.nextInt(LOOKS_AT_A_REPLACE) == 0;
+        });
+  }
+
+  /**
+   * The standby's commit is of a running replace, which may since have ended. For that, the follower
+   * is paused until its round is due, and goes on as the replace does.
+   */
+  private void awaitACopyOfAReplace(
+      Load load, ReplaceSchedule schedule, FollowerProcess follower, Endpoints router) {
+    long pause = Duration.ofSeconds(plan.everySeconds()).toNanos();
+    long first = schedule.first().toNanos();
+    long every = schedule.every().toNanos();
+    long turn = first + Math.ceilDiv(load.clock().now() + pause - first, every) * every;
+    var _ = watch(load, follower, turn - pause);
+    follower.pauseDuring(() -> {
+      load.clock().sleepUntil(turn);
+      Processes.await("a replace", PATIENCE, () -> replaces(router));
+    });
+    awaitANewRound(load, follower);
+  }
+
+  private static boolean replaces(Endpoints router) {
+    return !router.get("/v1/jobs?state=running").json().path("jobs").isEmpty();
+  }
+
+  private void awaitANewRound(Load load, FollowerProcess follower) {
+    long from = load.clock().now();
+    Processes.await(
+        "a round",
+        PATIENCE,
+        SAMPLE_GAP,
+        () -> lagOf(follower) < (load.clock().now() - from) / 1e9 + SAMPLE_GAP.toMillis() / 1e3);
+  }
+
+  private double lagOf(FollowerProcess follower) {
+    long asked = System.nanoTime();
+    double lag = follower.lagSeconds();
+    if (Double.isFinite(lag)) {
+      survivors.copiedUpTo(asked - (long) (lag * 1e9));
+    }
+    return lag;
   }
 
   private double watch(Load load, FollowerProcess follower, long until) {
     double worst = 0;
     while (load.clock().now() < until) {
-      long asked = System.nanoTime();
-      double lag = follower.lagSeconds();
-      if (Double.isFinite(lag)) {
-        survivors.copiedUpTo(asked - (long) (lag * 1e9));
-      }
-      worst = Math.max(worst, lag);
+      worst = Math.max(worst, lagOf(follower));
       load.runFor(Duration.ofNanos(Math.min(SAMPLE_GAP.toNanos(), until - load.clock().now())));
     }
     return worst;

@@ -48,6 +48,12 @@ final class FollowerProcess implements AutoCloseable {
     }
   }
 
+  void pauseDuring(Runnable meanwhile) {
+    Processes.signal(process.pid(), "STOP");
+    meanwhile.run();
+    Processes.signal(process.pid(), "CONT");
+  }
+
   double cpuSeconds() {
     return process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
   }

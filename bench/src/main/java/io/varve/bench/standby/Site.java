@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,12 +72,18 @@ final class Site implements AutoCloseable {
   void kill() {
     LocalCluster running = cluster;
     cluster = null;
-    List<LocalCluster.Node> nodes = running == null ? List.of() : running.nodes();
+    Thread storageDies = Thread.startVirtualThread(storage::close);
     if (running != null) {
-      nodes.forEach(node -> running.expectExit(node.name()));
-      nodes.parallelStream().forEach(node -> running.kill(node.name()));
+      running.nodes().stream()
+          .map(node -> Thread.startVirtualThread(() -> running.kill(node.name())))
+          .toList()
+          .forEach(Site::await);
     }
-    storage.close();
+    await(storageDies);
+  }
+
+  private static void await(Thread killer) {
+    Processes.await("a process to die", Duration.ofMinutes(2), () -> !killer.isAlive());
   }
 
   /** Keeps only the logs. */
