@@ -1,5 +1,6 @@
 package io.varve.bench.sql;
 
+import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
@@ -45,12 +46,23 @@ class RandomJoinsTest implements Schemas {
 
   @Test
   void agreesWithDuckDb() throws SQLException {
+    int count = compare(seed -> new RandomJoins(seed).next());
+    assertThat(repeating).as("scans that repeated rows").isGreaterThan(count / 5);
+  }
+
+  @Test
+  void formsOfOtherDialectsAgreeWithDuckDb() throws SQLException {
+    compare(seed -> new RandomForms(seed).next());
+  }
+
+  /** Gives the number of queries. */
+  private int compare(LongFunction<String> queries) throws SQLException {
     List<List<Object>> all = Events.rows(7, 128);
     int first = Integer.getInteger("sql.first", 0);
     int count = Integer.getInteger("sql.shapes", 400);
     try (DuckDb duck = new DuckDb(all)) {
       // The oracle must not share the rules that are on trial.
-      duck.execute("PRAGMA disable_optimizer");
+      duck.execute("PRAGMA disable_optimizer; SET TimeZone = 'UTC'");
       TableSchema schema = Events.schema(Granularity.DAY, List.of("k"), Events.PROJECTIONS);
       for (var table : RandomJoins.TABLES.entrySet()) {
         duck.execute(
@@ -59,7 +71,7 @@ class RandomJoinsTest implements Schemas {
         segments.put(table.getKey(), RandomSqlTest.write(schema, all.subList(0, table.getValue())));
       }
       for (int seed = first; seed < first + count; seed++) {
-        String sql = new RandomJoins(seed * 0x9E3779B97F4A7C15L).next();
+        String sql = queries.apply(seed * 0x9E3779B97F4A7C15L);
         List<String> expected = sorted(duck.rows(sql).stream());
         assertThat(run(sql, Limits.NONE)).as("seed %d: %s", seed, sql).isEqualTo(expected);
         try {
@@ -70,11 +82,9 @@ class RandomJoinsTest implements Schemas {
           assertThat(refused.code()).as("%s in %s", refused, sql).isEqualTo(ErrorCode.TOO_LARGE);
         }
       }
-    }
-    assertThat(repeating).as("scans that repeated rows").isGreaterThan(count / 5);
-  }
+    } return count; }
 
-  private List<String> run(String sql, Limits limits) {
+ private List<String> run(String sql, Limits limits) {
     PlanRunner runner =
         new PlanRunner() {
           @Override

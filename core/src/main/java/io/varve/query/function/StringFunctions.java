@@ -53,6 +53,8 @@ final class StringFunctions {
         text("REPLACE", StringFunctions::replace, STRING, STRING, STRING),
         text("REPEAT", StringFunctions::repeat, STRING, LONG),
         text("DECODE_BASE64_UTF8", StringFunctions::decodeBase64, STRING),
+        text("$FOLD_CASE", in -> folded(in.getString(0)), STRING),
+        text("$ZEROS", in -> zeros(in.getLong(0)), LONG),
         text("$FORMAT", StringFunctions::format, STRING).acceptingNulls(),
         Overload.of("LENGTH", LONG, List.of(STRING), (in, out) -> out.setLong(in.getLength(0))),
         Overload.of(
@@ -71,6 +73,23 @@ final class StringFunctions {
             BOOLEAN,
             List.of(STRING, STRING),
             (in, out) -> out.setBoolean(containsInAnyCase(in))));
+  }
+
+  /** Each character by itself, so that a pattern and a text keep their lengths. */
+  private static String folded(String text) {
+    int[] lower = text.codePoints().map(Character::toLowerCase).toArray();
+    return new String(lower, 0, lower.length);
+  }
+
+  /** An array with an element for each copy of a row, of which there is at least one. */
+  private static String zeros(long copies) {
+    if (copies >= MAX_LENGTH / 2) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "EXCEPT ALL and INTERSECT ALL give fewer than %d copies of a row: count the rows instead"
+              .formatted(MAX_LENGTH / 2));
+    }
+    return "[" + "0,".repeat((int) copies - 1) + "0]";
   }
 
   private static Overload text(

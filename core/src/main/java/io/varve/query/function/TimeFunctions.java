@@ -20,6 +20,7 @@ import java.time.ZonedDateTime;
 import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import org.joda.time.DateTimeZone;
 import org.joda.time.chrono.ISOChronology;
@@ -79,6 +80,10 @@ final class TimeFunctions {
             () -> inJoda(TimeFunctions::monthsBetween)),
         Overload.of(
             "$STORABLE_TIME", TIMESTAMP, List.of(TIMESTAMP, STRING), TimeFunctions::storable),
+        Overload.stateful("$TO_CLOCK", TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::toClock),
+        Overload.stateful("$FROM_CLOCK", TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::fromClock),
+        inZones("$ZONED_FLOOR", TimeBuckets::floor),
+        inZones("$ZONED_CEIL", TimeBuckets::ceil),
         boundary("$TIME_CEIL", true, false),
         boundary("$BOUND_FROM", true, true),
         boundary("$BOUND_AFTER", false, true),
@@ -144,6 +149,41 @@ final class TimeFunctions {
       ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out) {
     out.setLong(
         millisOf(Times.at(Times.in(in.getLong(0), ZoneOffset.UTC).toLocalDateTime(), zone)));
+  }
+
+  /** Takes an instant and the query's zone, in which the result shows the other zone's clock. */
+  private static ScalarFunction toClock() {
+    Last<ZoneId> ofQuery = new Last<>(Times::zone);
+    return zoned((in, zone, out) -> {
+      ZonedDateTime there = Times.in(in.getLong(0), zone);
+      ZonedDateTime here = there.withZoneSameLocal(ofQuery.of(in, 1));
+      if (!here.toLocalDateTime().equals(there.toLocalDateTime())) {
+        throw new VarveException(
+            ErrorCode.ARITHMETIC,
+            "AT TIME ZONE gives %s, which the query's zone skips: run the query in UTC"
+                .formatted(there.toLocalDateTime()));
+      }
+      out.setLong(millisOf(here));
+    });
+  }
+
+  private static ScalarFunction fromClock() {
+    Last<ZoneId> ofQuery = new Last<>(Times::zone);
+    return zoned((in, zone, out) ->
+        out.setLong(millisOf(Times.at(Times.in(in.getLong(0), ofQuery.of(in, 1)).toLocalDateTime(), zone))));
+  }
+
+  /** Takes a time, a period, a zone that may differ from row to row, and perhaps an origin. */
+  private static Overload inZones(String name, ToLongBiFunction<TimeBuckets, Long> edge) {
+    return Overload.of(name, TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), (in, out) -> {
+      Long origin = in.count() > 3 ? in.getLong(3) : null;
+      TimeBuckets buckets = TimeBuckets.of(in.getString(1), origin, in.getString(2));
+      try {
+        out.setLong(edge.applyAsLong(buckets, in.getLong(0)));
+      } catch (ArithmeticException _) {
+        throw Functions.overflow("TIME_FLOOR or TIME_CEIL");
+      }
+    });
   }
 
   private static long millisOf(ZonedDateTime time) {

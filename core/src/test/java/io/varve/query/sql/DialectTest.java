@@ -172,7 +172,6 @@ class DialectTest {
           SELECT 1 FROM t WHERE k IN (SELECT k, x FROM t) => SQL_INVALID => one column
           SELECT 1 FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.k = t.k) => SQL_INVALID => A correlated subquery
           SELECT LOOKUP(k, 'absent') FROM t => SQL_INVALID => Table absent not found
-          SELECT k FROM t EXCEPT SELECT k FROM t => SQL_UNSUPPORTED => EXCEPT
           SELECT k FROM t UNION ALL SELECT k, x FROM t => SQL_INVALID => same number of columns
           SELECT k FROM t WHERE RANK() OVER () = 1 => SQL_INVALID => cannot stand in WHERE
           SELECT RANK() OVER () FROM t GROUP BY 1 => SQL_INVALID => window function
@@ -182,7 +181,6 @@ class DialectTest {
           SELECT SUM(x) OVER (ORDER BY s RANGE 1 PRECEDING) FROM t => SQL_INVALID => one sort key
           SELECT GROUPING(SUM(x)) FROM t GROUP BY ROLLUP (k) => SQL_INVALID => only keys
           SELECT 1 FROM t GROUP BY CUBE (k, s, x, k, s, x, k) => TOO_LARGE => grouping sets
-          SELECT k FROM t WHERE s NOT ILIKE 'b' => SQL_UNSUPPORTED => ILIKE
           SELECT k FROM t WHERE s SIMILAR TO 'b' => SQL_UNSUPPORTED => SIMILAR TO
           SELECT k FROM t WHERE s RLIKE 'b' => SQL_UNSUPPORTED => RLIKE
           SELECT k FROM t WHERE k > ALL (1, 2) => SQL_UNSUPPORTED => > ALL
@@ -191,8 +189,6 @@ class DialectTest {
           SELECT SUM(x) WITHIN DISTINCT (k) FROM t => SQL_UNSUPPORTED => WITHIN DISTINCT
           SELECT FLOOR(__time TO WEEK(SUNDAY)) FROM t => SQL_UNSUPPORTED => WEEK_SUNDAY
           SELECT CAST(s AS TIMESTAMP FORMAT 'YYYY') FROM t => SQL_UNSUPPORTED => CAST
-          SELECT TRY_CAST(s AS BIGINT) FROM t => SQL_UNSUPPORTED => TRY_CAST
-          SELECT * FROM (VALUES (1)) => SQL_UNSUPPORTED => VALUES
           SELECT JSON_PATHS(s) FROM t => SQL_UNSUPPORTED => JSON_PATHS
           SELECT MODE(x) FILTER (WHERE k = 1) FROM t => SQL_UNSUPPORTED => MODE
           SELECT "$WHOLE"('1') => SQL_UNSUPPORTED => $WHOLE

@@ -1,5 +1,6 @@
 package io.varve.query.sql.bind;
 
+import java.util.Set;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
@@ -201,14 +202,15 @@ record ExprBinder(
   }
 
   private Expr typedLiteral(SqlUnknownLiteral literal) {
-    if (!literal.tag.equals("TIMESTAMP") && !literal.tag.equals("DATE")) {
+    if (!Set.of("TIMESTAMP", "TIMESTAMP WITH TIME ZONE", "DATE").contains(literal.tag)) {
       throw SqlErrors.unsupported("A literal of the type " + literal.tag);
     }
     Expr text = slot(Literals.slotOf(literal.getValue()));
-    return literal.tag.equals("DATE")
-        ? Typed.date(coercion().cast(text, ColumnType.TIMESTAMP))
-        : Exprs.call(
-            Comparisons.TIME_LITERAL, ColumnType.TIMESTAMP, text, Exprs.of(coercion().zone()));
+    if (literal.tag.equals("DATE")) {
+      return Typed.date(coercion().cast(text, ColumnType.TIMESTAMP));
+    }
+    Expr time = Exprs.call(Comparisons.TIME_LITERAL, ColumnType.TIMESTAMP, text, Exprs.of(coercion().zone()));
+    return literal.tag.equals("TIMESTAMP") ? Typed.clock(time) : time;
   }
 
   private static Expr keywordLiteral(SqlLiteral literal) {

@@ -40,7 +40,7 @@ public record InsertBinder(Binding binding, List<Column> targets) {
       List<SqlNode> cells = ((SqlCall) row).getOperandList();
       requireWidth(cells.size());
       for (int column = 0; column < cells.size(); column++) {
-        put(valueOf(cells.get(column), targets.get(column)), column, rows);
+        ValuesBinder.put(valueOf(cells.get(column), targets.get(column)), column, rows);
       }
       rows.endRow();
     }
@@ -56,19 +56,6 @@ public record InsertBinder(Binding binding, List<Column> targets) {
         .literals()
         .recipeOf(assigned(given, target))
         .apply(binding.literals().computation());
-  }
-
-  private static void put(Value value, int column, RowBatchBuilder rows) {
-    if (value.missing()) {
-      rows.putNull(column);
-      return;
-    }
-    switch (value.type()) {
-      case STRING -> rows.putString(column, Objects.requireNonNull(value.text()));
-      case DOUBLE -> rows.putDouble(column, value.asDouble());
-      case BOOLEAN -> rows.putBoolean(column, value.bits() != 0);
-      case LONG, TIMESTAMP -> rows.putLong(column, value.bits());
-    }
   }
 
   /** The rows that a query gave. A column of nulls fits any other. */

@@ -1,5 +1,6 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.parse.Respelled;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.TIMESTAMP;
 
@@ -51,7 +52,7 @@ record IntervalBinder(ExprBinder exprs) {
   }
 
   private static boolean isPlainInterval(SqlNode node) {
-    return node instanceof SqlIntervalLiteral || node.getKind() == SqlKind.INTERVAL;
+    return node instanceof SqlIntervalLiteral || node.getKind() == SqlKind.INTERVAL || Respelled.isCall(node, Respelled.INTERVAL);
   }
 
   static VarveException misplaced() {
@@ -59,14 +60,18 @@ record IntervalBinder(ExprBinder exprs) {
   }
 
   Expr add(SqlNode time, SqlNode interval, boolean backwards) {
-    Amount amount = amount(interval);
-    return shift(exprs.bind(time), backwards ? times(amount, Exprs.of(-1)) : amount);
+    List<Amount> amounts = amounts(interval);
+    Expr moved = exprs.bind(time);
+    for (Amount amount : amounts) {
+      moved = shift(moved, backwards ? times(amount, Exprs.of(-1)) : amount);
+    }
+    return moved;
   }
 
   /** An interval of a fixed length. */
   Expr millis(SqlNode interval) {
-    Amount amount = amount(interval);
-    if (amount.months()) {
+    Amount amount = amounts(interval).getFirst();
+ if (amount.months()) {
       throw SqlErrors.unsupported("A window's offset in months or years");
     }
     return whole(amount);
@@ -95,7 +100,7 @@ record IntervalBinder(ExprBinder exprs) {
 
   private Expr shift(Expr time, Amount amount) {
     if (!Typed.isDate(time) || !isOfDays(amount.finest())) {
-      return shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, exprs.coercion().zone());
+      return Typed.timeFrom(time, shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, exprs.coercion().zone()));
     }
     return Typed.date(inZone("$FROM_CALENDAR", shiftTime(onCalendar(time), amount, UTC)));
   }
@@ -134,21 +139,31 @@ record IntervalBinder(ExprBinder exprs) {
             LONG);
   }
 
-  private Amount amount(SqlNode node) {
+  /** Its months, and then its milliseconds. It may lack either. */
+  private List<Amount> amounts(SqlNode node) {
     if (node instanceof SqlIntervalLiteral literal) {
-      return literal(literal.getValueAs(SqlIntervalLiteral.IntervalValue.class));
+      return List.of(literal(literal.getValueAs(SqlIntervalLiteral.IntervalValue.class)));
     }
     SqlCall call = (SqlCall) node;
+    if (Respelled.isCall(call, Respelled.INTERVAL)) {
+      FunctionBinder.checkArity("INTERVAL", call.getOperandList(), 1, 1);
+      return IntervalText.parse(exprs.constantText(call.operand(0), "An INTERVAL")).stream()
+          .map(part -> new Amount(Exprs.of(part.length()), part.finest()))
+          .toList();
+    }
     if (call.getKind() == SqlKind.MINUS_PREFIX) {
-      return times(amount(call.operand(0)), Exprs.of(-1));
+      return times(amounts(call.operand(0)), Exprs.of(-1));
     }
     if (call.getKind() == SqlKind.INTERVAL) {
-      return times(
-          one(TimeUnits.named(TimeUnits.nameOf(call.operand(1), exprs))),
-          exprs.bind(call.operand(0)));
+      TimeUnits unit = TimeUnits.named(TimeUnits.nameOf(call.operand(1), exprs));
+      return times(List.of(one(unit)), exprs.bind(call.operand(0)));
     }
     int interval = isPlainInterval(call.operand(0)) ? 0 : 1;
-    return times(amount(call.operand(interval)), exprs.bind(call.operand(1 - interval)));
+    return times(amounts(call.operand(interval)), exprs.bind(call.operand(1 - interval)));
+  }
+
+  private List<Amount> times(List<Amount> amounts, Expr factor) {
+    return amounts.stream().map(amount -> times(amount, factor)).toList();
   }
 
   private Amount literal(SqlIntervalLiteral.IntervalValue value) {

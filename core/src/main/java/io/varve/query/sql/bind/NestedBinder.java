@@ -68,16 +68,16 @@ record NestedBinder(ExprBinder exprs) {
 
   /** A number or a boolean is cast as one, and not as its text, unless it is a year. */
   private Expr returning(List<SqlNode> operands, SqlDataTypeSpec spec) {
-    OperatorBinder operators = new OperatorBinder(exprs);
+    var casts = new CastBinder(exprs, false);
     Coercion coercion = exprs.coercion();
     Expr json = atPath("JSON_QUERY", operands);
     if (spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec) {
-      return operators.cast(json, spec);
+      return casts.cast(json, spec);
     }
     Expr text = atPath("JSON_VALUE", operands);
     ColumnType type = SqlTypes.named(OperatorBinder.nameOf(spec));
     if (type == STRING) {
-      return operators.cast(text, spec);
+      return casts.cast(text, spec);
     }
     // Only a number begins with a sign or a digit, and those lie between these two characters.
     Expr isNumber =
@@ -95,7 +95,7 @@ record NestedBinder(ExprBinder exprs) {
         Expr year = Exprs.call("$TIMESTAMP_OR_NULL", TIMESTAMP, text, Exprs.of(coercion.zone()));
         number = new Expr.Coalesce(List.of(year, number), type);
       }
-      return operators.cast(
+      return casts.cast(
           new Expr.Case(List.of(isNumber), List.of(number), coercion.cast(text, type), type), spec);
     }
     Expr unread =
@@ -112,11 +112,11 @@ record NestedBinder(ExprBinder exprs) {
                 new Expr.Cast(pastLong, STRING)),
             Exprs.nullOf(STRING),
             STRING);
-    Expr read = operators.cast(text, spec);
+    Expr read = casts.cast(text, spec);
     return Typed.like(
         read,
         new Expr.Coalesce(
-            List.of(Typed.bare(read), Typed.bare(operators.cast(unread, spec))), read.type()));
+            List.of(Typed.bare(read), Typed.bare(casts.cast(unread, spec))), read.type()));
   }
 
   /** The parser fills in the standard's clauses that were left out. */

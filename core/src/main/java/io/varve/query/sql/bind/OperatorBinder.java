@@ -1,5 +1,7 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.parse.Respelled;
+import java.util.function.UnaryOperator;
 import static io.varve.schema.ColumnType.BOOLEAN;
 import static io.varve.schema.ColumnType.STRING;
 
@@ -76,7 +78,8 @@ record OperatorBinder(ExprBinder exprs) {
       case NOT_IN -> new Expr.Not(in(call));
       case LIKE -> like(call);
       case CASE -> choice((SqlCase) call);
-      case CAST -> cast(call);
+      case CAST, SAFE_CAST -> new CastBinder(exprs, call.getKind() == SqlKind.SAFE_CAST).bind(call.operand(0), call);
+      case ITEM -> postfix(call);
       case ARRAY_VALUE_CONSTRUCTOR ->
           new NestedBinder(exprs).array(exprs.bindAll(call.getOperandList()));
       case PLUS -> sum(Arithmetic.Op.ADD, call);
@@ -126,6 +129,9 @@ record OperatorBinder(ExprBinder exprs) {
 
   private Expr other(SqlCall call) {
     String name = nameOf(call);
+    if (name.equals(Respelled.INTERVAL)) {
+      throw IntervalBinder.misplaced();
+    }
     if (AggregateBinder.isAggregate(call)) {
       return new AggregateBinder(exprs).bind(call, null);
     }
@@ -205,7 +211,7 @@ record OperatorBinder(ExprBinder exprs) {
   private static boolean isBare(SqlNode node) {
     return node instanceof SqlBasicCall call
         && !(call.getOperator() instanceof SqlFunction)
-        && !call.isA(SqlKind.QUERY)
+        && !call.isA(SqlKind.QUERY) && call.getKind() != SqlKind.ITEM
         && call.getParserPosition().startsAt(call.operand(0).getParserPosition());
   }
 
@@ -248,13 +254,16 @@ record OperatorBinder(ExprBinder exprs) {
 
   private Expr like(SqlCall call) {
     SqlLikeOperator operator = (SqlLikeOperator) call.getOperator();
-    if (!operator.isCaseSensitive()) {
-      throw SqlErrors.unsupported("ILIKE");
-    }
+    
     String escape = call.operandCount() > 2 ? exprs.constantText(call.operand(2), "ESCAPE") : null;
     if (escape != null && escape.length() != 1) {
       throw SqlErrors.invalid("ESCAPE takes one character, not '" + escape + "'");
     }
+    boolean anyCase = !operator.isCaseSensitive();
+    if (anyCase && escape != null && Character.isLetter(escape.charAt(0))) {
+      throw SqlErrors.invalid("The ESCAPE of ILIKE cannot be a letter");
+    }
+    UnaryOperator<Expr> folded = side -> anyCase ? Exprs.call("$FOLD_CASE", STRING, side) : side;
     Expr text = operand(call, 0);
     if (Typed.nestedOf(text) != null) {
       throw SqlErrors.invalid(
@@ -262,7 +271,7 @@ record OperatorBinder(ExprBinder exprs) {
     }
     Expr match =
         new Expr.Like(
-            exprs.coercion().cast(text, STRING), exprs.bind(call.operand(1), STRING), escape);
+            folded.apply(exprs.coercion().cast(text, STRING)), folded.apply(exprs.bind(call.operand(1), STRING)), escape);
     return operator.isNegated() ? new Expr.Not(match) : match;
   }
 
@@ -285,72 +294,19 @@ record OperatorBinder(ExprBinder exprs) {
             results.getLast().type()));
   }
 
-  private Expr cast(SqlCall call) {
-    if (call.operandCount() != 2 || !(call.operand(1) instanceof SqlDataTypeSpec spec)) {
-      throw SqlErrors.unsupported("This form of CAST");
+  /** A form that {@link Respelled} has made a subscript of. */
+  private Expr postfix(SqlCall call) {
+    SqlNode form = call.operand(1);
+    if (!(form instanceof SqlCall named) || named.operandCount() != 1) {
+      throw SqlErrors.unsupported("The operator " + nameOf(call));
     }
-    return cast(operand(call, 0), spec);
-  }
-
-  private static Expr castToArray(Expr given, SqlCollectionTypeNameSpec array) {
-    ColumnType elements =
-        SqlTypes.named(String.join(".", array.getElementTypeName().getTypeName().names));
-    if (!Typed.isText(given)
-        || !array.getTypeName().names.contains("ARRAY")
-        || (elements != STRING && elements != ColumnType.LONG)) {
-      throw SqlErrors.unsupported("This form of CAST");
+    if (Respelled.isCall(form, Respelled.CAST) && named.operand(0).getKind() == SqlKind.CAST) {
+      return new CastBinder(exprs, false).bind(call.operand(0), named.operand(0));
     }
-    return Typed.asNested(given, elements == STRING ? Nested.STRINGS : Nested.LONGS);
-  }
-
-  Expr cast(Expr given, SqlDataTypeSpec spec) {
-    if (spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec array) {
-      return castToArray(given, array);
+    if (Respelled.isCall(form, Respelled.AT_TIME_ZONE)) {
+      return new TimeBinder(exprs).atZone(call.operand(0), named.operand(0));
     }
-    String name = nameOf(spec);
-    ColumnType type = SqlTypes.named(name);
-    if (name.equals("DECIMAL") && spec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec digits) {
-      Coercion coercion = exprs.coercion();
-      if (digits.getPrecision() >= 0) {
-        return coercion
-            .decimals()
-            .cast(
-                Typed.isText(given) && !Typed.isUntyped(given)
-                    ? coercion.readAsNumber(given)
-                    : coercion.number(given, name),
-                decimal(digits));
-      }
-      // Without digits, it keeps those of an exact number, and makes a DOUBLE of anything else.
-      if (Decimals.isFractional(given)) {
-        return given;
-      }
-      if (given.type() == ColumnType.LONG) {
-        return Typed.decimal(given, Decimal.ofScale(0));
-      }
-    }
-    Expr value = exprs.coercion().cast(given, type);
-    return name.equals("DATE") ? new TimeBinder(exprs).day(value) : value;
-  }
-
-  private Decimal decimal(SqlBasicTypeNameSpec spec) {
-    long precision = digits(spec.getPrecision());
-    long scale = spec.getScale() < 0 ? 0 : digits(spec.getScale());
-    if (precision < 1 || precision > Decimal.MAX_DECLARED_PRECISION || scale > precision) {
-      throw SqlErrors.invalid(
-          "DECIMAL(%d, %d) needs a precision from 1 to %d, and a scale up to that"
-              .formatted(precision, scale, Decimal.MAX_DECLARED_PRECISION));
-    }
-    return new Decimal((int) precision, (int) scale);
-  }
-
-  private long digits(int placeholder) {
-    Literals literals = exprs.binding().literals();
-    return literals
-        .pin(
-            exprs
-                .coercion()
-                .cast(literals.separate(placeholder - Lexer.FIRST_SLOT), ColumnType.LONG))
-        .bits();
+    throw SqlErrors.unsupported("The operator " + nameOf(call));
   }
 
   private Expr sum(Arithmetic.Op op, SqlCall call) {

@@ -38,7 +38,7 @@ import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds a query's structure: WITH, UNION and FROM.
+ * Binds a query's structure: WITH and FROM.
  *
  * @param named the WITH queries in sight
  * @param inFrom whether the query around this one may yet exclude its rows
@@ -92,7 +92,9 @@ public record QueryBinder(
           case SqlOrderBy ordered when ending == null -> bind(ordered.query, ordered);
           case SqlOrderBy ordered ->
               new SelectBinder(this, bind(ordered).asRelation(List.of())).bindAll(false, ending);
-          case SqlCall union when union.getKind() == SqlKind.UNION -> union(union, ending);
+          case SqlCall set when set.isA(SqlKind.SET_QUERY) -> new SetBinder(this).bind(set, ending);
+          case SqlCall rows when rows.getKind() == SqlKind.VALUES ->
+              new SelectBinder(this, new ValuesBinder(binding).bind(rows)).bindAll(false, ending);
           default -> throw SqlErrors.unsupported(describe(query));
         };
     binding.size().leave();
@@ -100,33 +102,6 @@ public record QueryBinder(
       throw SqlErrors.pastLimit("number of nested queries", MAX_STAGES);
     }
     return bound;
-  }
-
-  private BoundQuery union(SqlCall union, @Nullable SqlOrderBy ending) {
-    Relation all = united(OperatorBinder.terms(union).stream().map(this::bind).toList());
-    return new SelectBinder(this, all)
-        .bindAll(!((SqlSetOperator) union.getOperator()).isAll(), ending);
-  }
-
-  /** Brings each column of the branches to one type. */
-  private Relation united(List<BoundQuery> queries) {
-    List<String> names = queries.getFirst().names();
-    if (queries.stream().anyMatch(query -> query.names().size() != names.size())) {
-      throw SqlErrors.invalid("The queries of a UNION must have the same number of columns");
-    }
-    List<Relation> given = queries.stream().map(query -> query.asRelation(List.of())).toList();
-    List<List<Expr>> columns =
-        IntStream.range(0, names.size())
-            .mapToObj(i -> given.stream().map(branch -> branch.scope().exprs().get(i)).toList())
-            .map(binding.coercion()::alternatives)
-            .toList();
-    Union all =
-        new Union(
-            IntStream.range(0, given.size())
-                .<Operator>mapToObj(i ->
-                    given.get(i).giving(columns.stream().map(column -> column.get(i)).toList()))
-                .toList());
-    return Relation.of(all, new Scope(List.of(), names, Exprs.references(all.columns())));
   }
 
   private static String describe(SqlNode node) {

@@ -1,5 +1,8 @@
 package io.varve.query.sql.bind;
 
+import java.util.BitSet;
+import java.util.Iterator;
+import io.varve.query.sql.parse.Respelled;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -78,7 +81,9 @@ final class SelectBinder {
     Select stage = rows(filter(select.getWhere()), items, ending);
     SqlNodeList keys = select.getGroup();
     GroupingSets sets =
-        GroupingSets.of(keys == null ? SqlNodeList.EMPTY : keys, key -> addKey(key, items));
+        keys != null && keys.size() == 1 && Respelled.isCall(keys.getFirst(), Respelled.ALL)
+            ? allPlain(select.getSelectList(), items)
+            : GroupingSets.of(keys == null ? SqlNodeList.EMPTY : keys, key -> addKey(key, items));
     Scope aliases =
         new Scope(List.of(), items.names(), Exprs.map(items.exprs(), grouping::settled));
     Expr having =
@@ -111,6 +116,33 @@ final class SelectBinder {
     return new BoundQuery(select.isDistinct() ? distinct(last) : last, items.names());
   }
 
+  /** GROUP BY ALL: the items that read a column, and hold no aggregate or window function. */
+  private GroupingSets allPlain(SqlNodeList list, Scope items) {
+    Iterator<Expr> values = items.exprs().iterator();
+    BitSet keys = new BitSet();
+    for (SqlNode item : list) {
+      SqlNode written = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
+      int width = item instanceof SqlIdentifier star && star.isStar() ? starred(star).names().size() : 1;
+      for (int i = 0; i < width; i++) {
+        Expr value = values.next();
+        if (!Grouping.aggregates(value) && !Windowing.isIn(value) && namesColumn(written)) {
+          keys.set(grouping.addKey(value));
+        }
+      }
+    }
+    return new GroupingSets(List.of(keys));
+  }
+
+  private boolean namesColumn(SqlNode node) {
+    return node instanceof SqlIdentifier name
+        ? name.isStar() || input.has(name.names)
+        : ConstantKeys.partsOf(node).anyMatch(this::namesColumn);
+  }
+
+  private Scope starred(SqlIdentifier star) {
+    return input.qualified(star.names.subList(0, star.names.size() - 1));
+  }
+
   /** SQL need not keep a subquery's order, but tools wrap a user's query to add a LIMIT. */
   private Select inGivenOrder(Select rows) {
     return !rows.order().isEmpty()
@@ -139,7 +171,7 @@ final class SelectBinder {
     List<Expr> exprs = new ArrayList<>();
     for (SqlNode item : list) {
       if (item instanceof SqlIdentifier star && star.isStar()) {
-        Scope table = input.qualified(star.names.subList(0, star.names.size() - 1));
+        Scope table = starred(star);
         names.addAll(table.names());
         table.exprs().forEach(expr -> exprs.add(binding.size().checked(expr)));
       } else {

@@ -1,5 +1,8 @@
 package io.varve.query.sql.bind;
 
+import java.util.ArrayList;
+import io.varve.query.sql.parse.Respelled;
+import io.varve.query.sql.parse.SqlErrors;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
@@ -21,9 +24,12 @@ import java.util.Objects;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the time functions. Periods, zones, units and patterns must be constants. */
+/** Binds the time functions. Periods, units and patterns must be constants. */
 record TimeBinder(ExprBinder exprs) {
   private static final String ISO_PATTERN = "yyyy-MM-dd'T'HH:mm:ss.SSSZZ";
+  /** Stands for a column of zones, or any other text, while a call's constants are checked. */
+  private static final String ANY_ZONE = "UTC";
+
   private static final Map<String, String> FIELD_FUNCTIONS =
       Map.of(
           "YEAR",
@@ -86,47 +92,69 @@ record TimeBinder(ExprBinder exprs) {
   private Expr toUnit(Expr time, TimeUnits unit, boolean up) {
     Expr.TimeFloor floor = floor(exprs.coercion().cast(time, TIMESTAMP), unit);
     Expr result = up ? ceil(floor) : floor;
-    return Typed.isDate(time) ? Typed.date(result) : result;
+    return Typed.isDate(time) ? Typed.date(result) : Typed.timeFrom(time, result);
   }
 
-  private String zone() {
-    return exprs.coercion().zone();
+  /** An instant becomes what a zone's clock shows then, and the other way round. */
+  Expr atZone(SqlNode timeNode, SqlNode zoneNode) {
+    Operands in = new Operands(exprs, Respelled.AT_TIME_ZONE, List.of(timeNode, zoneNode));
+    Expr given = in.given(0);
+    if (Typed.isText(given) && !Typed.isUntyped(given)) {
+      throw SqlErrors.invalid(
+          "AT TIME ZONE needs a time: cast text to TIMESTAMP if it is that zone's time, or else to TIMESTAMPTZ");
+    }
+    Expr time = exprs.coercion().cast(given, TIMESTAMP);
+    return Typed.isClock(given)
+        ? Exprs.call("$FROM_CLOCK", TIMESTAMP, time, zone(), in.zone(1))
+        : Typed.clock(Exprs.call("$TO_CLOCK", TIMESTAMP, time, zone(), in.zone(1)));
+  }
+
+  private Expr zone() {
+    return Exprs.of(exprs.coercion().zone());
   }
 
   private Expr toPeriod(Operands in, boolean up) {
     Expr time = in.given(0);
     Value origin = in.optional(2, TIMESTAMP, "origin");
+    String period = in.text(1, "period");
+    Expr zone = in.zone(3);
     Expr.TimeFloor floor =
         new Expr.TimeFloor(
             exprs.coercion().cast(time, TIMESTAMP),
-            in.text(1, "period"),
+            period,
             origin.missing() ? null : origin.bits(),
-            in.zone(3));
+            zone instanceof Expr.Literal(Value name) ? String.valueOf(name.text()) : ANY_ZONE);
     TimeBuckets.of(floor.period(), floor.origin(), floor.zone()); // Refuses a bad period now.
-    Expr result = up ? ceil(floor) : floor;
-    return origin.missing() && staysDate(time, floor.period(), floor.zone())
-        ? Typed.date(result)
-        : result;
+    Expr result = zone instanceof Expr.Literal ? up ? ceil(floor) : floor : inZones(floor, zone, up);
+    return origin.missing() && staysDate(time, period, zone) ? Typed.date(result) : Typed.timeFrom(time, result);
+  }
+
+  /** The same floor, or its ceiling, in a zone that differs from row to row. */
+  private static Expr inZones(Expr.TimeFloor floor, Expr zone, boolean up) {
+    List<Expr> arguments = new ArrayList<>(List.of(floor.time(), Exprs.of(floor.period()), zone));
+    if (floor.origin() != null) {
+      arguments.add(Exprs.of(floor.origin()));
+    }
+    return new Expr.Call(up ? "$ZONED_CEIL" : "$ZONED_FLOOR", List.copyOf(arguments), TIMESTAMP);
   }
 
   private Expr shift(Operands in) {
     Expr time = in.given(0);
     String period = in.text(1, "period");
-    String zone = in.zone(3);
+    Expr zone = in.zone(3);
     Expr shifted =
         checked(
             "TIME_SHIFT",
             TIMESTAMP,
             exprs.coercion().cast(time, TIMESTAMP),
             Exprs.of(period),
-            in.as(2, LONG),
-            Exprs.of(zone));
+            in.as(2, LONG), zone);
     // A date whose midnight was skipped would pass its hour on.
-    return staysDate(time, period, zone) ? day(shifted) : shifted;
+    return staysDate(time, period, zone) ? day(shifted) : Typed.timeFrom(time, shifted);
   }
 
   /** Whether this is a DATE, and the period is of whole days in the query's zone. */
-  private boolean staysDate(Expr time, String period, String zone) {
+  private boolean staysDate(Expr time, String period, Expr zone) {
     return Typed.isDate(time)
         && !period.toUpperCase(Locale.ROOT).contains("T")
         && zone.equals(zone());
@@ -134,16 +162,17 @@ record TimeBinder(ExprBinder exprs) {
 
   private Expr.TimeFloor floor(Expr time, TimeUnits unit) {
     // Decades and longer count from the year 2000, not from 1970.
-    Long origin = unit.months > 12 ? Times.parseOrFail("2000", Times.zone(zone())) : null;
-    return new Expr.TimeFloor(time, unit.period, origin, zone());
+    String zone = exprs.coercion().zone();
+    Long origin = unit.months > 12 ? Times.parseOrFail("2000", Times.zone(zone)) : null;
+    return new Expr.TimeFloor(time, unit.period, origin, zone);
   }
 
   private static Expr ceil(Expr.TimeFloor floor) {
     return TimePredicates.boundary("$TIME_CEIL", floor.time(), floor);
   }
 
-  private Expr extract(Expr time, String unit, String zone) {
-    return checked("TIME_EXTRACT", LONG, time, Exprs.of(unit), Exprs.of(zone));
+  private Expr extract(Expr time, String unit, Expr zone) {
+    return checked("TIME_EXTRACT", LONG, time, Exprs.of(unit), zone);
   }
 
   private Expr parse(Operands in) {
@@ -153,16 +182,16 @@ record TimeBinder(ExprBinder exprs) {
       new Slips(exprs.coercion()).checkForDate(number);
     }
     return pattern == null
-        ? Exprs.call("$PARSE_TIME", TIMESTAMP, text, Exprs.of(in.zone(2)))
-        : checked("TIME_PARSE", TIMESTAMP, text, Exprs.of(pattern), Exprs.of(in.zone(2)));
+        ? Exprs.call("$PARSE_TIME", TIMESTAMP, text, in.zone(2))
+        : checked("TIME_PARSE", TIMESTAMP, text, Exprs.of(pattern), in.zone(2));
   }
 
   private Expr format(Operands in) {
-    String zone = in.zone(2);
+    Expr zone = in.zone(2);
 
     String pattern =
         Objects.requireNonNullElse(in.optional(1, STRING, "pattern").text(), ISO_PATTERN);
-    return checked("TIME_FORMAT", STRING, in.time(0), Exprs.of(pattern), Exprs.of(zone));
+    return checked("TIME_FORMAT", STRING, in.time(0), Exprs.of(pattern), zone);
   }
 
   private Expr inInterval(Expr time, Expr interval) {
@@ -173,7 +202,7 @@ record TimeBinder(ExprBinder exprs) {
   }
 
   private Expr edge(Expr interval, int which) {
-    return Exprs.call("$INTERVAL_EDGE", TIMESTAMP, interval, Exprs.of(which), Exprs.of(zone()));
+    return Exprs.call("$INTERVAL_EDGE", TIMESTAMP, interval, Exprs.of(which), zone());
   }
 
   /** A call that was tried once, so that a bad unit or pattern is refused even without rows. */
@@ -185,7 +214,7 @@ record TimeBinder(ExprBinder exprs) {
             argument ->
                 argument instanceof Expr.Literal
                     ? argument
-                    : argument.type() == STRING ? Exprs.of("") : Exprs.of(0));
+                    : argument.type() == STRING ? Exprs.of(ANY_ZONE) : Exprs.of(0));
     Value _ =
         exprs.binding().literals().recipeOf(trial).apply(exprs.binding().literals().computation());
     return call;
@@ -224,12 +253,20 @@ record TimeBinder(ExprBinder exprs) {
           : Value.nullOf(type);
     }
 
-    String zone(int index) {
+    /** A literal, unless it depends on the row. */
+    Expr zone(int index) {
+      Expr given = index < nodes.size() ? given(index) : Exprs.NULL;
+      if (!Exprs.isConstant(given)) {
+        if (!Typed.isText(given)) {
+          throw SqlErrors.invalid("The zone of " + function + " must be text");
+        }
+        return Typed.bare(given);
+      }
       String zone =
           Objects.requireNonNullElse(
               optional(index, STRING, "zone").text(), exprs.coercion().zone());
       Times.zone(zone); // Refuses an unknown zone now.
-      return zone;
+ return Exprs.of(zone);
     }
   }
 }

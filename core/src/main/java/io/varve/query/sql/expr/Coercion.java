@@ -167,7 +167,9 @@ public record Coercion(String zone, Literals literals, Use use) {
       return Exprs.map(typed, this::losslessDouble);
     }
     boolean dates = all(typed, Typed::isDate);
-    return Exprs.map(typed, value -> dates ? Typed.date(cast(value, type)) : cast(value, type));
+    List<Expr> plain = Exprs.map(typed, value -> cast(value, type));
+    boolean clocks = all(given, value -> Typed.isClock(value) || Typed.isText(value));
+    return dates ? Exprs.map(plain, Typed::date) : clocks ? Exprs.map(plain, Typed::clock) : plain;
   }
 
   /** A number for arithmetic: text is read as a double, and a boolean as 0 or 1. */

@@ -188,7 +188,7 @@ public record Comparisons(Coercion coercion) {
     if (Exprs.isNull(value)) {
       return coercion.cast(value, firm.type());
     }
-    if (value instanceof Expr.Call(String name, List<Expr> parts, _)
+    if (Typed.bare(value) instanceof Expr.Call(String name, List<Expr> parts, _)
         && name.equals(TIME_LITERAL)
         && firm.type() == TIMESTAMP
         && !Exprs.isConstant(firm)) {

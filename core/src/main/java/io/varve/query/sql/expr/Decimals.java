@@ -1,5 +1,6 @@
 package io.varve.query.sql.expr;
 
+import io.varve.query.plan.Value;
 import static io.varve.schema.ColumnType.DOUBLE;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
@@ -189,6 +190,32 @@ public record Decimals(boolean wide) {
                 LONG, List.of(number), round, Step.fitting(type), Step.of(Op.SHIFT, type.scale()))
             : Formulas.of(STRING, List.of(number), round, Step.fitting(type)),
         type);
+  }
+
+  /** Whether {@link #cast} takes a number, or text. */
+  public static Expr fits(Expr number, Decimal type) {
+    Expr excess =
+        Formulas.of(
+            LONG,
+            List.of(number),
+            Step.of(Op.ROUND, type.scale(), RoundingMode.HALF_UP),
+            Step.of(Op.SHIFT, type.scale() - type.precision()),
+            Step.of(Op.ROUND, 0, RoundingMode.DOWN),
+            Step.of(Op.OR_NULL));
+    return new Expr.Compare(Expr.Compare.Op.EQ, excess, Exprs.of(0));
+  }
+
+  /** Whether a long holds the whole part of a double, a decimal or a quotient. */
+  public static Expr fitsLong(Expr number) {
+    if (isFractional(number)) {
+      Step whole = Step.of(Op.ROUND, 0, RoundingMode.DOWN);
+      return new Expr.Not(
+          new Expr.IsNull(Formulas.of(LONG, List.of(number), whole, Step.of(Op.OR_NULL))));
+    }
+    return new Expr.And(
+        List.of(
+            new Expr.Compare(Expr.Compare.Op.GE, number, new Expr.Literal(Value.ofDouble(-0x1p63))),
+            new Expr.Compare(Expr.Compare.Op.LT, number, new Expr.Literal(Value.ofDouble(0x1p63)))));
   }
 
   /** ROUND and its kin, for any number or text. The digits may be negative. */

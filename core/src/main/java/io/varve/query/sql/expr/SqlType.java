@@ -20,6 +20,12 @@ public sealed interface SqlType {
   /** DATE, held as a time at midnight. */
   record Day() implements SqlType {}
 
+  /**
+   * A TIMESTAMP that stands for what a clock shows, and not for an instant. It is held as the
+   * instant at which the query's zone shows that, and only AT TIME ZONE tells the two apart.
+   */
+  record Clock() implements SqlType {}
+
   /** JSON or an array, held as the value's only spelling. */
   record Document(Nested kind) implements SqlType {}
 

@@ -34,11 +34,11 @@ public final class SqlTypes {
   /** The type that holds an SQL type's values. A DATE is a timestamp at midnight. */
   public static ColumnType named(String name) {
     return switch (name) {
-      case "BIGINT", "INTEGER", "SMALLINT", "TINYINT" -> ColumnType.LONG;
-      case "DOUBLE", "FLOAT", "REAL", "DECIMAL", "NUMERIC" -> ColumnType.DOUBLE;
-      case "VARCHAR", "CHAR" -> ColumnType.STRING;
-      case "BOOLEAN" -> ColumnType.BOOLEAN;
-      case "TIMESTAMP", "DATE" -> ColumnType.TIMESTAMP;
+      case "BIGINT", "INTEGER", "SMALLINT", "TINYINT", "INT2", "INT4", "INT8" -> ColumnType.LONG;
+      case "DOUBLE", "FLOAT", "REAL", "DECIMAL", "NUMERIC", "FLOAT4", "FLOAT8" -> ColumnType.DOUBLE;
+      case "VARCHAR", "CHAR", "TEXT" -> ColumnType.STRING;
+      case "BOOLEAN", "BOOL" -> ColumnType.BOOLEAN;
+      case "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMP_TZ", "DATE" -> ColumnType.TIMESTAMP;
       default -> throw SqlErrors.unsupported("The type " + name);
     };
   }

@@ -45,6 +45,20 @@ public record Typed(Expr value, SqlType sqlType) implements Expr.Planned {
     return as(new SqlType.Day(), midnight);
   }
 
+  public static Expr clock(Expr time) {
+    return as(new SqlType.Clock(), time);
+  }
+
+  /** Whether a time has no zone of its own. */
+  public static boolean isClock(Expr expr) {
+    return isDate(expr) || of(expr) instanceof SqlType.Clock;
+  }
+
+  /** A time that was computed from another, and so has no zone if that has none. */
+  public static Expr timeFrom(Expr source, Expr time) {
+    return isClock(source) ? clock(time) : time;
+  }
+
   /** For text that is known to be a value's only spelling. */
   public static Expr nested(Expr text, Nested type) {
     return as(new SqlType.Document(type), text);

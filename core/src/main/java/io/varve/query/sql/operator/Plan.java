@@ -174,7 +174,9 @@ public record Plan(
         if (leaves++ > MAX_PARTS) {
           throw tooManyParts();
         }
-        if (!(scan.source() instanceof Source.Nothing)) {
+        if (scan.source() instanceof Source.Rows) {
+          compound = true;
+        } else if (!(scan.source() instanceof Source.Nothing)) {
           scans.add(scan);
         }
       }

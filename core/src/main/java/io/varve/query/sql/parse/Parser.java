@@ -142,18 +142,19 @@ public final class Parser {
     if (text.substring(start, end).isBlank()) {
       throw syntax(start, "expected a query");
     }
+    var respelled = new Respelled(text.substring(start, end));
     try {
-      SqlNode tree = rule.parse(SqlParser.create(text.substring(start, end), CONFIG));
-      ForeignWords.refuse(tree, text.substring(start, end));
+      SqlNode tree = rule.parse(SqlParser.create(respelled.text(), CONFIG));
+      ForeignWords.refuse(tree, respelled.text());
       return tree;
     } catch (SqlParseException e) {
-      throw describe(e, start, end);
+      throw describe(e, respelled, start, end);
     } catch (StackOverflowError e) {
       throw SqlErrors.pastLimit("nesting of expressions", ExprSize.MAX_DEPTH);
     }
   }
 
-  private VarveException describe(SqlParseException failure, int start, int end) {
+  private VarveException describe(SqlParseException failure, Respelled part, int start, int end) {
     if (failure.getCause() instanceof StackOverflowError) {
       return SqlErrors.pastLimit("nesting of expressions", ExprSize.MAX_DEPTH);
     }
@@ -162,7 +163,7 @@ public final class Parser {
     if (message.startsWith("Encountered \"<EOF>\"")) {
       return syntax(end, "the statement ends too soon");
     }
-    int offset = start + (position == null ? 0 : Math.max(0, position.getColumnNum() - 1));
+    int offset = start + part.originOf(position == null ? 0 : Math.max(0, position.getColumnNum() - 1));
     boolean unexpected = message.startsWith("Encountered") || message.startsWith("Incorrect");
     return syntax(
         offset,

@@ -1,0 +1,120 @@
+package io.varve.query.sql.bind;
+
+import io.varve.query.sql.expr.Coercion;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import io.varve.query.sql.expr.Decimals;
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.parse.Lexer;
+import java.util.List;
+import io.varve.query.sql.expr.Literals;
+import io.varve.schema.Nested;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import io.varve.query.sql.parse.SqlErrors;
+import org.apache.calcite.sql.SqlNode;
+import io.varve.query.sql.expr.SqlTypes;
+import io.varve.query.sql.expr.Typed;
+import static io.varve.schema.ColumnType.STRING;
+
+/**
+ * Binds CAST, {@code ::} and TRY_CAST.
+ *
+ * @param trying whether a value that the type cannot hold gives null, and not an error
+ */
+record CastBinder(ExprBinder exprs, boolean trying) {
+  /** Casts a value to the type that a call of CAST names. */
+  Expr bind(SqlNode value, SqlCall call) {
+    if (call.operandCount() != 2 || !(call.operand(1) instanceof SqlDataTypeSpec spec)) {
+      throw SqlErrors.unsupported("This form of CAST");
+    }
+    return cast(exprs.bind(value), spec);
+  }
+
+  Expr cast(Expr given, SqlDataTypeSpec spec) {
+    if (spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec array) {
+      return castToArray(given, array);
+    }
+    String name = OperatorBinder.nameOf(spec);
+    ColumnType type = SqlTypes.named(name);
+    if (name.equals("DECIMAL") && spec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec digits) {
+      if (digits.getPrecision() >= 0) {
+        return castToDecimal(given, decimal(digits));
+      }
+      // Without digits, it keeps those of an exact number, and makes a DOUBLE of anything else.
+      if (Decimals.isFractional(given)) {
+        return given;
+      }
+      if (given.type() == ColumnType.LONG) {
+        return Typed.decimal(given, Decimal.ofScale(0));
+      }
+    }
+    Expr value = trying ? tried(given, type) : exprs.coercion().cast(given, type);
+    return switch (name) {
+      case "DATE" -> new TimeBinder(exprs).day(value);
+      case "TIMESTAMP" -> Typed.clock(value);
+      default -> value;
+    };
+  }
+
+  private Expr tried(Expr given, ColumnType type) {
+    Coercion coercion = exprs.coercion();
+    if (type == ColumnType.TIMESTAMP && Typed.isText(given)) {
+      return Exprs.call("$TIMESTAMP_OR_NULL", type, Typed.bare(given), Exprs.of(coercion.zone()));
+    }
+    boolean mayOverflow =
+        (type == ColumnType.LONG || type == ColumnType.TIMESTAMP)
+            && (given.type() == ColumnType.DOUBLE || Decimals.isFractional(given));
+    return coercion.cast(mayOverflow ? onlyIf(Decimals.fitsLong(given), given) : given, type);
+  }
+
+  private Expr castToDecimal(Expr given, Decimal type) {
+    Coercion coercion = exprs.coercion();
+    Expr number =
+        Typed.isText(given) && !Typed.isUntyped(given)
+            ? coercion.readAsNumber(given)
+            : coercion.number(given, "DECIMAL");
+    return coercion.decimals().cast(trying ? onlyIf(Decimals.fits(number, type), number) : number, type);
+  }
+
+  private static Expr onlyIf(Expr condition, Expr value) {
+    return Typed.like(
+        value,
+        new Expr.Case(List.of(condition), List.of(value), Exprs.nullOf(value.type()), value.type()));
+  }
+
+  private Expr castToArray(Expr given, SqlCollectionTypeNameSpec array) {
+    ColumnType elements =
+        SqlTypes.named(String.join(".", array.getElementTypeName().getTypeName().names));
+    if (trying || !Typed.isText(given)
+        || !array.getTypeName().names.contains("ARRAY")
+        || (elements != STRING && elements != ColumnType.LONG)) {
+      throw SqlErrors.unsupported("This form of CAST");
+    }
+    return Typed.asNested(given, elements == STRING ? Nested.STRINGS : Nested.LONGS);
+  }
+
+  private Decimal decimal(SqlBasicTypeNameSpec spec) {
+    long precision = digits(spec.getPrecision());
+    long scale = spec.getScale() < 0 ? 0 : digits(spec.getScale());
+    if (precision < 1 || precision > Decimal.MAX_DECLARED_PRECISION || scale > precision) {
+      throw SqlErrors.invalid(
+          "DECIMAL(%d, %d) needs a precision from 1 to %d, and a scale up to that"
+              .formatted(precision, scale, Decimal.MAX_DECLARED_PRECISION));
+    }
+    return new Decimal((int) precision, (int) scale);
+  }
+
+  private long digits(int placeholder) {
+    Literals literals = exprs.binding().literals();
+    return literals
+        .pin(
+            exprs
+                .coercion()
+                .cast(literals.separate(placeholder - Lexer.FIRST_SLOT), ColumnType.LONG))
+        .bits();
+  }
+}
