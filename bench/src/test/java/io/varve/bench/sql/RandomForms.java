@@ -5,7 +5,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
 
-/** Makes queries with the forms of other dialects, over {@link Events}. DuckDB takes the same text. */
+/**
+ * Makes queries with the forms of other dialects, over {@link Events}. DuckDB takes the same text.
+ */
 final class RandomForms {
   /** $Q is a query with two columns, $I a whole number, $S text, $T a time and $Z a zone. */
   private static final Map<Character, List<String>> CHOICES =
@@ -52,9 +54,18 @@ final class RandomForms {
               "__time - 2 * INTERVAL '1.5 hours'",
               "__time + INTERVAL '-1 year 1 week'"),
           'Z',
-          List.of("'Europe/Berlin'", "'Asia/Kolkata'::text", "(CASE WHEN b THEN 'America/New_York' WHEN k > 0 THEN 'Asia/Tokyo' END)"),
+          List.of(
+              "'Europe/Berlin'",
+              "'Asia/Kolkata'::text",
+              "(CASE WHEN b THEN 'America/New_York' WHEN k > 0 THEN 'Asia/Tokyo' END)"),
           'P',
-          List.of("s ILIKE 'A%'", "s NOT ILIKE '%É'", "s ILIKE u || '_'", "s ILIKE '%0!%' ESCAPE '!'", "k::text < '$N'", "id > $N"),
+          List.of(
+              "s ILIKE 'A%'",
+              "s NOT ILIKE '%É'",
+              "s ILIKE u || '_'",
+              "s ILIKE '%0!%' ESCAPE '!'",
+              "k::text < '$N'",
+              "id > $N"),
           'N',
           List.of("0", "1", "2", "3", "5"));
 
@@ -72,11 +83,12 @@ final class RandomForms {
   }
 
   private String filled(String template) {
-    return MARK.matcher(template).replaceAll(mark -> {
-      char kind = mark.group().charAt(1);
-      List<String> choices = CHOICES.get(kind);
-      int most = kind == 'Q' && ++queries > 5 ? 4 : choices.size();
-      return filled(choices.get(random.nextInt(most)));
-    });
+    return MARK.matcher(template)
+        .replaceAll(mark -> {
+          char kind = mark.group().charAt(1);
+          List<String> choices = CHOICES.get(kind);
+          int most = kind == 'Q' && ++queries > 5 ? 4 : choices.size();
+          return filled(choices.get(random.nextInt(most)));
+        });
   }
 }

@@ -1,6 +1,5 @@
 package io.varve.bench.sql;
 
-import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,9 +82,11 @@ class RandomJoinsTest implements Schemas {
           assertThat(refused.code()).as("%s in %s", refused, sql).isEqualTo(ErrorCode.TOO_LARGE);
         }
       }
-    } return count; }
+    }
+    return count;
+  }
 
- private List<String> run(String sql, Limits limits) {
+  private List<String> run(String sql, Limits limits) {
     PlanRunner runner =
         new PlanRunner() {
           @Override

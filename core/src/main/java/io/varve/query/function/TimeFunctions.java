@@ -80,8 +80,10 @@ final class TimeFunctions {
             () -> inJoda(TimeFunctions::monthsBetween)),
         Overload.of(
             "$STORABLE_TIME", TIMESTAMP, List.of(TIMESTAMP, STRING), TimeFunctions::storable),
-        Overload.stateful("$TO_CLOCK", TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::toClock),
-        Overload.stateful("$FROM_CLOCK", TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::fromClock),
+        Overload.stateful(
+            "$TO_CLOCK", TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::toClock),
+        Overload.stateful(
+            "$FROM_CLOCK", TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::fromClock),
         inZones("$ZONED_FLOOR", TimeBuckets::floor),
         inZones("$ZONED_CEIL", TimeBuckets::ceil),
         boundary("$TIME_CEIL", true, false),
@@ -170,20 +172,26 @@ final class TimeFunctions {
   private static ScalarFunction fromClock() {
     Last<ZoneId> ofQuery = new Last<>(Times::zone);
     return zoned((in, zone, out) ->
-        out.setLong(millisOf(Times.at(Times.in(in.getLong(0), ofQuery.of(in, 1)).toLocalDateTime(), zone))));
+        out.setLong(
+            millisOf(
+                Times.at(Times.in(in.getLong(0), ofQuery.of(in, 1)).toLocalDateTime(), zone))));
   }
 
   /** Takes a time, a period, a zone that may differ from row to row, and perhaps an origin. */
   private static Overload inZones(String name, ToLongBiFunction<TimeBuckets, Long> edge) {
-    return Overload.of(name, TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), (in, out) -> {
-      Long origin = in.count() > 3 ? in.getLong(3) : null;
-      TimeBuckets buckets = TimeBuckets.of(in.getString(1), origin, in.getString(2));
-      try {
-        out.setLong(edge.applyAsLong(buckets, in.getLong(0)));
-      } catch (ArithmeticException _) {
-        throw Functions.overflow("TIME_FLOOR or TIME_CEIL");
-      }
-    });
+    return Overload.of(
+        name,
+        TIMESTAMP,
+        List.of(TIMESTAMP, STRING, STRING),
+        (in, out) -> {
+          Long origin = in.count() > 3 ? in.getLong(3) : null;
+          TimeBuckets buckets = TimeBuckets.of(in.getString(1), origin, in.getString(2));
+          try {
+            out.setLong(edge.applyAsLong(buckets, in.getLong(0)));
+          } catch (ArithmeticException _) {
+            throw Functions.overflow("TIME_FLOOR or TIME_CEIL");
+          }
+        });
   }
 
   private static long millisOf(ZonedDateTime time) {

@@ -1,19 +1,25 @@
 package io.varve.query.sql;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Locale;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.varve.query.sql.parse.Renaming;
-import org.junit.jupiter.api.Test;
-import io.varve.base.VarveException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-/** The edges of the forms from other dialects. {@code RandomJoinsTest} compares them with DuckDB. */
+import io.varve.base.VarveException;
+import io.varve.query.sql.parse.Renaming;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The edges of the forms from other dialects. {@code RandomJoinsTest} compares them with DuckDB.
+ */
 class FormsTest {
   private final SmallTables tables =
       new SmallTables()
-          .with("t", "id long, zone string, price cents", "1 Asia/Tokyo 9.50; 2 America/Adak 120.25; 3 null null");
+          .with(
+              "t",
+              "id long, zone string, price cents",
+              "1 Asia/Tokyo 9.50; 2 America/Adak 120.25; 3 null null");
 
   @ParameterizedTest
   @CsvSource(
@@ -71,7 +77,9 @@ class FormsTest {
           VALUES (REPEAT('x', 60000), REPEAT('x', 60000), REPEAT('x', 60000), REPEAT('x', 60000), REPEAT('x', 60000)) => text in VALUES
           """)
   void refuses(String sql, String message) {
-    assertThatThrownBy(() -> tables.select(sql)).isInstanceOf(VarveException.class).hasMessageContaining(message);
+    assertThatThrownBy(() -> tables.select(sql))
+        .isInstanceOf(VarveException.class)
+        .hasMessageContaining(message);
   }
 
   @Test

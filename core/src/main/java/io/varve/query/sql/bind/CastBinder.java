@@ -1,24 +1,25 @@
 package io.varve.query.sql.bind;
 
+import static io.varve.schema.ColumnType.STRING;
+
+import io.varve.query.plan.Expr;
 import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Decimals;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.SqlTypes;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.parse.Lexer;
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
-import io.varve.query.sql.expr.Decimals;
-import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.parse.Lexer;
-import java.util.List;
-import io.varve.query.sql.expr.Literals;
 import io.varve.schema.Nested;
+import java.util.List;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
 import org.apache.calcite.sql.SqlDataTypeSpec;
-import io.varve.query.sql.parse.SqlErrors;
 import org.apache.calcite.sql.SqlNode;
-import io.varve.query.sql.expr.SqlTypes;
-import io.varve.query.sql.expr.Typed;
-import static io.varve.schema.ColumnType.STRING;
 
 /**
  * Binds CAST, {@code ::} and TRY_CAST.
@@ -77,19 +78,23 @@ record CastBinder(ExprBinder exprs, boolean trying) {
         Typed.isText(given) && !Typed.isUntyped(given)
             ? coercion.readAsNumber(given)
             : coercion.number(given, "DECIMAL");
-    return coercion.decimals().cast(trying ? onlyIf(Decimals.fits(number, type), number) : number, type);
+    return coercion
+        .decimals()
+        .cast(trying ? onlyIf(Decimals.fits(number, type), number) : number, type);
   }
 
   private static Expr onlyIf(Expr condition, Expr value) {
     return Typed.like(
         value,
-        new Expr.Case(List.of(condition), List.of(value), Exprs.nullOf(value.type()), value.type()));
+        new Expr.Case(
+            List.of(condition), List.of(value), Exprs.nullOf(value.type()), value.type()));
   }
 
   private Expr castToArray(Expr given, SqlCollectionTypeNameSpec array) {
     ColumnType elements =
         SqlTypes.named(String.join(".", array.getElementTypeName().getTypeName().names));
-    if (trying || !Typed.isText(given)
+    if (trying
+        || !Typed.isText(given)
         || !array.getTypeName().names.contains("ARRAY")
         || (elements != STRING && elements != ColumnType.LONG)) {
       throw SqlErrors.unsupported("This form of CAST");

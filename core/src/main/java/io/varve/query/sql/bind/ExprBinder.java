@@ -1,6 +1,5 @@
 package io.varve.query.sql.bind;
 
-import java.util.Set;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
@@ -15,6 +14,7 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -209,7 +209,9 @@ record ExprBinder(
     if (literal.tag.equals("DATE")) {
       return Typed.date(coercion().cast(text, ColumnType.TIMESTAMP));
     }
-    Expr time = Exprs.call(Comparisons.TIME_LITERAL, ColumnType.TIMESTAMP, text, Exprs.of(coercion().zone()));
+    Expr time =
+        Exprs.call(
+            Comparisons.TIME_LITERAL, ColumnType.TIMESTAMP, text, Exprs.of(coercion().zone()));
     return literal.tag.equals("TIMESTAMP") ? Typed.clock(time) : time;
   }
 

@@ -20,7 +20,6 @@ import io.varve.segment.column.Vector;
 import io.varve.values.BadValue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;

@@ -1,6 +1,5 @@
 package io.varve.query.sql.bind;
 
-import io.varve.query.sql.parse.Respelled;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.TIMESTAMP;
 
@@ -11,6 +10,7 @@ import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.parse.Respelled;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import java.math.BigDecimal;
@@ -52,7 +52,9 @@ record IntervalBinder(ExprBinder exprs) {
   }
 
   private static boolean isPlainInterval(SqlNode node) {
-    return node instanceof SqlIntervalLiteral || node.getKind() == SqlKind.INTERVAL || Respelled.isCall(node, Respelled.INTERVAL);
+    return node instanceof SqlIntervalLiteral
+        || node.getKind() == SqlKind.INTERVAL
+        || Respelled.isCall(node, Respelled.INTERVAL);
   }
 
   static VarveException misplaced() {
@@ -71,7 +73,7 @@ record IntervalBinder(ExprBinder exprs) {
   /** An interval of a fixed length. */
   Expr millis(SqlNode interval) {
     Amount amount = amounts(interval).getFirst();
- if (amount.months()) {
+    if (amount.months()) {
       throw SqlErrors.unsupported("A window's offset in months or years");
     }
     return whole(amount);
@@ -100,7 +102,8 @@ record IntervalBinder(ExprBinder exprs) {
 
   private Expr shift(Expr time, Amount amount) {
     if (!Typed.isDate(time) || !isOfDays(amount.finest())) {
-      return Typed.timeFrom(time, shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, exprs.coercion().zone()));
+      return Typed.timeFrom(
+          time, shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, exprs.coercion().zone()));
     }
     return Typed.date(inZone("$FROM_CALENDAR", shiftTime(onCalendar(time), amount, UTC)));
   }

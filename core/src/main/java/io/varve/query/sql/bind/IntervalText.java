@@ -1,15 +1,15 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.parse.SqlErrors;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.NavigableMap;
-import io.varve.query.sql.parse.SqlErrors;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads an interval that names its units, such as {@code 1 month 2 days 03:30}. */
 final class IntervalText {
@@ -23,8 +23,22 @@ final class IntervalText {
 
   private static final Map<String, String> SHORT_NAMES =
       Map.of(
-          "MS|MSECS?", "MILLISECOND", "S|SECS?", "SECOND", "M|MINS?", "MINUTE", "H|HRS?", "HOUR",
-          "D", "DAY", "W", "WEEK", "MONS?", "MONTH", "Y|YRS?", "YEAR");
+          "MS|MSECS?",
+          "MILLISECOND",
+          "S|SECS?",
+          "SECOND",
+          "M|MINS?",
+          "MINUTE",
+          "H|HRS?",
+          "HOUR",
+          "D",
+          "DAY",
+          "W",
+          "WEEK",
+          "MONS?",
+          "MONTH",
+          "Y|YRS?",
+          "YEAR");
 
   private static final List<TimeUnits> OF_CLOCK =
       List.of(TimeUnits.HOUR, TimeUnits.MINUTE, TimeUnits.SECOND);

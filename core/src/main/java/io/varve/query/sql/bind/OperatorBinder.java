@@ -1,7 +1,5 @@
 package io.varve.query.sql.bind;
 
-import io.varve.query.sql.parse.Respelled;
-import java.util.function.UnaryOperator;
 import static io.varve.schema.ColumnType.BOOLEAN;
 import static io.varve.schema.ColumnType.STRING;
 
@@ -10,27 +8,20 @@ import io.varve.query.plan.Expr.Arithmetic;
 import io.varve.query.plan.Expr.Compare;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
-import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Slips;
-import io.varve.query.sql.expr.SqlTypes;
 import io.varve.query.sql.expr.Typed;
-import io.varve.query.sql.parse.Lexer;
+import io.varve.query.sql.parse.Respelled;
 import io.varve.query.sql.parse.SqlErrors;
-import io.varve.schema.ColumnType;
-import io.varve.schema.Decimal;
-import io.varve.schema.Nested;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlBasicCall;
-import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlKind;
@@ -78,7 +69,8 @@ record OperatorBinder(ExprBinder exprs) {
       case NOT_IN -> new Expr.Not(in(call));
       case LIKE -> like(call);
       case CASE -> choice((SqlCase) call);
-      case CAST, SAFE_CAST -> new CastBinder(exprs, call.getKind() == SqlKind.SAFE_CAST).bind(call.operand(0), call);
+      case CAST, SAFE_CAST ->
+          new CastBinder(exprs, call.getKind() == SqlKind.SAFE_CAST).bind(call.operand(0), call);
       case ITEM -> postfix(call);
       case ARRAY_VALUE_CONSTRUCTOR ->
           new NestedBinder(exprs).array(exprs.bindAll(call.getOperandList()));
@@ -211,7 +203,8 @@ record OperatorBinder(ExprBinder exprs) {
   private static boolean isBare(SqlNode node) {
     return node instanceof SqlBasicCall call
         && !(call.getOperator() instanceof SqlFunction)
-        && !call.isA(SqlKind.QUERY) && call.getKind() != SqlKind.ITEM
+        && !call.isA(SqlKind.QUERY)
+        && call.getKind() != SqlKind.ITEM
         && call.getParserPosition().startsAt(call.operand(0).getParserPosition());
   }
 
@@ -254,7 +247,7 @@ record OperatorBinder(ExprBinder exprs) {
 
   private Expr like(SqlCall call) {
     SqlLikeOperator operator = (SqlLikeOperator) call.getOperator();
-    
+
     String escape = call.operandCount() > 2 ? exprs.constantText(call.operand(2), "ESCAPE") : null;
     if (escape != null && escape.length() != 1) {
       throw SqlErrors.invalid("ESCAPE takes one character, not '" + escape + "'");
@@ -271,7 +264,9 @@ record OperatorBinder(ExprBinder exprs) {
     }
     Expr match =
         new Expr.Like(
-            folded.apply(exprs.coercion().cast(text, STRING)), folded.apply(exprs.bind(call.operand(1), STRING)), escape);
+            folded.apply(exprs.coercion().cast(text, STRING)),
+            folded.apply(exprs.bind(call.operand(1), STRING)),
+            escape);
     return operator.isNegated() ? new Expr.Not(match) : match;
   }
 

@@ -1,8 +1,5 @@
 package io.varve.query.sql.bind;
 
-import java.util.BitSet;
-import java.util.Iterator;
-import io.varve.query.sql.parse.Respelled;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -15,9 +12,12 @@ import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.parse.Respelled;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -122,7 +122,8 @@ final class SelectBinder {
     BitSet keys = new BitSet();
     for (SqlNode item : list) {
       SqlNode written = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
-      int width = item instanceof SqlIdentifier star && star.isStar() ? starred(star).names().size() : 1;
+      int width =
+          item instanceof SqlIdentifier star && star.isStar() ? starred(star).names().size() : 1;
       for (int i = 0; i < width; i++) {
         Expr value = values.next();
         if (!Grouping.aggregates(value) && !Windowing.isIn(value) && namesColumn(written)) {

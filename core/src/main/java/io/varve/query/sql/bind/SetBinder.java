@@ -1,32 +1,33 @@
 package io.varve.query.sql.bind;
 
 import io.varve.query.plan.Aggregate;
-import java.util.ArrayList;
-import io.varve.schema.ColumnType;
 import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.varve.query.sql.operator.Operator;
-import io.varve.query.sql.expr.Scope;
 import io.varve.query.plan.Select;
-import org.apache.calcite.sql.SqlCall;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Operator.Union;
+import io.varve.query.sql.operator.Operator.Unnest;
 import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
-import io.varve.query.sql.operator.Operator.Stage;
-import io.varve.query.sql.operator.Operator.Unnest;
-import io.varve.query.sql.operator.Operator.Union;
 import org.apache.calcite.sql.SqlSetOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Binds UNION, and INTERSECT and EXCEPT as groups of a union. */
 record SetBinder(QueryBinder queries) {
   BoundQuery bind(SqlCall set, @Nullable SqlOrderBy ending) {
     boolean all = ((SqlSetOperator) set.getOperator()).isAll();
     if (set.getKind() == SqlKind.UNION) {
-      return new SelectBinder(queries, united(set, OperatorBinder.terms(set), false)).bindAll(!all, ending);
+      return new SelectBinder(queries, united(set, OperatorBinder.terms(set), false))
+          .bindAll(!all, ending);
     }
     Relation rows = compared(set.getKind(), all, united(set, set.getOperandList(), true));
     return new SelectBinder(queries, rows).bindAll(false, ending);
@@ -40,14 +41,19 @@ record SetBinder(QueryBinder queries) {
     List<BoundQuery> bound = branches.stream().map(queries::bind).toList();
     List<String> names = bound.getFirst().names();
     if (bound.stream().anyMatch(query -> query.names().size() != names.size())) {
-      throw SqlErrors.invalid("The queries of a %s must have the same number of columns".formatted(set.getKind()));
+      throw SqlErrors.invalid(
+          "The queries of a %s must have the same number of columns".formatted(set.getKind()));
     }
     List<Relation> given = bound.stream().map(query -> query.asRelation(List.of())).toList();
     List<List<Expr>> columns = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       int place = i;
-      columns.add(queries.binding().coercion().alternatives(
-          given.stream().map(branch -> branch.scope().exprs().get(place)).toList()));
+      columns.add(
+          queries
+              .binding()
+              .coercion()
+              .alternatives(
+                  given.stream().map(branch -> branch.scope().exprs().get(place)).toList()));
     }
     if (numbered) {
       columns.add(IntStream.range(0, given.size()).mapToObj(Exprs::of).toList());
@@ -58,7 +64,8 @@ record SetBinder(QueryBinder queries) {
                 .<Operator>mapToObj(i ->
                     given.get(i).giving(columns.stream().map(column -> column.get(i)).toList()))
                 .toList());
-    return Relation.of(all, new Scope(List.of(), names, Exprs.references(all.columns()).subList(0, names.size())));
+    return Relation.of(
+        all, new Scope(List.of(), names, Exprs.references(all.columns()).subList(0, names.size())));
   }
 
   /** Counts each distinct row on both sides, and keeps it as often as those counts say. */
@@ -97,6 +104,7 @@ record SetBinder(QueryBinder queries) {
 
   /** Each row, as often as its last column says. */
   private static Operator repeated(Stage rows) {
-    return new Unnest(rows, Exprs.call("$ZEROS", ColumnType.STRING, rows.columns().getLast()), ColumnType.LONG);
+    return new Unnest(
+        rows, Exprs.call("$ZEROS", ColumnType.STRING, rows.columns().getLast()), ColumnType.LONG);
   }
 }

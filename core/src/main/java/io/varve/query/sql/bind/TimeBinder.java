@@ -1,8 +1,5 @@
 package io.varve.query.sql.bind;
 
-import java.util.ArrayList;
-import io.varve.query.sql.parse.Respelled;
-import io.varve.query.sql.parse.SqlErrors;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
@@ -16,7 +13,10 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.parse.Respelled;
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Binds the time functions. Periods, units and patterns must be constants. */
 record TimeBinder(ExprBinder exprs) {
   private static final String ISO_PATTERN = "yyyy-MM-dd'T'HH:mm:ss.SSSZZ";
+
   /** Stands for a column of zones, or any other text, while a call's constants are checked. */
   private static final String ANY_ZONE = "UTC";
 
@@ -125,8 +126,11 @@ record TimeBinder(ExprBinder exprs) {
             origin.missing() ? null : origin.bits(),
             zone instanceof Expr.Literal(Value name) ? String.valueOf(name.text()) : ANY_ZONE);
     TimeBuckets.of(floor.period(), floor.origin(), floor.zone()); // Refuses a bad period now.
-    Expr result = zone instanceof Expr.Literal ? up ? ceil(floor) : floor : inZones(floor, zone, up);
-    return origin.missing() && staysDate(time, period, zone) ? Typed.date(result) : Typed.timeFrom(time, result);
+    Expr result =
+        zone instanceof Expr.Literal ? up ? ceil(floor) : floor : inZones(floor, zone, up);
+    return origin.missing() && staysDate(time, period, zone)
+        ? Typed.date(result)
+        : Typed.timeFrom(time, result);
   }
 
   /** The same floor, or its ceiling, in a zone that differs from row to row. */
@@ -148,7 +152,8 @@ record TimeBinder(ExprBinder exprs) {
             TIMESTAMP,
             exprs.coercion().cast(time, TIMESTAMP),
             Exprs.of(period),
-            in.as(2, LONG), zone);
+            in.as(2, LONG),
+            zone);
     // A date whose midnight was skipped would pass its hour on.
     return staysDate(time, period, zone) ? day(shifted) : Typed.timeFrom(time, shifted);
   }
@@ -266,7 +271,7 @@ record TimeBinder(ExprBinder exprs) {
           Objects.requireNonNullElse(
               optional(index, STRING, "zone").text(), exprs.coercion().zone());
       Times.zone(zone); // Refuses an unknown zone now.
- return Exprs.of(zone);
+      return Exprs.of(zone);
     }
   }
 }

@@ -1,19 +1,20 @@
 package io.varve.query.sql.bind;
 
-import io.varve.query.sql.parse.Lexer;
 import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Exprs;
-import java.util.stream.IntStream;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.parse.Lexer;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.segment.column.RowBatchBuilder;
 import java.util.List;
 import java.util.Objects;
-import io.varve.segment.column.RowBatchBuilder;
-import io.varve.query.sql.operator.Operator.Scan;
-import io.varve.query.sql.expr.Scope;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
-import io.varve.query.sql.parse.SqlErrors;
 import org.apache.calcite.sql.SqlNode;
-import io.varve.query.sql.expr.Typed;
-import io.varve.query.plan.Value;
+
 /** Binds VALUES as a table, whose rows are a part of the plan. */
 record ValuesBinder(Binding binding) {
   Relation bind(SqlCall values) {
@@ -27,7 +28,8 @@ record ValuesBinder(Binding binding) {
     }
     List<List<Expr>> columns =
         IntStream.range(0, width)
-            .mapToObj(i -> binding.coercion().alternatives(given.stream().map(row -> row.get(i)).toList()))
+            .mapToObj(i ->
+                binding.coercion().alternatives(given.stream().map(row -> row.get(i)).toList()))
             .toList();
     List<Expr> models = columns.stream().map(List::getFirst).toList();
     var rows = new RowBatchBuilder(models.stream().map(Expr::type).toList());
@@ -45,11 +47,13 @@ record ValuesBinder(Binding binding) {
       rows.endRow();
     }
     List<String> names = IntStream.range(0, width).mapToObj(i -> "EXPR$" + i).toList();
-    return Relation.of(Scan.of(rows.build()), new Scope(List.of(), names, Exprs.references(models)));
+    return Relation.of(
+        Scan.of(rows.build()), new Scope(List.of(), names, Exprs.references(models)));
   }
 
   private List<Expr> row(SqlNode row) {
-    List<Expr> cells = ExprBinder.ofRows(binding, "VALUES", Scope.EMPTY).bindAll(((SqlCall) row).getOperandList());
+    List<Expr> cells =
+        ExprBinder.ofRows(binding, "VALUES", Scope.EMPTY).bindAll(((SqlCall) row).getOperandList());
     if (!cells.stream().allMatch(Exprs::isConstant)) {
       throw SqlErrors.invalid("VALUES takes only constants: use a SELECT");
     }

@@ -1,6 +1,5 @@
 package io.varve.query.sql.expr;
 
-import io.varve.query.plan.Value;
 import static io.varve.schema.ColumnType.DOUBLE;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
@@ -13,6 +12,7 @@ import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Arithmetic;
 import io.varve.query.plan.Rational;
+import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Decimal;
 import java.math.RoundingMode;
@@ -215,7 +215,8 @@ public record Decimals(boolean wide) {
     return new Expr.And(
         List.of(
             new Expr.Compare(Expr.Compare.Op.GE, number, new Expr.Literal(Value.ofDouble(-0x1p63))),
-            new Expr.Compare(Expr.Compare.Op.LT, number, new Expr.Literal(Value.ofDouble(0x1p63)))));
+            new Expr.Compare(
+                Expr.Compare.Op.LT, number, new Expr.Literal(Value.ofDouble(0x1p63)))));
   }
 
   /** ROUND and its kin, for any number or text. The digits may be negative. */

@@ -163,7 +163,8 @@ public final class Parser {
     if (message.startsWith("Encountered \"<EOF>\"")) {
       return syntax(end, "the statement ends too soon");
     }
-    int offset = start + part.originOf(position == null ? 0 : Math.max(0, position.getColumnNum() - 1));
+    int offset =
+        start + part.originOf(position == null ? 0 : Math.max(0, position.getColumnNum() - 1));
     boolean unexpected = message.startsWith("Encountered") || message.startsWith("Incorrect");
     return syntax(
         offset,

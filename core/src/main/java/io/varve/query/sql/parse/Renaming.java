@@ -36,7 +36,7 @@ public final class Renaming {
   /** By their offsets in the shape. */
   private static NavigableMap<Integer, String> namesIn(Lexed lexed) {
     NavigableMap<Integer, String> found = new TreeMap<>();
-var parsed = new Respelled(lexed.shape.text());
+    var parsed = new Respelled(lexed.shape.text());
     var _ =
         Parser.condition(lexed)
             .accept(
@@ -44,7 +44,9 @@ var parsed = new Respelled(lexed.shape.text());
                   @Override
                   public @Nullable Void visit(SqlIdentifier name) {
                     if (name.isSimple()) {
-                      found.put(parsed.originOf(name.getParserPosition().getColumnNum() - 1), name.getSimple());
+                      found.put(
+                          parsed.originOf(name.getParserPosition().getColumnNum() - 1),
+                          name.getSimple());
                     }
                     return null;
                   }

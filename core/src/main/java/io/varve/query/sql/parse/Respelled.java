@@ -1,15 +1,16 @@
 package io.varve.query.sql.parse;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.IntStream;
+import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A shape in which the forms that Calcite lacks are spelled as calls, for the binder to find. A
  * form that follows its operand becomes a subscript, which binds as tightly as it must.
@@ -33,7 +34,19 @@ public final class Respelled {
           .collect(Collectors.toSet());
 
   private static final Set<String> AFTER_GROUP_BY =
-      Set.of("", ")", "HAVING", "WINDOW", "QUALIFY", "ORDER", "LIMIT", "OFFSET", "FETCH", "UNION", "EXCEPT", "INTERSECT");
+      Set.of(
+          "",
+          ")",
+          "HAVING",
+          "WINDOW",
+          "QUALIFY",
+          "ORDER",
+          "LIMIT",
+          "OFFSET",
+          "FETCH",
+          "UNION",
+          "EXCEPT",
+          "INTERSECT");
 
   private final String shape;
   private final List<Token> tokens;
