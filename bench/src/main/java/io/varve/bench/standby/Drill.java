@@ -181,8 +181,8 @@ public final class Drill implements AutoCloseable {
   }
 
   /**
-   * The standby's commit is of a running replace, which may since have ended. For that, the follower
-   * is paused until its round is due, and goes on as the replace does.
+   * The standby's commit is of a running replace, which may since have ended. For that, the
+   * follower is paused until its round is due, and goes on as the replace does.
    */
   private void awaitACopyOfAReplace(
       Load load, ReplaceSchedule schedule, FollowerProcess follower, Endpoints router) {
