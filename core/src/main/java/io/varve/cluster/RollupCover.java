@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * <p>The choice follows from the query and the timeline alone, so a router and all stores agree.
  */
 public final class RollupCover<R extends RollupCover.Candidate<L>, L extends RollupCover.Layer> {
-  /** Beyond every stored time, and far enough from the ends of a long to be rounded. */
-  private static final long FAR = 3L << 61;
-
   private static final int MONTHS = Rollups.LENGTHS.size() - 1;
 
   /** A rollup as one kind of node keeps it. */
@@ -109,7 +106,9 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
 
   /** The window that has all rows within some times. */
   public static Interval windowOf(Interval times) {
-    return new Interval(Math.clamp(times.start(), -FAR, FAR), Math.clamp(times.end(), -FAR, FAR));
+    return new Interval(
+        Math.clamp(times.start(), -Rollups.FAR, Rollups.FAR),
+        Math.clamp(times.end(), -Rollups.FAR, Rollups.FAR));
   }
 
   /** The smallest first. */
@@ -188,7 +187,7 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
     long shorter = level == 0 ? 0 : Rollups.LENGTHS.get(level - 1);
     long step = Math.max(finest, Math.max(shorter, bucket));
     // For the sake of one end, a long rollup is not read at a finer grain throughout.
-    long endGrain = shorter > bucket ? step : finest;
+    long endGrain = shorter > bucket && !rollup.stored().isArchive() ? step : finest;
     long start = from;
     long alignment = 0;
     for (long at = from; start < to; ) {

@@ -45,6 +45,15 @@ public record HttpRequest(
     return text == null ? null : Long.valueOf(text);
   }
 
+  /** A query parameter that, if given, must be true or false. */
+  public boolean queryFlag(String name) {
+    String text = query(name);
+    if (text != null && !text.matches("true|false")) {
+      throw VarveException.badInput("'" + name + "' must be true or false, not '" + text + "'");
+    }
+    return Boolean.parseBoolean(text);
+  }
+
   public @Nullable String header(String name) {
     return headers.get(name.toLowerCase(Locale.ROOT));
   }

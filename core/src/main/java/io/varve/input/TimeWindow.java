@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import java.util.Objects;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import java.time.Duration;
@@ -39,10 +40,13 @@ public record TimeWindow(
   /** For appends: anything that is not behind the table's retention horizon. */
   public static TimeWindow retained(TableSchema schema, long nowMillis) {
     Duration retention = schema.retention();
-    if (retention == null) {
+    if (retention == null && schema.archivedBefore() == null) {
       return ANY.checkingUnit();
     }
-    long horizon = nowMillis - retention.toMillis();
+    long horizon =
+        Math.max(
+            retention == null ? Long.MIN_VALUE : nowMillis - retention.toMillis(),
+            Objects.requireNonNullElse(schema.archivedBefore(), Long.MIN_VALUE));
     return new TimeWindow(
         new Interval(horizon, Long.MAX_VALUE),
         "is behind the table's retention horizon, " + Instant.ofEpochMilli(horizon));

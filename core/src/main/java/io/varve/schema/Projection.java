@@ -1,5 +1,8 @@
 package io.varve.schema;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,13 +15,15 @@ import java.util.stream.Stream;
  *
  * @param clusterBy at most one of the dimensions, by which it is sorted and placed
  * @param sketches the columns whose distinct values it can estimate
+ * @param retention how long its rollups are kept, even without their rows, or null
  */
 public record Projection(
     Granularity granularity,
     List<String> dimensions,
     List<String> measures,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> clusterBy,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sketches) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sketches,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration retention) {
   /** Beyond any table's columns. */
   private static final int FIRST_SAMPLE = 1 << 10;
 
@@ -26,6 +31,15 @@ public record Projection(
   public Projection {
     clusterBy = Objects.requireNonNullElse(clusterBy, List.of());
     sketches = Objects.requireNonNullElse(sketches, List.of());
+  }
+
+  public Projection(
+      Granularity granularity,
+      List<String> dimensions,
+      List<String> measures,
+      List<String> clusterBy,
+      List<String> sketches) {
+    this(granularity, dimensions, measures, clusterBy, sketches, null);
   }
 
   public Projection(
@@ -101,7 +115,12 @@ public record Projection(
         all.apply(dimensions),
         all.apply(measures),
         all.apply(clusterBy),
-        all.apply(sketches));
+        all.apply(sketches),
+        retention);
+  }
+
+  public Projection keptFor(@Nullable Duration time) {
+    return new Projection(granularity, dimensions, measures, clusterBy, sketches, time);
   }
 
   /** Whether it answers every query that another does. */

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param unique the columns that, with the time and the key, tell one event from another, or none
  * @param maxFuture how far ahead of the clock an appended event may be dated
  * @param closedBefore a correction of a bucket that starts before it must reopen the period
+ * @param archivedBefore appends before it are refused, though the retention may reach further
  */
 public record TableSchema(
     TimeSpec time,
@@ -38,7 +39,8 @@ public record TableSchema(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unique,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transform transform,
     @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration maxFuture,
-    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long closedBefore) {
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long closedBefore,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long archivedBefore) {
   public static final Duration DEFAULT_UNDO_FOR = Duration.ofDays(1);
 
   /** Release 0.1.0 stored no {@code undoFor}. */
@@ -66,6 +68,7 @@ public record TableSchema(
         List.of(),
         null,
         null,
+        null,
         null);
   }
 
@@ -91,7 +94,8 @@ public record TableSchema(
         unique,
         transform,
         maxFuture,
-        closedBefore);
+        closedBefore,
+        archivedBefore);
   }
 
   public TableSchema uniqueBy(List<String> names) {
@@ -106,7 +110,8 @@ public record TableSchema(
         names,
         transform,
         maxFuture,
-        closedBefore);
+        closedBefore,
+        archivedBefore);
   }
 
   public TableSchema transformedBy(@Nullable Transform other) {
@@ -121,7 +126,8 @@ public record TableSchema(
         unique,
         other,
         maxFuture,
-        closedBefore);
+        closedBefore,
+        archivedBefore);
   }
 
   public TableSchema limitedTo(@Nullable Duration future, @Nullable Long closed) {
@@ -136,7 +142,12 @@ public record TableSchema(
         unique,
         transform,
         future,
-        closed);
+        closed,
+        archivedBefore);
+  }
+
+  public TableSchema archivedBefore(@Nullable Long end) {
+    return new TableSchema(time, columns, segmentGranularity, clusterBy, projections, retention, undoFor, unique, transform, maxFuture, closedBefore, end);
   }
 
   /** The same with other forms of its columns. What named one now names its other form. */
@@ -156,7 +167,8 @@ public record TableSchema(
             : transform.renamed(
                 names, name -> indexOf(name) >= 0 && others.get(indexOf(name)).dropped()),
         maxFuture,
-        closedBefore);
+        closedBefore,
+        archivedBefore);
   }
 
   /** With some live columns {@link ColumnPast#restated}, by their ids. */

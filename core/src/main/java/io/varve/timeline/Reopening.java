@@ -26,6 +26,10 @@ public record Reopening(
     REPLACE,
     UNDO,
     /** It lowered {@code closedBefore}. */
-    OPEN
+    OPEN,
+    /** It shortened a {@code retention}. */
+    RETENTION,
+    /** It dropped a column. */
+    COLUMNS
   }
 }

@@ -29,6 +29,9 @@ public record Rollups(List<StoredRollup> built, List<StoredRollup> builds, List<
   public static final long DAY = LENGTHS.get(1);
   public static final long MONTH = LENGTHS.getLast();
 
+  /** Beyond every stored time, and far enough from the ends of a long to be rounded. */
+  public static final long FAR = 3L << 61;
+
   public static final Comparator<Interval> SPANS =
       Comparator.comparingLong(Rollups::lengthOf).thenComparingLong(Interval::start);
 
@@ -123,6 +126,23 @@ public record Rollups(List<StoredRollup> built, List<StoredRollup> builds, List<
         built.stream().filter(rollup -> rollup.span().overlaps(interval)).toList(),
         List.of(),
         List.of());
+  }
+
+  /** The {@link Archives} that overlap some times, oldest first. */
+  public List<StoredRollup> archivesIn(Interval times) {
+    Index<Interval, StoredRollup> all = builtIndex();
+    long from = Math.clamp(times.start(), -FAR, FAR);
+    long to = Math.clamp(times.end(), -FAR, FAR);
+    return from >= to
+        ? List.of()
+        : all.between(spanOf(from, DAY), new Interval(to, to + DAY)).stream()
+            .filter(StoredRollup::isArchive)
+            .toList();
+  }
+
+  /** Only those archives. A reader of rows needs them, to know what it would lack. */
+  public Rollups onlyArchivesIn(Interval times) {
+    return NONE.withBuilt(archivesIn(times));
   }
 
   public Rollups withBuilt(List<StoredRollup> others) {

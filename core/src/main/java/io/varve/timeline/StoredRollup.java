@@ -1,5 +1,10 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.function.Predicate;
+import java.util.Set;
+import io.varve.schema.TableSchema;
+import io.varve.schema.ColumnType;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.base.Since;
@@ -28,6 +33,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
  *     #HOLE} where they have been replaced.
  * @param staleSlots those that it no longer answers for, since an edit has changed their rows
  * @param until where it ends, if that is before its span does
+ * @param archivedIn the commit that dropped its rows, if it is one of the {@link Archives}, or 0
  */
 public record StoredRollup(
     Interval span,
@@ -39,9 +45,12 @@ public record StoredRollup(
     Map<Long, Long> raisedCuts,
     long staleSlots,
     List<Layer> layers,
-    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long until) {
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long until,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long archivedIn) {
   /** The cut in a bucket that it does not answer for. No entry is that early. */
   public static final long HOLE = 0;
+
+  private static final Set<ColumnType> NUMBERS = Set.of(ColumnType.LONG, ColumnType.DOUBLE);
 
   /**
    * See {@link RollupShape}.
@@ -51,6 +60,18 @@ public record StoredRollup(
   public record Shape(long grain, List<Integer> groupedBy, List<Integer> measures, boolean ownKey) {
     public Shape(long grain, List<Integer> groupedBy, List<Integer> measures) {
       this(grain, groupedBy, measures, false);
+    }
+
+    /** That of one of a projection's {@link Projection#parts}, in a span of some length. */
+    public static Shape of(TableSchema schema, Projection part, long grain, long length) {
+      List<Integer> measures =
+          part.measures().stream()
+              .map(schema::indexOf)
+              .filter(column -> NUMBERS.contains(schema.columns().get(column).type()))
+              .distinct()
+              .toList();
+      return new Shape(
+          grain, part.sortOrder(schema, grain < length), measures, part.ownKey(schema) >= 0);
     }
 
     /** That of a layer whose files are segments of the table, in order of its key and time. */
@@ -91,9 +112,9 @@ public record StoredRollup(
     }
   }
 
-  /** It covers a bucket's entries through this commit, and no others. */
+  /** It covers a bucket's entries through this commit, and no others. An archive covers none. */
   public long cutOf(long bucket) {
-    return until != null && bucket >= until ? HOLE : raisedCuts.getOrDefault(bucket, cut);
+    return isArchive() || (until != null && bucket >= until) ? HOLE : raisedCuts.getOrDefault(bucket, cut);
   }
 
   /** The part of its span that it was built of. */
@@ -131,7 +152,26 @@ public record StoredRollup(
 
   public StoredRollup withLayers(List<Layer> others) {
     return new StoredRollup(
-        span, cut, origin, builder, plan, totals, raisedCuts, staleSlots, others, until);
+        span, cut, origin, builder, plan, totals, raisedCuts, staleSlots, others, until, archivedIn);
+  }
+
+  public StoredRollup withLayersThat(Predicate<Layer> wanted) {
+    return withLayers(layers.stream().filter(wanted).toList());
+  }
+
+  public boolean has(Shape shape) {
+    return layers.stream().anyMatch(each -> each.shape.equals(shape));
+  }
+
+  /** Whether it is all that is left of its rows. */
+  @JsonIgnore
+  public boolean isArchive() {
+    return archivedIn != 0;
+  }
+
+  public StoredRollup archivedIn(long commit) {
+    return new StoredRollup(
+        span, cut, origin, builder, plan, totals, Map.of(), staleSlots, layers, until, commit);
   }
 
   /** It keeps no sums, which are no longer true and could tell an erased value. */
@@ -146,13 +186,14 @@ public record StoredRollup(
         raisedCuts,
         staleSlots | more,
         layers,
-        until);
+        until,
+        archivedIn);
   }
 
   public StoredRollup withCut(long bucket, long raised) {
     Map<Long, Long> cuts = new HashMap<>(raisedCuts);
     cuts.put(bucket, raised);
     return new StoredRollup(
-        span, cut, origin, builder, plan, totals, cuts, staleSlots, layers, until);
+        span, cut, origin, builder, plan, totals, cuts, staleSlots, layers, until, archivedIn);
   }
 }

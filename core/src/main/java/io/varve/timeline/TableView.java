@@ -122,7 +122,7 @@ public record TableView(
 
   /** This table with only the buckets that overlap an interval. */
   public TableView restrictedTo(Interval interval) {
-    return withBuckets(buckets(interval));
+    return withBuckets(buckets(interval)).withRollups(rollups.onlyArchivesIn(interval));
   }
 
   /** Whether a task has pending entries, or has yet to read again what an earlier one showed. */

@@ -69,6 +69,7 @@ public record Timeline(
       all =
           all.with(
               new TableView(table.id(), name, table.schema(), table.buckets())
+                  .withRollups(table.rollups().onlyArchivesIn(Interval.ALL))
                   .withWidth(table.width()));
     }
     return new Timeline(commit, nextOrigin, all, nodes, jobs, locks, placement, defined);

@@ -101,6 +101,7 @@ final class UnsentIdsTest {
                         "by_kind", "CASE WHEN kind = 'VIEW' THEN id ELSE line END")),
                 null),
             null,
+            null,
             null);
     var schema =
         new ProtobufSchema(

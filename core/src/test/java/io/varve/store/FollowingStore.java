@@ -2,6 +2,7 @@ package io.varve.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.segment.column.Block;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Loop;
@@ -161,10 +162,14 @@ final class FollowingStore {
 
   /** One plain scan of the raw rows. */
   List<String> truth(String sql) {
+    return truth(sql, rig.entries().stream().map(entry -> rig.open(entry).raw()).toList());
+  }
+
+  List<String> truth(String sql, List<? extends Block> rows) {
     PlannedQuery planned = plan(sql);
     return outcome(() -> {
       Scan scan = compile(planned).open(planned.params(), Limits.NONE.withoutFastPaths());
-      rig.entries().forEach(entry -> scan.add(rig.open(entry).raw()));
+      rows.forEach(scan::add);
       return LocalStages.run(planned, 1, scan.finish(), Limits.NONE);
     });
   }

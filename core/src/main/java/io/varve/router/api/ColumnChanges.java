@@ -2,6 +2,7 @@ package io.varve.router.api;
 
 import static io.varve.base.VarveException.badInput;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Digests;
 import io.varve.base.Mappers;
 import io.varve.schema.Alteration;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A request to rename, drop and widen columns, as users write it. */
-record ColumnChanges(@Nullable List<@Nullable Step> changes, @Nullable String requestId) {
+record ColumnChanges(@Nullable List<@Nullable Step> changes, @Nullable String requestId, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean reopen) {
   private static final int MAX_CHANGES = 1000;
   static final int MAX_ID_LENGTH = 255;
 

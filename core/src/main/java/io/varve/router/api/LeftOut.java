@@ -93,7 +93,8 @@ final class LeftOut {
                 "dimensions", old.dimensions(),
                 "measures", old.measures(),
                 "clusterBy", old.clusterBy(),
-                "sketches", old.sketches())
+                "sketches", old.sketches(),
+                "retention", Stream.ofNullable(old.retention()).toList())
                 .entrySet()
                 .stream())
         .filter(field -> !field.getValue().isEmpty() && !stated.has(field.getKey()))

@@ -90,7 +90,8 @@ public record TableDefinition(
       @Nullable List<String> dimensions,
       @Nullable List<String> measures,
       @Nullable List<String> clusterBy,
-      @Nullable List<String> sketches) {}
+      @Nullable List<String> sketches,
+      @Nullable String retention) {}
 
   public static TableDefinition of(TableSchema schema) {
     Transform transform = requireNonNullElse(schema.transform(), Transform.NONE);
@@ -110,7 +111,8 @@ public record TableDefinition(
                     p.dimensions(),
                     p.measures(),
                     p.clusterBy().isEmpty() ? null : p.clusterBy(),
-                    p.sketches().isEmpty() ? null : p.sketches()))
+                    p.sketches().isEmpty() ? null : p.sketches(),
+ p.retention() == null ? null : spelled(p.retention())))
             .toList(),
         schema.retention() == null ? null : spelled(schema.retention()),
         schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor()),
@@ -258,7 +260,8 @@ public record TableDefinition(
         namesOf(rollup.dimensions(), where + ".dimensions"),
         measures,
         namesOf(rollup.clusterBy(), where + ".clusterBy"),
-        namesOf(rollup.sketches(), where + ".sketches"));
+        namesOf(rollup.sketches(), where + ".sketches"),
+ rollup.retention() == null ? null : length(rollup.retention(), where + ".retention"));
   }
 
   private static List<String> namesOf(@Nullable List<String> given, String where) {

@@ -29,7 +29,7 @@ record TableRoutes(CatalogLink catalog) {
   void addTo(HttpRoutes routes) {
     routes.add("GET", "/v1/tables", Access.TENANT, this::list);
     routes.add("GET", "/v1/tables/{table}?snapshot", Access.TENANT, this::get);
-    routes.add("PUT", "/v1/tables/{table}", Access.ADMIN, this::put);
+    routes.add("PUT", "/v1/tables/{table}?reopen", Access.ADMIN, this::put);
     routes.add("POST", "/v1/tables/{table}/columns", Access.ADMIN, this::alter);
     routes.addWithoutBody(
         "DELETE", "/v1/tables/{table}", Access.ADMIN, request -> drop(request.path("table")));
@@ -72,6 +72,7 @@ record TableRoutes(CatalogLink catalog) {
     String name = request.path("table");
     TableSchema schema = request.json(TableDefinition.class).toSchema();
     Consumer<@Nullable TableSchema> refuseNewSlips = SqlPlanner.checkTransform(schema);
+    boolean reopen = request.queryFlag("reopen");
     Function<Timeline, Command> change =
         timeline -> {
           TableView current = timeline.table(name);
@@ -79,7 +80,7 @@ record TableRoutes(CatalogLink catalog) {
           if (current != null) {
             LeftOut.refuse(current.schema(), schema, request.json(JsonNode.class));
           }
-          return new Command.PutTable(CatalogLink.newRequest(), name, schema);
+          return new Command.PutTable(CatalogLink.newRequest(), name, schema).reopeningIf(reopen, request.askedBy());
         };
     return put(name, current -> keepsRows(current, schema), change)
         .thenApply(commit -> changed(name, commit));
@@ -106,12 +107,12 @@ record TableRoutes(CatalogLink catalog) {
 
   private CompletableFuture<HttpResponse> alter(HttpRequest request) {
     String name = request.path("table");
-    return alter(name, request.json(ColumnChanges.class))
+    return alter(name, request.json(ColumnChanges.class), request.askedBy())
         .thenApply(commit -> changed(name, commit));
   }
 
-  CompletableFuture<Long> alter(String name, ColumnChanges asked) {
-    Function<Timeline, Command> change = timeline -> asked.commandFor(timeline.requireTable(name));
+  CompletableFuture<Long> alter(String name, ColumnChanges asked, String askedBy) {
+    Function<Timeline, Command> change = timeline -> asked.commandFor(timeline.requireTable(name)).reopeningIf(asked.reopen(), askedBy);
     return catalog
         .latest()
         .thenCompose(timeline -> defineOrHandOver(timeline.requireTable(name), change))

@@ -181,13 +181,13 @@ public final class TableStatements {
     return once(sending, () -> routes.put(add.table(), _ -> false, change));
   }
 
-  public long alter(Ddl.AlterColumns alter, Sending sending) {
+  public long alter(Ddl.AlterColumns alter, Sending sending, boolean reopen, String askedBy) {
     List<ColumnChanges.@Nullable Step> steps = new ArrayList<>();
     alter
         .steps()
         .forEach(
             it -> steps.add(new ColumnChanges.Step(it.rename(), it.drop(), it.widen(), it.to())));
-    return routes.alter(alter.table(), new ColumnChanges(steps, sending.requestId())).join();
+    return routes.alter(alter.table(), new ColumnChanges(steps, sending.requestId(), reopen ? true : null), askedBy).join();
   }
 
   public long rename(Ddl.Rename rename, Sending sending) {

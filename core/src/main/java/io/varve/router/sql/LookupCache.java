@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import io.varve.timeline.StoredRollup;
+import io.varve.base.Interval;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Budget;
@@ -35,7 +37,7 @@ final class LookupCache {
       Map<Integer, List<Window>> windows,
       Params params) {}
 
-  private record Kept(List<Bucket> buckets, RowBatch rows) {}
+  private record Kept(List<Bucket> buckets, List<StoredRollup> archives, RowBatch rows) {}
 
   private final Cache<Key, Kept> kept =
       Caffeine.newBuilder()
@@ -57,12 +59,13 @@ final class LookupCache {
       Supplier<CompletableFuture<RowBatch>> read) {
     Key key = new Key(table.id(), snapshot, plan.stages(), plan.windows(), plan.params());
     Kept known = kept.getIfPresent(key);
-    if (known != null && known.buckets().equals(table.buckets())) {
+    List<StoredRollup> archives = table.rollups().archivesIn(Interval.ALL);
+    if (known != null && known.buckets().equals(table.buckets()) && known.archives().equals(archives)) {
       return CompletableFuture.completedFuture(known.rows());
     }
     return read.get()
         .thenApply(rows -> {
-          kept.put(key, new Kept(table.buckets(), rows));
+          kept.put(key, new Kept(table.buckets(), archives, rows));
           return rows;
         });
   }

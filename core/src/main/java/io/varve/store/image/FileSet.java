@@ -119,7 +119,7 @@ public final class FileSet {
   /** Those within a rollup's span that it does not cover. */
   public FileSet beside(HeldRollup rollup, Granularity bucket) {
     StoredRollup stored = rollup.stored();
-    if (lastCommit <= stored.cut()) {
+    if (lastCommit <= stored.cut() && !stored.isArchive()) {
       return NONE;
     }
     Beside known = uncovered.get(stored.span());

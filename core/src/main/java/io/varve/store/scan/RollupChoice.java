@@ -1,5 +1,9 @@
 package io.varve.store.scan;
 
+import java.time.Instant;
+import io.varve.timeline.Rollups;
+import io.varve.base.VarveException;
+import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.cluster.FileShares;
 import io.varve.cluster.RollupCover;
@@ -22,6 +26,7 @@ import java.util.List;
  * request shares their rows with no other, and has a quicker way.
  */
 final class RollupChoice {
+  private static final int DAYS = Rollups.LENGTHS.indexOf(Rollups.DAY);
 
   private final TableImage image;
   private final ScanRequest request;
@@ -44,13 +49,44 @@ final class RollupChoice {
   /** In order of time. The window must be far enough from the ends of a long to be rounded. */
   static List<RollupRead> of(
       TableImage image, ScanRequest request, CompiledSelect select, Interval window) {
-    if (!request.query().fastPaths()) {
-      return List.of();
-    }
     RollupChoice choice = new RollupChoice(image, request, select);
-    RollupCover.<HeldRollup, Layer>choose(
-        select, request.query().params(), image.schema(), window, choice::startingIn, choice::read);
+    if (request.query().fastPaths()) {
+      RollupCover.<HeldRollup, Layer>choose(
+          select, request.query().params(), image.schema(), window, choice::startingIn, choice::read);
+    }
+    choice.requireArchivesRead(window);
     return choice.reads;
+  }
+
+  /** The spans of the archives that overlap some times, oldest first. */
+  static List<Interval> archivesIn(TableImage image, Interval times) {
+    List<Interval> spans = new ArrayList<>(0);
+    for (HeldRollup day : image.rollups().get(DAYS).overlapping(times, Granularity.DAY)) {
+      if (day.stored().isArchive()) {
+        spans.add(day.stored().span());
+      }
+    }
+    return spans;
+  }
+
+  /** A month has the rows of its archives. An hour has only those that came later. */
+  private void requireArchivesRead(Interval window) {
+    List<Interval> archives = archivesIn(image, window);
+    int next = 0;
+    for (Interval archive : archives) {
+      Interval needed = archive.intersect(window);
+      while (next < reads.size() && reads.get(next).times().end() < needed.end()) {
+        next++;
+      }
+      if (next == reads.size()
+          || !reads.get(next).times().encloses(needed)
+          || !reads.get(next).rollup().stored().span().encloses(archive)) {
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            "The query needs rows of %s, which retention has dropped. Begin at %s or later. Before that, a query may use only the columns of one projection that has a retention, and whole periods of its granularity."
+                .formatted(needed, Instant.ofEpochMilli(archives.getLast().end())));
+      }
+    }
   }
 
   private List<HeldRollup> startingIn(int level, Interval starts) {
@@ -62,7 +98,7 @@ final class RollupChoice {
   }
 
   private void read(HeldRollup rollup, Layer layer, Interval times) {
-    Interval kept = choosesAlone(layer) ? whereQuicker(layer, times) : times;
+    Interval kept = choosesAlone(layer) && archivesIn(image, times).isEmpty() ? whereQuicker(layer, times) : times;
     if (request.slots() != Slots.ALL
         && FileShares.areWhole(select.rollupNeed(), share.keyColumn())) {
       add(rollup, layer, times, kept.equals(Interval.NONE));
@@ -132,9 +168,5 @@ final class RollupChoice {
 
   private static boolean isAbsent(CachedSegment file) {
     return file.segment == null;
-  }
-
-  private static long gcd(long a, long b) {
-    return b == 0 ? Math.abs(a) : gcd(b, a % b);
   }
 }

@@ -113,7 +113,7 @@ final class ScanWork {
   private static long newestNear(long time, TableImage image) {
     Granularity width = image.schema().segmentGranularity();
     Interval bucket = width.bucketOf(time);
-    long newest = Long.MIN_VALUE;
+    long newest = RollupChoice.archivesIn(image, bucket).isEmpty() ? Long.MIN_VALUE : bucket.end() - 1;
     for (TailSlice slice : image.tail()) {
       newest =
           Math.max(
@@ -187,9 +187,10 @@ final class ScanWork {
     return rolled.stream().noneMatch(read -> read.layer().ownKey());
   }
 
+  /** Those that the query can do without. */
   List<Long> lostRollups() {
     return rolled.stream()
-        .filter(RollupRead::isLost)
+        .filter(read -> read.isLost() && !read.rollup().stored().isArchive())
         .map(read -> read.rollup().stored().cut())
         .toList();
   }

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.Archives;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.time.Instant;
@@ -76,6 +77,6 @@ final class CalendarRules {
   }
 
   private boolean nothingExpires() {
-    return state.tables.stream().allMatch(table -> table.schema().retention() == null);
+    return state.tables.stream().allMatch(table -> table.schema().retention() == null && new Archives(table.schema()).projections().isEmpty());
   }
 }

@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.Archives;
+import java.time.Duration;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Job;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table's closed period. The commit that hides or restores rows is what must have a permit, so it
- * does not matter when its job or its lock began. Appends, merges and retention never come here.
+ * does not matter when its job or its lock began. Appends, merges and the steps of retention never come here.
  */
 record ClosingRules(State state) {
   private static final int KEPT_REOPENINGS = 10_000;
@@ -65,6 +67,39 @@ record ClosingRules(State state) {
       long end = table.schema().segmentGranularity().bucketOf(closed.getLast()).end();
       record(table, kind, job, lock, new Interval(closed.getFirst(), Math.min(end, endOf(table))));
     }
+  }
+
+  /** For a commit that gives a table another definition. */
+  void redefined(TableView table, TableSchema next) {
+    TableSchema old = table.schema();
+    if (old.closedBefore() == null) {
+      return;
+    }
+    Interval closed = new Interval(Long.MIN_VALUE, endOf(table));
+    boolean dropsColumn = next.droppedIds().length > old.droppedIds().length;
+    if (dropsColumn || keepsLess(old, next)) {
+      if (!state.permits.has(state.commit)) {
+        throw Refusal.conflict(
+            "Nothing was changed: table %s is closed before %s, and that period would lose %s"
+                .formatted(
+                    table.name(),
+                    Instant.ofEpochMilli(endOf(table)),
+                    dropsColumn
+                        ? "the column's values. Repeat the request with \"reopen\": true"
+                        : "rows or rollups to the shorter retention. Repeat the request with ?reopen=true"));
+      }
+      record(table, dropsColumn ? Reopening.Kind.COLUMNS : Reopening.Kind.RETENTION, 0, 0, closed);
+    }
+  }
+
+  private static boolean keepsLess(TableSchema old, TableSchema next) {
+    Duration before = old.retention();
+    Duration after = next.retention();
+    Archives archives = new Archives(old);
+    return (after != null && (before == null || after.compareTo(before) < 0))
+        || archives.shapes().stream()
+            .anyMatch(shape ->
+                new Archives(next).retentionOf(shape).compareTo(archives.retentionOf(shape)) < 0);
   }
 
   /** Its successor would be open, so to give up its name would be a way round. */

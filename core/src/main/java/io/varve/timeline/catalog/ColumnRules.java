@@ -45,6 +45,7 @@ final class ColumnRules {
     }
     TableSchema schema = altered(table.schema(), command);
     requireNoFilesMisread(table.name(), schema);
+    new ClosingRules(state).redefined(table, schema);
     new ViewRules(state).requireColumnsKept(table, schema);
     state.put(TombstoneRules.fitted(table, schema));
     if (!command.changes().stream().allMatch(ColumnChange.Rename.class::isInstance)) {

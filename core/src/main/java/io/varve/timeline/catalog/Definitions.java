@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import org.jspecify.annotations.Nullable;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.InputField;
@@ -32,6 +33,7 @@ final class Definitions {
   }
 
   static void requireValid(TableSchema schema, Projection projection) {
+    requireValid(projection.retention());
     requireColumns(schema, "A projection's dimensions", projection.dimensions());
     requireColumns(schema, "A projection's sketches", projection.sketches());
     for (String name : projection.sketches()) {
@@ -79,7 +81,10 @@ final class Definitions {
       throw Refusal.invalid(
           "maxFuture must be positive, and at most " + MAX_RETENTION.toDays() + " days");
     }
-    Duration retention = schema.retention();
+    requireValid(schema.retention());
+  }
+
+  private static void requireValid(@Nullable Duration retention) {
     if (retention != null && (!retention.isPositive() || retention.compareTo(MAX_RETENTION) > 0)) {
       throw Refusal.invalid(
           "retention must be positive, and at most " + MAX_RETENTION.toDays() + " days");
@@ -166,7 +171,8 @@ final class Definitions {
         old.unique(),
         wanted.transform(),
         wanted.maxFuture(),
-        old.closedBefore());
+        old.closedBefore(),
+        old.archivedBefore());
   }
 
   /** Only where it is read from may change. */

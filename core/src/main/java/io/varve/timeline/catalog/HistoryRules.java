@@ -74,11 +74,12 @@ final class HistoryRules {
     List<Long> starts = table.buckets().stream().map(Bucket::start).toList();
     record(table, Change.Kind.DROP, 0, state.commit, starts);
     if (state.rules.since(Rules.V2)) {
-      TableView bare = table.withBuckets(List.of()).withTasks(List.of()).withFlushes(List.of());
+      TableView bare = table.withBuckets(List.of()).withRollups(table.rollups().onlyArchivesIn(Interval.ALL)).withTasks(List.of()).withFlushes(List.of());
       // The positions count what the inbox holds, so an undo needs that too.
       Inbox inbox = state.table(table.name()).inbox();
       if (of(table).revisions().isEmpty()) {
         files.hideUnseen(inbox.entries());
+        bare.rollups().built().forEach(files::hide);
       }
       put(of(table).with(new TableHistory.Dropped(bare.with(inbox), book)));
     }
@@ -161,6 +162,7 @@ final class HistoryRules {
       oldest.before().forEach(bucket -> spares.dropUnneeded(history.name(), bucket.start()));
     } else if (oldest.change().kind() == Change.Kind.DROP) {
       files.hideUnseen(history.dropped().table().inbox().entries());
+      history.dropped().table().rollups().built().forEach(files::hide);
     }
   }
 

@@ -60,6 +60,9 @@ final class JobRules {
     if (spec.changesRows()) {
       new ClosingRules(state).admit(table, spec.locked());
     }
+    if (!spec.compaction()) {
+      ArchiveRules.admit(table, spec.locked(), spec.mode());
+    }
     if (spec.locksHours()) {
       LockRules.requireWholeBuckets(table, spec.interval());
     } else if (spec.replace() != 0) {

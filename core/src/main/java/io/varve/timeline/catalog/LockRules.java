@@ -88,6 +88,7 @@ final class LockRules {
       return new Outcome.Done(use(first.cut().lock()).id());
     }
     new ClosingRules(state).admit(state.table(command.table()), command.interval());
+    ArchiveRules.admit(state.table(command.table()), command.interval(), JobSpec.Mode.COMMIT);
     long leaseMillis = Math.max(1, command.lease().toMillis());
     Outcome granted = grant(command, leaseMillis);
     if (command.keepsUnmatched()) {
@@ -243,7 +244,7 @@ final class LockRules {
     return Timeline.ofTables(
         first.commit(),
         state.nextId,
-        Index.of(TableView.ORDER, first.tables()).with(then.withBuckets(buckets)));
+        Index.of(TableView.ORDER, first.tables()).with(then.withBuckets(buckets).withRollups(then.rollups().onlyArchivesIn(Interval.ALL))));
   }
 
   private void add(TableView table, Interval interval, long cut, long job, long leaseMillis) {

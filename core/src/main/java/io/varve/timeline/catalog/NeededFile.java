@@ -127,7 +127,9 @@ public record NeededFile(
       state.tables.forEach(this::inbox);
       for (TableHistory history : state.histories) {
         if (history.dropped() != null) {
-          inbox(history.dropped().table());
+          TableView dropped = history.dropped().table();
+          inbox(dropped);
+          rollups("the dropped table ", dropped);
         }
       }
       for (RejectBook book : state.rejectBooks) {
@@ -190,6 +192,9 @@ public record NeededFile(
                   .map(all -> all.withEntries(all.committedAfter(revision.cut()), List.of()))
                   .toList();
           revision(history, revision);
+          if (history.dropped() != null) {
+            rollups("the dropped table ", history.dropped().table());
+          }
           buckets("spare rows of " + table, spares);
           return;
         }
@@ -215,16 +220,20 @@ public record NeededFile(
     void timeline(String whose, Timeline timeline) {
       for (TableView table : timeline.tables()) {
         buckets(whose + table.name(), table.buckets());
-        table.rollups().built().forEach(rollup -> rollup(whose + table.name(), rollup));
+        rollups(whose, table);
       }
+    }
+
+    private void rollups(String whose, TableView table) {
+      table.rollups().built().forEach(rollup -> rollup(whose + table.name(), rollup));
     }
 
     private void rollup(String whose, StoredRollup rollup) {
       if (enters.test(rollup)) {
-        String what = "the rollup of " + whose + " in " + rollup.span();
+        String what = (rollup.isArchive() ? "the archive of " : "the rollup of ") + whose + " in " + rollup.span();
         rollup
             .files()
-            .forEach(file -> each.accept(new NeededFile(what, file.file(), file.summary(), true)));
+            .forEach(file -> each.accept(new NeededFile(what, file.file(), file.summary(), !rollup.isArchive())));
       }
     }
 

@@ -80,7 +80,8 @@ final class RollupRules {
             Map.of(),
             0,
             List.of(),
-            command.until());
+            command.until(),
+            0);
     state.stagedRollups = state.stagedRollups.with(build);
     change(table.name(), all -> all.withBuilds(all.buildIndex().with(build)));
     return state.done();
@@ -127,6 +128,9 @@ final class RollupRules {
         all ->
             all.withBuilt(all.builtIndex().with(build.withLayers(kept)))
                 .withBuilds(all.buildIndex().without(build.span())));
+    if (earlier != null && earlier.isArchive()) {
+      new ArchiveRules(state).absorb(table, earlier, build.withLayers(kept));
+    }
     return state.done();
   }
 
@@ -217,10 +221,12 @@ final class RollupRules {
     }
   }
 
-  /** For a table that is dropped, or whose rows get other slots. */
-  void dropAll(String table) {
+  /** Drops the rollups and builds that overlap some times, and leaves the archives. */
+  void dropOver(String table, Interval times) {
     Rollups all = state.table(table).rollups();
-    Stream.concat(all.built().stream(), all.builds().stream()).forEach(each -> drop(table, each));
+    Stream.concat(all.built().stream(), all.builds().stream())
+        .filter(each -> !each.isArchive() && each.times().overlaps(times))
+        .forEach(each -> drop(table, each));
   }
 
   /** Their builders know the table by its name. */
@@ -234,6 +240,7 @@ final class RollupRules {
     int[] gone = IntStream.of(now.droppedIds()).filter(id -> !old.isDropped(id)).toArray();
     for (StoredRollup rollup :
         Stream.concat(all.built().stream(), all.builds().stream()).toList()) {
+      // An archive has only projections' columns, which cannot be dropped.
       if (IntStream.of(gone).anyMatch(id -> isBuild(rollup) || rollup.reads(id))) {
         drop(table, rollup);
       }
@@ -274,8 +281,9 @@ final class RollupRules {
     return state.stagedRollups.has(rollup.cut());
   }
 
+  /** Those that can be built again. */
   private List<StoredRollup> over(String table, long time) {
-    return state.table(table).rollups().over(time);
+    return state.table(table).rollups().over(time).stream().filter(it -> !it.isArchive()).toList();
   }
 
   Outcome choose(String name, @Nullable Projection projection, Interval times) {

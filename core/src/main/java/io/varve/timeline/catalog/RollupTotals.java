@@ -19,6 +19,9 @@ final class RollupTotals {
   /** Hours' rollups stand for their entries, of which a month may have a million. */
   static Totals ofRowsIn(TableView table, Interval span) {
     Totals totals = Totals.NONE;
+    for (StoredRollup archive : table.rollups().archivesIn(span)) {
+      totals = span.encloses(archive.span()) ? totals.plus(new Totals(archive.totals(), null)) : totals;
+    }
     long length = Rollups.LENGTHS.getFirst();
     for (long start = span.start(); start < span.end(); start += length) {
       StoredRollup found = table.rollups().builtIndex().find(Rollups.spanOf(start, length));

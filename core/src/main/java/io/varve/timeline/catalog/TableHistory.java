@@ -59,7 +59,7 @@ record TableHistory(
     }
   }
 
-  /** A table without its buckets and tasks, and its positions. */
+  /** A table without its buckets and tasks but with its archives, and its positions. */
   record Dropped(TableView table, TableBook book) {
     long size() {
       return Sizes.of(table) / SEGMENT_BYTES

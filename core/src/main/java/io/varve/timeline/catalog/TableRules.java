@@ -1,9 +1,9 @@
 package io.varve.timeline.catalog;
 
+import java.util.ArrayList;
 import io.varve.base.Digests;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
-import io.varve.timeline.Bucket;
 import io.varve.timeline.Change;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -116,6 +116,9 @@ final class TableRules {
       TableSchema schema = Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(old));
       if (state.rules.since(Rules.V6)) {
         schema = TombstoneRules.notingOtherSources(old.schema(), schema);
+        ArchiveRules.requireFit(old, schema);
+        schema = new ArchiveRules(state).refusingRepeats(old, schema);
+        new ClosingRules(state).redefined(old, schema);
       }
       if (mayChangeShownRows(old.schema(), schema)) {
         endTasks(old, state.rules.since(Rules.V5) && schema.keepsValuesOf(old.schema()));
@@ -149,7 +152,7 @@ final class TableRules {
       state.put(state.table(name).withSchema(schema));
     }
     if (schema.keyColumn() != old.schema().keyColumn()) {
-      rollups.dropAll(name);
+      rollups.dropOver(name, Interval.ALL);
     }
     if (state.rules.since(Rules.V3) && !readAlike(old.schema(), schema)) {
       streams.readingChanged(name);
@@ -185,7 +188,8 @@ final class TableRules {
     return one.time().equals(other.time())
         && one.columns().equals(other.columns())
         && Objects.equals(one.retention(), other.retention())
-        && Objects.equals(one.maxFuture(), other.maxFuture());
+        && Objects.equals(one.maxFuture(), other.maxFuture())
+        && Objects.equals(one.archivedBefore(), other.archivedBefore());
   }
 
   Outcome drop(String name) {
@@ -194,7 +198,7 @@ final class TableRules {
     new ClosingRules(state).requireOpen(table);
     streams.tableDropped(name);
     jobs.tableDropped(name);
-    rollups.dropAll(name);
+    rollups.dropOver(name, Interval.ALL);
     history.recordDrop(table, state.book(name));
     state.tables = state.tables.without(name);
     state.tableBooks = state.tableBooks.without(name);
@@ -209,16 +213,29 @@ final class TableRules {
         state
             .table(name)
             .with(dropped.table().inbox())
+            .withRollups(dropped.table().rollups())
             .withTombstones(dropped.table().tombstones()));
     state.put(dropped.book());
     dropped.table().streams().forEach(stream -> streams.revive(name, stream));
   }
 
+  /** Ends the archives that a commit made, for its undo. */
+  void unarchive(String name, long commit) {
+    ArchiveRules archives = new ArchiveRules(state);
+    archives.undo(name, commit);
+    TableView table = state.table(name);
+    if (table.schema().archivedBefore() != null) {
+      redefine(table, archives.refusingRepeats(table, table.schema()));
+    }
+  }
+
   /**
-   * Replaces with nothing the unlocked buckets that lie wholly behind the horizon. Says whether
-   * more may be due.
+   * Replaces with nothing the unlocked buckets that lie wholly behind the horizon. Those of a day
+   * that is to have an archive go together, as it is made. Says whether more may be due.
    */
   boolean applyRetention(TableView table) {
+    ArchiveRules archives = new ArchiveRules(state);
+    archives.expire(table);
     Duration retention = table.schema().retention();
     if (retention == null) {
       return false;
@@ -226,17 +243,18 @@ final class TableRules {
     long horizon =
         table.schema().segmentGranularity().floor(state.retentionMillis() - retention.toMillis());
     Timeline timeline = state.timeline();
-    List<Bucket> expired =
-        table.bucketIndex().between(Long.MIN_VALUE, horizon).stream()
+    long unwantedEnd = Math.min(horizon, archives.firstWantedDay(table.schema()));
+    List<Long> starts = new ArrayList<>();
+        table.bucketIndex().between(Long.MIN_VALUE, unwantedEnd).stream()
             .filter(bucket -> !bucket.committed().isEmpty())
             .filter(bucket ->
                 timeline.lockOver(table.name(), new Interval(bucket.start(), bucket.start() + 1))
                     == null)
             .limit(BUCKETS_EXPIRED_A_TICK)
-            .toList();
-    if (!expired.isEmpty()) {
+            .forEach(bucket -> starts.add(bucket.start()));
+    starts.addAll(archives.archive(table.name(), horizon, BUCKETS_EXPIRED_A_TICK - starts.size()));
+    if (!starts.isEmpty()) {
       BucketEditor buckets = new BucketEditor(state, table.name());
-      List<Long> starts = expired.stream().map(Bucket::start).toList();
       starts.forEach(start -> buckets.replace(start, state.commit, state.commit, List.of()));
       buckets.save();
       history.record(table, Change.Kind.RETENTION, 0, state.commit, starts);
@@ -249,7 +267,7 @@ final class TableRules {
     if (state.rules.since(Rules.V2)) {
       forgetReplaces(table.name(), horizon);
     }
-    return expired.size() == BUCKETS_EXPIRED_A_TICK;
+    return starts.size() >= BUCKETS_EXPIRED_A_TICK;
   }
 
   /** Keeps one record for all the buckets that retention has emptied, however many. */

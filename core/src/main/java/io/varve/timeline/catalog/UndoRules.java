@@ -114,6 +114,7 @@ final class UndoRules {
             job,
             0,
             wanted.stream().map(Bucket::start).toList());
+    tables.unarchive(rest.name(), revision.commit());
     history.put(regain(rest, revision));
     Job.Figures figures = restore(rest, revision, wanted);
     history.release(revision);

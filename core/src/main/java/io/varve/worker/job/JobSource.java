@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.timeline.Archives;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
@@ -50,6 +51,7 @@ interface JobSource {
 
   /** The committed entries of an interval, one list for each bucket. */
   static List<List<Entry>> committedIn(TableView table, Interval interval) {
+    Archives.requireRowsIn(table, interval);
     return table.buckets(interval).stream()
         .map(Bucket::committed)
         .filter(entries -> !entries.isEmpty())

@@ -139,8 +139,8 @@ final class SegmentEditor {
 
   private InputSplit select(Interval times, Predicate<Entry> wanted) {
     return new InputSplit(
-        JobSource.committedIn(table, times).stream()
-            .map(bucket -> bucket.stream().filter(wanted).toList())
+        table.buckets(times).stream()
+            .map(bucket -> bucket.committed().stream().filter(wanted).toList())
             .filter(bucket -> !bucket.isEmpty())
             .toList(),
         Slots.ALL);

@@ -1,5 +1,11 @@
 package io.varve.worker.rollup;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.TreeMap;
+import java.util.Comparator;
+import java.time.Duration;
+import io.varve.timeline.Archives;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
@@ -47,7 +53,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +65,8 @@ import org.jspecify.annotations.Nullable;
  * <i>drafts</i>, each of some segments. A second sweep adds those up, by the slots of that key.
  */
 final class RollupBuild {
+  private static final Logger LOG = LoggerFactory.getLogger(RollupBuild.class);
+
   /** A layer with more rows for each that it covers is hardly quicker to read than those. */
   private static final double MAX_SHARE = 0.6;
 
@@ -81,6 +88,12 @@ final class RollupBuild {
   /** The inputs that were fetched together, for the rows of some slots. */
   private record Pass(long slots, Set<Entry> inputs, Inputs fetched, TaskBuffers buffers) {}
 
+  /** What decides when a file ends. Any edit ends those without the table's key. */
+  private record Fate(boolean draft, boolean lacksKey, Duration retention) {
+    static final Comparator<Fate> ORDER =
+        Comparator.comparing(Fate::draft).thenComparing(Fate::lacksKey).thenComparing(Fate::retention);
+  }
+
   /** The build and its table, as some timeline shows them. */
   private record View(TableView table, StoredRollup build) {}
 
@@ -90,6 +103,9 @@ final class RollupBuild {
   private final TableSchema schema;
   private final StoredRollup begun;
   private final List<RollupSources> layers;
+
+  /** Of the shapes that may outlive the rows. */
+  private final Map<Shape, Duration> retentions = new HashMap<>();
 
   /** Drafts and earlier rollups' files, as entries, so that they are fetched as segments are. */
   private final Map<StoredSegment, Entry> rolledFiles = new HashMap<>();
@@ -109,8 +125,10 @@ final class RollupBuild {
     schema = table.schema();
     begun = build;
     latest = new View(table, build);
+    RollupPlan plan = RollupPlan.of(table, build.span(), context.capacity());
+    plan.archived().forEach(shape -> retentions.put(shape, new Archives(schema).retentionOf(shape)));
     layers =
-        RollupPlan.of(table, build.span(), context.capacity()).shapes().stream()
+        plan.shapes().stream()
             .filter(
                 shape -> !shape.keepsRows() || build.coveredRows() <= context.capacity().keptRows())
             .map(shape -> RollupSources.of(table, build, shape, context.capacity()))
@@ -212,15 +230,19 @@ final class RollupBuild {
                     .thenComposeAsync(this::stage, context.loop()));
   }
 
-  /** Files share an object only if they end together. Any edit ends those without the key. */
+  private Fate fateOf(Shape shape) {
+    return new Fate(shape.ownKey(), !hasKey(shape), retentions.getOrDefault(shape, Duration.ZERO));
+  }
+
+  /** Files share an object only if they end together. */
   private List<Layer> write(Pass pass, Map<Shape, List<Raw>> raw) {
     List<Layer> made = new ArrayList<>();
-    for (Predicate<Shape> kind :
-        List.<Predicate<Shape>>of(
-            this::hasKey, shape -> !hasKey(shape) && !shape.ownKey(), Shape::ownKey)) {
+    Map<Fate, List<RollupSources>> alike = new TreeMap<>(Fate.ORDER);
+    wanted().forEach(each -> alike.computeIfAbsent(fateOf(each.shape), _ -> new ArrayList<>()).add(each));
+    for (List<RollupSources> together : alike.values()) {
       Packer packer = new Packer(context);
       List<Shape> shapes = new ArrayList<>();
-      for (RollupSources layer : wanted().filter(each -> kind.test(each.shape)).toList()) {
+      for (RollupSources layer : together) {
         write(
             pass,
             layer,
@@ -371,7 +393,7 @@ final class RollupBuild {
         size.groups > large
             ? size.shrinks(size.rawRows)
             : draft || size.shrinks(begun.coveredRows());
-    return pays ? size : null;
+    return pays || retentions.containsKey(shape) ? size : null;
   }
 
   private List<RollupFile> open(Rolled rolled, Pass pass) {
@@ -425,6 +447,12 @@ final class RollupBuild {
 
   private CompletableFuture<Outcome.Done> commit() {
     List<Shape> kept = wanted().map(layer -> layer.shape).toList();
+    if (!kept.containsAll(retentions.keySet()) && view().table.rollups().archivesIn(begun.span()).isEmpty()) {
+      LOG.warn(
+          "Table {} keeps the rows of {} past its retention, since a projection with a retention cannot be rolled up there: a sum overflows or is NaN, or one key has too many groups",
+          table,
+          begun.span());
+    }
     return context.settle(
         new Command.CommitRollup(context.random().nextLong(), table, begun.cut(), kept),
         Outcome.Done.class);

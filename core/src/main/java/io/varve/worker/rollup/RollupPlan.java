@@ -1,8 +1,8 @@
 package io.varve.worker.rollup;
 
+import java.util.LinkedHashSet;
+import io.varve.timeline.Archives;
 import io.varve.base.Interval;
-import io.varve.schema.ColumnType;
-import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Rollups;
@@ -22,18 +22,16 @@ import java.util.stream.Stream;
  * grain. Such a projection draws charts, so longer spans keep it at the grains that fit any time
  * zone's days. Days and months may also keep the rows themselves.
  *
+ * @param archived those that a day must have before its rows can go. See {@link Archives}.
  * @param fingerprint of the shapes, and the same in every process. Kept rows add one to it.
  */
-public record RollupPlan(List<Shape> shapes, int fingerprint) {
-  private static final List<Granularity> CHART_GRAINS =
-      List.of(Granularity.FIFTEEN_MINUTE, Granularity.HOUR, Granularity.DAY);
-
-  private static final Set<ColumnType> NUMBERS = Set.of(ColumnType.LONG, ColumnType.DOUBLE);
-
-  private RollupPlan(List<Shape> shapes) {
+public record RollupPlan(List<Shape> shapes, List<Shape> archived, int fingerprint) {
+  private RollupPlan(List<Shape> shapes, List<Shape> archived) {
     this(
         shapes,
+        archived,
         (shapes.stream().anyMatch(Shape::keepsRows) ? 1 : 0)
+            + (archived.isEmpty() ? 0 : archived.toString().hashCode())
             + shapes.stream()
                 .filter(shape -> !shape.keepsRows())
                 .map(shape ->
@@ -44,8 +42,11 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
   }
 
   /** All that a plan follows from, besides the table's definition. */
-  record Wish(long length, List<Projection> chosen, boolean rows) {
+  record Wish(long length, List<Projection> chosen, boolean rows, boolean overArchive) {
     static Wish of(TableView table, Interval span, Capacity capacity) {
+      if (!table.rollups().archivesIn(span).isEmpty()) {
+        return new Wish(Rollups.lengthOf(span), List.of(), false, true);
+      }
       List<Rollups.Chosen> wanted =
           table.rollups().chosen().stream().filter(each -> each.isWantedIn(span)).toList();
       long length = Rollups.lengthOf(span);
@@ -56,7 +57,8 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
       return new Wish(
           length,
           wanted.stream().map(Rollups.Chosen::projection).filter(Objects::nonNull).toList(),
-          rows);
+          rows,
+          false);
     }
 
     /** A larger month is made from its days' rows, so those stay. */
@@ -78,20 +80,23 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
     long length = wish.length;
     // With time as the key, a row's slot depends on what no rollup has.
     if (schema.keyColumn() == 0 || length < schema.segmentGranularity().millis()) {
-      return new RollupPlan(List.of());
+      return new RollupPlan(List.of(), List.of());
     }
 
     boolean rows =
         wish.rows && schema.keyColumn() > 0 && length > schema.segmentGranularity().millis();
-    Stream<Shape> projections =
-        Stream.concat(
-                schema.projections().stream().flatMap(Projection::parts), wish.chosen.stream())
-            .flatMap(each ->
-                grainsOf(schema, each, length).map(grain -> shapeOf(schema, each, grain, length)))
-            .distinct();
-    return new RollupPlan(
-        Stream.concat(projections, rows ? Stream.of(Shape.ofRows(schema.keyColumn())) : Stream.of())
-            .toList());
+    Archives archives = new Archives(schema);
+    List<Shape> archived = length == Rollups.DAY ? archives.shapes() : List.of();
+    Set<Shape> shapes = new LinkedHashSet<>();
+    for (Projection declared : wish.overArchive ? archives.projections() : schema.projections()) {
+      declared.parts().forEach(part -> shapes.addAll(shapesOf(schema, part, length, declared.retention() != null)));
+    }
+    wish.chosen.forEach(each -> shapes.addAll(shapesOf(schema, each, length, false)));
+    shapes.addAll(archived);
+    if (rows) {
+      shapes.add(Shape.ofRows(schema.keyColumn()));
+    }
+    return new RollupPlan(List.copyOf(shapes), archived);
   }
 
   /** Whether a build with some fingerprint has tried to make one of this plan's shapes. */
@@ -104,27 +109,19 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
     return shapes.stream().anyMatch(Shape::keepsRows);
   }
 
-  private static Stream<Long> grainsOf(TableSchema schema, Projection projection, long length) {
-    long own = projection.granularity().millis();
+  private static List<Shape> shapesOf(TableSchema schema, Projection part, long length, boolean lasts) {
+    return grainsOf(schema, part.granularity().millis(), length, lasts)
+        .map(grain -> Shape.of(schema, part, grain, length))
+        .toList();
+  }
+
+  /** A projection that {@code lasts} has no segments to draw its charts from. */
+  private static Stream<Long> grainsOf(TableSchema schema, long own, long length, boolean lasts) {
     long shortest = Math.max(Rollups.LENGTHS.getFirst(), schema.segmentGranularity().millis());
-    if (own >= shortest || length == shortest) {
+    if ((own >= shortest && !lasts) || length == shortest) {
       return Stream.of(length, own < shortest ? own : length);
     }
     return Stream.concat(
-        Stream.of(length), CHART_GRAINS.stream().map(grain -> Math.max(own, grain.millis())));
-  }
-
-  private static Shape shapeOf(TableSchema schema, Projection projection, long grain, long length) {
-    List<Integer> measures =
-        projection.measures().stream()
-            .map(schema::indexOf)
-            .filter(column -> NUMBERS.contains(schema.columns().get(column).type()))
-            .distinct()
-            .toList();
-    return new Shape(
-        grain,
-        projection.sortOrder(schema, grain < length),
-        measures,
-        projection.ownKey(schema) >= 0);
+        Stream.of(length), Archives.CHART_GRAINS.stream().map(grain -> Math.max(own, grain.millis())));
   }
 }

@@ -104,7 +104,7 @@ public final class RollupScheduler {
           known != null ? known : new TableRollups(table, context.capacity(), quiet);
       followed.put(table.id(), spans);
       spans
-          .due(table, loop.nanos())
+          .due(table, loop.nanos(), loop.wallMillis())
           .forEach((span, times) -> due.add(new Due(table, spans, span, times)));
     }
     tables = followed;

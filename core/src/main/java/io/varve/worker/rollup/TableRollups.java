@@ -1,5 +1,6 @@
 package io.varve.worker.rollup;
 
+import java.util.stream.Stream;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -49,7 +50,9 @@ final class TableRollups {
 
   /** What is known of one span. */
   private static final class Watch {
+    /** Those in archives too. */
     long rows;
+
     long rowsWhenStirred;
     long stirredAtNanos;
     long restsUntilNanos;
@@ -69,6 +72,7 @@ final class TableRollups {
   private final NavigableMap<Interval, Watch> watches = new TreeMap<>(Rollups.SPANS);
   private final Map<RollupPlan.Wish, RollupPlan> plans = new HashMap<>();
   private TableView table;
+  private long wallMillis;
 
   TableRollups(TableView table, Capacity capacity, Duration quiet) {
     this.table = table.withBuckets(List.of());
@@ -79,8 +83,10 @@ final class TableRollups {
   /**
    * Takes a later view of the table. Gives the spans that are due, and the times to build of each.
    */
-  Map<Interval, Interval> due(TableView next, long now) {
+  Map<Interval, Interval> due(TableView next, long now, long wallMillis) {
+    this.wallMillis = wallMillis;
     next.forEachChangedBucket(table, (before, after) -> note(before, after, now));
+    table.rollups().builtIndex().compareWith(next.rollups().builtIndex(), (before, after) -> note(before, after, now));
     table = next;
     plans.clear();
     Map<Interval, Interval> due = new LinkedHashMap<>();
@@ -119,7 +125,7 @@ final class TableRollups {
     RollupPlan plan = planOf(span);
     return built == null
         ? !plan.shapes().isEmpty() && deservesOne(span, plan, watch)
-        : built.plan() != plan.fingerprint() || built.staleSlots() != 0;
+        : !built.isArchive() && (built.plan() != plan.fingerprint() || built.staleSlots() != 0);
   }
 
   private long patienceOf(Interval span) {
@@ -180,10 +186,26 @@ final class TableRollups {
     Bucket.compare(
         before, after, lost -> added[0] -= rowsOf(lost), gained -> added[0] += rowsOf(gained));
     boolean replaced = before != null && (after == null || before.version() != after.version());
-    for (long length : Rollups.LENGTHS) {
-      Interval span = Rollups.spanOf(Objects.requireNonNullElse(after, before).start(), length);
+    note(Rollups.LENGTHS, Objects.requireNonNullElse(after, before).start(), added[0], replaced, now);
+  }
+
+  private void note(@Nullable StoredRollup before, @Nullable StoredRollup after, long now) {
+    long added = archivedBy(after) - archivedBy(before);
+    if (added != 0) {
+      long day = Objects.requireNonNullElse(after, before).span().start();
+      note(List.of(Rollups.DAY, Rollups.MONTH), day, added, true, now);
+    }
+  }
+
+  private static long archivedBy(@Nullable StoredRollup rollup) {
+    return rollup != null && rollup.isArchive() ? rollup.coveredRows() : 0;
+  }
+
+  private void note(List<Long> lengths, long time, long added, boolean replaced, long now) {
+    for (long length : lengths) {
+      Interval span = Rollups.spanOf(time, length);
       Watch watch = watches.computeIfAbsent(span, _ -> new Watch(now));
-      watch.rows += added[0];
+      watch.rows += added;
       if (replaced || Math.abs(watch.rows - watch.rowsWhenStirred) > watch.rows / QUIET_SHARE) {
         watch.rowsWhenStirred = watch.rows;
         watch.stirredAtNanos = now;
@@ -204,10 +226,31 @@ final class TableRollups {
    */
   private boolean deservesOne(Interval span, RollupPlan plan, Watch watch) {
     boolean hour = Rollups.lengthOf(span) == Rollups.LENGTHS.getFirst();
+    if (!plan.archived().isEmpty()) {
+      return true;
+    }
+    if (!table.rollups().archivesIn(span).isEmpty()) {
+      return !hour && retentions().noneMatch(each -> span.contains(wallMillis - each.toMillis()));
+    }
     long least = hour ? capacity.outputRows(table.schema()) / 2 : capacity.packRows(table.schema());
     boolean expiring =
         table.schema().retention() != null && span.start() < table.buckets().getFirst().start();
     return (plan.keepsRows() || watch.rows >= least) && !expiring;
+  }
+
+  private Stream<Duration> retentions() {
+    return Stream.concat(
+            Stream.ofNullable(table.schema().retention()),
+            table.schema().projections().stream().flatMap(it -> Stream.ofNullable(it.retention())));
+  }
+
+  /** Whether a day's rows are due to go into its archive. */
+  private boolean holdsUpRetention(StoredRollup built) {
+    Duration retention = table.schema().retention();
+    return built.isArchive()
+        || (retention != null
+            && built.span().end() <= wallMillis - retention.toMillis()
+            && !planOf(built.span()).archived().isEmpty());
   }
 
   /** {@code times} are those that a build would have now. */
@@ -225,6 +268,7 @@ final class TableRollups {
     Duration waited = Duration.ofNanos(now - watch.coveredAtNanos);
     long rewritten = built.layers().stream().mapToLong(StoredRollup.Layer::rows).sum();
     return late.rows * LATE_SHARE >= built.coveredRows()
+        || ((late.rows > 0 || !built.holes().isEmpty()) && holdsUpRetention(built))
         || times.end() - built.times().end() >= DAYS_BESIDE_A_MONTH * Rollups.DAY
         || (late.widespread && waited.toNanos() / LATE_PATIENCE >= quiet.toNanos())
         || ((late.rows > 0 || !built.holes().isEmpty())

@@ -131,7 +131,8 @@ final class ChunkDecoder {
             List.of(),
             schema.transform(),
             schema.maxFuture(),
-            null);
+            null,
+            schema.archivedBefore());
     DecodedRecords narrow =
         new ChunkDecoder(older, helpers, threads, suspects, clock).decode(records, nowMillis);
     if (narrow == null) {

@@ -6,6 +6,10 @@ import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.THE_HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.schema.TableSchema;
+import io.varve.schema.ColumnChange;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Column;
 import io.varve.base.Interval;
 import io.varve.timeline.Completeness;
 import io.varve.timeline.JobSpec;
@@ -63,6 +67,30 @@ final class ClosingRulesTest {
 
     assertThat(world.rows()).containsExactly(1L, 2L);
     assertThat(world.catalog.image().history(TABLE).reopenings()).isNull();
+  }
+
+  @Test
+  void aDefinitionThatKeepsLessMustSayThatItReopens() {
+    Column id = new Column("id", ColumnType.LONG);
+    Column more = new Column("more", ColumnType.LONG);
+    world.done(new Command.PutTable(world.request(), TABLE, World.schema(Duration.ofDays(9), id, more)));
+    world.done(close(H + HOUR));
+    world.done(new Command.PutTable(world.request(), TABLE, World.schema(null, id, more)));
+    world.done(alter(new ColumnChange.Rename("more", "other")));
+    TableSchema shorter = World.schema(Duration.ofHours(1), id, new Column("other", ColumnType.LONG));
+
+    world.refuses(new Command.PutTable(world.request(), TABLE, shorter), Reason.CONFLICT);
+    world.refuses(alter(new ColumnChange.Drop("other")), Reason.CONFLICT);
+    world.pass(Duration.ofSeconds(5));
+    assertThat(world.rows()).containsExactly(1L);
+
+    world.done(new Command.PutTable(world.request(), TABLE, shorter).reopeningIf(true, "ada"));
+    world.done(alter(new ColumnChange.Drop("other")).reopeningIf(true, "bo"));
+    assertThat(reopenings(world.catalog.image())).containsExactly("COLUMNS bo", "RETENTION ada");
+  }
+
+  private Command alter(ColumnChange change) {
+    return new Command.AlterColumns(world.request(), TABLE, List.of(change), null, null, 0);
   }
 
   @Test
