@@ -121,6 +121,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [The ragged minute of a full hour](ragged-minute.md)
 - [Caching partial results in stores](result-cache.md)
 - [Stored rollups](stored-rollups.md)
+- [Rollups that outlive their rows](archives.md)
 - [Thin hours, and choosing rollups by cost](thin-hours.md)
 - [Queries without the key](queries-without-the-key.md)
 - [What a dashboard query costs, and what limits their rate](cpu-a-query.md)

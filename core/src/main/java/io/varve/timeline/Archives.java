@@ -52,6 +52,17 @@ public record Archives(TableSchema schema) {
                 .map(grain -> Shape.of(schema, part, grain, Rollups.DAY)));
   }
 
+  /** Fails if the filter of a final erasure reaches an archive. */
+  public static void requireErasable(TableView table, Interval times) {
+    List<StoredRollup> archives = table.rollups().archivesIn(times);
+    if (!archives.isEmpty()) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "Nothing was changed: table %s has only rollups before %s, from which single rows cannot be erased. Give the erasure a lower bound on __time. If the rollups must go too, DELETE the table's /archives"
+              .formatted(table.name(), Instant.ofEpochMilli(archives.getLast().span().end())));
+    }
+  }
+
   /** Fails if some times reach an archive, for a reader that reads only rows. */
   public static void requireRowsIn(TableView table, Interval times) {
     List<StoredRollup> archives = table.rollups().archivesIn(times);

@@ -27,7 +27,7 @@ public record Reopening(
     UNDO,
     /** It lowered {@code closedBefore}. */
     OPEN,
-    /** It shortened a {@code retention}. */
+    /** It shortened a {@code retention}, or dropped archives. */
     RETENTION,
     /** It dropped a column. */
     COLUMNS

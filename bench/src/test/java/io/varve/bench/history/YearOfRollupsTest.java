@@ -3,6 +3,9 @@ package io.varve.bench.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.objects.ObjectStores;
+import io.varve.meta.recovery.History;
+import io.varve.timeline.catalog.NeededFile;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
@@ -14,7 +17,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +69,9 @@ class YearOfRollupsTest {
       whatNeedsTheRowsIsRefused();
       aUniqueTableTakesNoRepeatUntilItsRowsAreBack();
 
+      aLaterErasureGoesAhead();
+      charts = charts();
+
       String days = today.minus(Duration.ofDays(100)).plusSeconds(3_600) + "/P10D";
       varve.send("PUT", "/v1/snapshots/old", "{\"interval\": \"" + days + "\"}").orThrow();
       String count = "SELECT COUNT(*) AS n FROM clicks %s WHERE TIME_IN_INTERVAL(__time, '" + days + "')";
@@ -80,10 +85,17 @@ class YearOfRollupsTest {
       varve = copy.client();
       assertThat(charts()).isEqualTo(charts);
 
-      try (Stream<Path> files = Files.walk(copy.objects().resolve("data"))) {
-        files.filter(Files::isRegularFile).forEach(Processes::deleteTree);
-      }
+      NeededFile lost =
+          NeededFile.in(History.read(ObjectStores.open(copy.objects().toString())).latest()).stream()
+              .filter(each -> each.what().startsWith("the archive of clicks"))
+              .findFirst()
+              .orElseThrow();
+      Files.delete(copy.objects().resolve(lost.file().key()));
       assertThatThrownBy(() -> copy.varve("verify")).hasMessageContaining("the archive of clicks");
+      String day = lost.what().substring(lost.what().lastIndexOf(' ') + 1);
+      varve.send("DELETE", "/v1/tables/clicks/archives?interval=" + day, "").orThrow();
+      assertThat(varve.rows(CHARTS.getFirst())).hasSize(364);
+      assertThat(varve.get("/v1/tables/clicks/timeline?interval=" + day).has("archives")).isFalse();
     }
   }
 
@@ -106,6 +118,14 @@ class YearOfRollupsTest {
     String recent = " WHERE visitor = 'nobody' AND __time >= TIME_PARSE('%s')".formatted(today.minus(Duration.ofDays(20)));
     assertThat(finished(task("DELETE FROM clicks" + recent, "")).path("state").asString())
         .isEqualTo("succeeded");
+  }
+
+  /** It also ends the undo history, which has the dropped rows. */
+  private void aLaterErasureGoesAhead() {
+    String sql = "DELETE FROM clicks WHERE site = 2 AND __time >= TIME_PARSE('%s')".formatted(today.minus(Duration.ofDays(2)));
+    String job = task(sql, "\"final\": true").orThrow().json().path("job").asString();
+    Processes.await("its commit", PATIENCE, () -> varve.job(job).has("erasure"));
+    assertThat(varve.job(job).at("/before/rows").asLong()).isEqualTo(varve.job(job).at("/after/rows").asLong() + 4);
   }
 
   private void aUniqueTableTakesNoRepeatUntilItsRowsAreBack() {

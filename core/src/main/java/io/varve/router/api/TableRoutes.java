@@ -38,6 +38,7 @@ record TableRoutes(CatalogLink catalog) {
         "/v1/tables/{table}/tombstones",
         Access.ADMIN,
         request -> dropTombstones(request.path("table")));
+    routes.addWithoutBody("DELETE", "/v1/tables/{table}/archives?interval&reopen", Access.ADMIN, this::dropArchives);
   }
 
   private CompletableFuture<HttpResponse> list(HttpRequest request) {
@@ -185,6 +186,18 @@ record TableRoutes(CatalogLink catalog) {
     return catalog
         .write(new Command.DropTombstones(CatalogLink.newRequest(), name))
         .thenCompose(commit -> awaitStreams(name, commit))
+        .thenApply(commit -> changed(name, commit));
+  }
+
+  private CompletableFuture<HttpResponse> dropArchives(HttpRequest request) {
+    String name = request.path("table");
+    String interval = request.query("interval");
+    if (interval == null) {
+      throw VarveException.badInput("'interval' is required: it names the days that are given up");
+    }
+    var drop = new Command.DropArchives(CatalogLink.newRequest(), name, Intervals.parse(interval));
+    return catalog
+        .write(drop.reopeningIf(request.queryFlag("reopen"), request.askedBy()))
         .thenApply(commit -> changed(name, commit));
   }
 

@@ -1,5 +1,7 @@
 package io.varve.router.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.timeline.StoredRollup;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -32,7 +34,16 @@ record TimelineRoutes(CatalogLink catalog, Identity identity) {
       long commit,
       long openFrom,
       List<SegmentView> segments,
-      List<LockView> locks) {}
+      List<LockView> locks,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ArchiveView> archives) {}
+
+  /** {@code rows} are those that it stands for. */
+  private record ArchiveView(String interval, long commit, long rows, long bytes) {
+    static ArchiveView of(StoredRollup it) {
+      long bytes = it.files().mapToLong(each -> each.file().length()).sum();
+      return new ArchiveView(it.span().toString(), it.archivedIn(), it.coveredRows(), bytes);
+    }
+  }
 
   /** Metadata does not know a pending segment's size, so it shows 0 rows and bytes. */
   private record SegmentView(
@@ -93,7 +104,7 @@ record TimelineRoutes(CatalogLink catalog, Identity identity) {
             .min()
             .orElse(timeline.commit() + 1);
     return new Listing(
-        identity.cluster(), table.id(), timeline.commit(), openFrom, segments, locks);
+        identity.cluster(), table.id(), timeline.commit(), openFrom, segments, locks, table.rollups().archivesIn(interval).stream().map(ArchiveView::of).toList());
   }
 
   private static SegmentView view(String table, Bucket bucket, String span, Entry entry) {

@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.timeline.Archives;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
@@ -233,6 +234,9 @@ record TaskEndpoint(
     boolean erases = context.isOn("final");
     if (erases && edit == null) {
       throw VarveException.badInput("Only a DELETE or an UPDATE can be final");
+    }
+    if (erases) {
+      Archives.requireErasable(planned.timeline().requireTable(plan.target()), plan.interval());
     }
     JobSpec.Mode mode =
         context.isOn("dryRun")

@@ -1,11 +1,13 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.Reopening;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Archives;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
-import io.varve.timeline.JobSpec;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredRollup.Layer;
@@ -183,19 +185,27 @@ final class ArchiveRules {
     }
   }
 
+  Outcome drop(Command.DropArchives command) {
+    TableView table = state.table(command.table());
+    List<StoredRollup> archives = table.rollups().archivesIn(command.interval());
+    if (!archives.stream().allMatch(each -> command.interval().encloses(each.span()))) {
+      throw Refusal.invalid("An archive goes whole, so the interval must be of whole UTC days");
+    }
+    if (!archives.isEmpty()) {
+      Interval days = new Interval(archives.getFirst().span().start(), archives.getLast().span().end());
+      new ClosingRules(state).loses(table, Reopening.Kind.RETENTION, days, "its archives");
+    }
+    archives.forEach(each -> keep(table.name(), each, _ -> false));
+    return state.done();
+  }
+
   /** Refuses a correction of times that have an archive. */
-  static void admit(TableView table, Interval interval, JobSpec.Mode mode) {
+  static void admit(TableView table, Interval interval) {
     List<StoredRollup> archives = table.rollups().archivesIn(interval);
     if (!archives.isEmpty()) {
       throw Refusal.conflict(
-          "Nothing was changed: table %s has only rollups before %s, which cannot be %s. Keep to later times, with a lower bound on __time"
-                  .formatted(
-                      table.name(),
-                      Instant.ofEpochMilli(archives.getLast().span().end()),
-                      mode == JobSpec.Mode.FINAL ? "erased in part" : "corrected")
-              + (mode == JobSpec.Mode.FINAL
-                  ? ". The rollups keep their dimensions' values until their projections' retention has passed"
-                  : ""));
+          "Nothing was changed: table %s has only rollups before %s, which cannot be corrected. Keep to later times, with a lower bound on __time"
+              .formatted(table.name(), Instant.ofEpochMilli(archives.getLast().span().end())));
     }
   }
 

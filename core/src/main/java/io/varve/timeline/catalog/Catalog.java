@@ -213,6 +213,7 @@ public final class Catalog {
       case Command.BeginRollup begin -> rollups.begin(begin);
       case Command.StageRollup stage -> rollups.stage(stage);
       case Command.CommitRollup commit -> rollups.commit(commit);
+      case Command.DropArchives drop -> new ArchiveRules(state).drop(drop);
       case Command.DropRollup drop -> rollups.drop(drop);
       case Command.ChooseProjection choose ->
           rollups.choose(

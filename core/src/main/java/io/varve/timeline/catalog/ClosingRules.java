@@ -71,25 +71,28 @@ record ClosingRules(State state) {
 
   /** For a commit that gives a table another definition. */
   void redefined(TableView table, TableSchema next) {
-    TableSchema old = table.schema();
-    if (old.closedBefore() == null) {
+    if (next.droppedIds().length > table.schema().droppedIds().length) {
+      loses(table, Reopening.Kind.COLUMNS, Interval.ALL, "the column's values");
+    } else if (keepsLess(table.schema(), next)) {
+      loses(table, Reopening.Kind.RETENTION, Interval.ALL, "rows or rollups sooner");
+    }
+  }
+
+  /** For a commit that takes something from some times, other than by a correction. */
+  void loses(TableView table, Reopening.Kind kind, Interval times, String what) {
+    if (times.start() >= endOf(table)) {
       return;
     }
-    Interval closed = new Interval(Long.MIN_VALUE, endOf(table));
-    boolean dropsColumn = next.droppedIds().length > old.droppedIds().length;
-    if (dropsColumn || keepsLess(old, next)) {
-      if (!state.permits.has(state.commit)) {
-        throw Refusal.conflict(
-            "Nothing was changed: table %s is closed before %s, and that period would lose %s"
-                .formatted(
-                    table.name(),
-                    Instant.ofEpochMilli(endOf(table)),
-                    dropsColumn
-                        ? "the column's values. Repeat the request with \"reopen\": true"
-                        : "rows or rollups to the shorter retention. Repeat the request with ?reopen=true"));
-      }
-      record(table, dropsColumn ? Reopening.Kind.COLUMNS : Reopening.Kind.RETENTION, 0, 0, closed);
+    if (!state.permits.has(state.commit)) {
+      throw Refusal.conflict(
+          "Nothing was changed: table %s is closed before %s, and that period would lose %s. Repeat the request with %s"
+              .formatted(
+                  table.name(),
+                  Instant.ofEpochMilli(endOf(table)),
+                  what,
+                  kind == Reopening.Kind.COLUMNS ? "\"reopen\": true" : "reopen=true in its URL"));
     }
+    record(table, kind, 0, 0, new Interval(times.start(), Math.min(times.end(), endOf(table))));
   }
 
   private static boolean keepsLess(TableSchema old, TableSchema next) {

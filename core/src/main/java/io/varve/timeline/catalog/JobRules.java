@@ -60,8 +60,9 @@ final class JobRules {
     if (spec.changesRows()) {
       new ClosingRules(state).admit(table, spec.locked());
     }
-    if (!spec.compaction()) {
-      ArchiveRules.admit(table, spec.locked(), spec.mode());
+    // An erasure locks more than it changes, so its worker judges it by its filter.
+    if (!spec.compaction() && spec.mode() != JobSpec.Mode.FINAL) {
+      ArchiveRules.admit(table, spec.locked());
     }
     if (spec.locksHours()) {
       LockRules.requireWholeBuckets(table, spec.interval());

@@ -88,7 +88,7 @@ final class LockRules {
       return new Outcome.Done(use(first.cut().lock()).id());
     }
     new ClosingRules(state).admit(state.table(command.table()), command.interval());
-    ArchiveRules.admit(state.table(command.table()), command.interval(), JobSpec.Mode.COMMIT);
+    ArchiveRules.admit(state.table(command.table()), command.interval());
     long leaseMillis = Math.max(1, command.lease().toMillis());
     Outcome granted = grant(command, leaseMillis);
     if (command.keepsUnmatched()) {

@@ -199,7 +199,6 @@ final class SwitchRules {
         new RollupRules(state, files).bucketCompacted(lock.table(), bucket, lock.cut());
       }
     } else {
-      ArchiveRules.admit(earlier, lock.interval(), JobSpec.Mode.COMMIT);
       new ClosingRules(state)
           .changed(earlier, Reopening.Kind.REPLACE, lock.job(), lock.id(), starts);
       history.record(earlier, Change.Kind.REPLACE, lock.job(), lock.cut(), starts);

@@ -1040,4 +1040,8 @@ public sealed interface Command {
    */
   @Since(6)
   record RenameTable(long request, String table, String to, boolean swap) implements Identified {}
+
+  /** Gives up the archives of some whole days. {@link Outcome.Done}. */
+  @Since(6)
+  record DropArchives(long request, String table, Interval interval) implements Identified {}
 }

@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.timeline.Archives;
 import io.varve.base.Futures;
 import io.varve.base.Interval;
 import io.varve.query.exec.CompiledSelect;
@@ -106,6 +107,7 @@ final class SegmentEditor {
 
   private InputSplit candidates() {
     Interval times = matches.timeRange(params);
+    Archives.requireRowsIn(table, times);
     int key = schema.keyColumn();
     long slots = matches.keyFilter(params, key).slotsToRead();
     return select(

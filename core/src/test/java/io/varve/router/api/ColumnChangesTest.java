@@ -20,6 +20,26 @@ final class ColumnChangesTest extends ApiSetting {
   private int seq;
 
   @Test
+  void aClosedTableKeepsLessOnlyIfTheRequestReopensIt() throws Exception {
+    String definition = "{" + TIME + "," + COLUMNS + ", 'projections': [{'granularity': 'day', 'dimensions': []%s}]}";
+    ok("PUT " + table, definition.formatted(", 'retention': 'P400D'"));
+    assertThat(ok("GET " + table, "").at("/projections/0/retention").asString()).isEqualTo("P400D");
+    assertRefused(409, "projections[0].retention", "PUT " + table, definition.formatted(""));
+
+    ok("POST " + table + "/close", "{'before': '2020-01-01T00:00Z'}");
+    String shorter = definition.formatted(", 'retention': 'P90D'");
+    assertRefused(409, "reopen=true", "PUT " + table, shorter);
+    ok("PUT " + table + "?reopen=true", shorter);
+    assertRefused(409, "reopen", "POST " + table + "/columns", "{'changes': [{'drop': 's'}]}");
+    ok("POST " + table + "/columns", "{'changes': [{'drop': 's'}], 'reopen': true}");
+    String drop = "{'query': 'ALTER TABLE " + name + " DROP COLUMN n'%s}";
+    assertRefused(409, "reopen", "POST /v1/sql", drop.formatted(""));
+    ok("POST /v1/sql", drop.formatted(", 'context': {'reopen': true}"));
+    assertThat(ok("GET " + table + "/history", "").path("reopenings").findValuesAsString("type"))
+        .containsExactly("columns", "columns", "retention");
+  }
+
+  @Test
   void aRenamedColumnKeepsItsValuesAndItsField() throws IOException {
     push("ts,n\n1,1\n", CSV);
     alter("{'rename': 'n', 'to': 'total'}");
