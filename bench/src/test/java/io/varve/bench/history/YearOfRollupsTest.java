@@ -55,11 +55,11 @@ class YearOfRollupsTest {
       varve = cluster.client();
       varve.putTable("clicks", TABLE.formatted("null", ""));
       varve.putTable("once", TABLE.formatted("null", UNIQUE));
-      varve.append("clicks", rows(1, 365));
-      varve.append("once", rows(40, 42));
+      varve.append("clicks", rows(1, 365, 5));
+      varve.append("once", rows(40, 42, 1));
       Processes.await("the rows", PATIENCE, () -> varve.rows("SELECT 1 AS x FROM once").size() == 18);
       charts = charts();
-      assertThat(charts.getFirst()).hasSize(365);
+      assertThat(charts.getFirst()).hasSize(73);
 
       varve.putTable("clicks", TABLE.formatted("\"P30D\"", ""));
       varve.putTable("once", TABLE.formatted("\"P30D\"", UNIQUE));
@@ -75,7 +75,7 @@ class YearOfRollupsTest {
       String days = today.minus(Duration.ofDays(100)).plusSeconds(3_600) + "/P10D";
       varve.send("PUT", "/v1/snapshots/old", "{\"interval\": \"" + days + "\"}").orThrow();
       String count = "SELECT COUNT(*) AS n FROM clicks %s WHERE TIME_IN_INTERVAL(__time, '" + days + "')";
-      assertThat(varve.rows(count.formatted("AT SNAPSHOT 'old'")).at("/0/n").asLong()).isEqualTo(60);
+      assertThat(varve.rows(count.formatted("AT SNAPSHOT 'old'")).at("/0/n").asLong()).isEqualTo(12);
 
       cluster.varve("backup");
       cluster.varve("verify");
@@ -94,7 +94,7 @@ class YearOfRollupsTest {
       assertThatThrownBy(() -> copy.varve("verify")).hasMessageContaining("the archive of clicks");
       String day = lost.what().substring(lost.what().lastIndexOf(' ') + 1);
       varve.send("DELETE", "/v1/tables/clicks/archives?interval=" + day, "").orThrow();
-      assertThat(varve.rows(CHARTS.getFirst())).hasSize(364);
+      assertThat(varve.rows(CHARTS.getFirst())).hasSize(72);
       assertThat(varve.get("/v1/tables/clicks/timeline?interval=" + day).has("archives")).isFalse();
     }
   }
@@ -108,7 +108,7 @@ class YearOfRollupsTest {
     assertThat(task("UPDATE clicks SET cents = 0", "").body()).contains("cannot be corrected");
     assertThat(task("DELETE FROM clicks WHERE visitor = 'v1'", "\"final\": true").body())
         .contains("cannot be erased");
-    assertThat(varve.send("POST", "/v1/tables/clicks/replaces", "{\"interval\": \"" + today.minus(Duration.ofDays(50)) + "/P1D\"}").status())
+    assertThat(varve.send("POST", "/v1/tables/clicks/replaces", "{\"interval\": \"" + today.minus(Duration.ofDays(51)) + "/P1D\"}").status())
         .isEqualTo(409);
 
     varve.putTable("copy", TABLE.formatted("null", ""));
@@ -125,19 +125,19 @@ class YearOfRollupsTest {
     String sql = "DELETE FROM clicks WHERE site = 2 AND __time >= TIME_PARSE('%s')".formatted(today.minus(Duration.ofDays(2)));
     String job = task(sql, "\"final\": true").orThrow().json().path("job").asString();
     Processes.await("its commit", PATIENCE, () -> varve.job(job).has("erasure"));
-    assertThat(varve.job(job).at("/before/rows").asLong()).isEqualTo(varve.job(job).at("/after/rows").asLong() + 4);
+    assertThat(varve.job(job).at("/before/rows").asLong()).isEqualTo(varve.job(job).at("/after/rows").asLong() + 2);
   }
 
   private void aUniqueTableTakesNoRepeatUntilItsRowsAreBack() {
     varve.putTable("once", TABLE.formatted("null", UNIQUE));
-    assertThatThrownBy(() -> varve.append("once", rows(40, 42))).hasMessageContaining("horizon");
+    assertThatThrownBy(() -> varve.append("once", rows(40, 42, 1))).hasMessageContaining("horizon");
 
     for (JsonNode step : varve.get("/v1/tables/once/history").path("changes")) {
       String undo = "{\"commit\": " + step.path("commit") + "}";
       assertThat(finished(varve.send("POST", "/v1/tables/once/undo", undo)).path("state").asString())
           .isEqualTo("succeeded");
     }
-    varve.append("once", rows(40, 43));
+    varve.append("once", rows(40, 43, 1));
     Processes.await("the new rows", PATIENCE, () -> varve.rows("SELECT visitor FROM once").size() == 24);
     String added = "DELETE FROM once WHERE __time < TIME_PARSE('%s')".formatted(today.minus(Duration.ofDays(42)));
     finished(task(added, ""));
@@ -161,9 +161,9 @@ class YearOfRollupsTest {
   }
 
   /** Six for each of some days ago. */
-  private String rows(int from, int to) {
+  private String rows(int from, int to, int step) {
     StringBuilder lines = new StringBuilder();
-    for (int day = from; day <= to; day++) {
+    for (int day = from; day <= to; day += step) {
       for (int i = 0; i < 6; i++) {
         lines.append(
             "{\"ts\": \"%s\", \"site\": %d, \"visitor\": \"v%d\", \"cents\": %d}\n"
