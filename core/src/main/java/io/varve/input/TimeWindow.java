@@ -1,10 +1,10 @@
 package io.varve.input;
 
-import java.util.Objects;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 
 /**
  * The event times that a reader accepts.

@@ -1,14 +1,14 @@
 package io.varve.schema;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pre-aggregate by time and dimensions: the row count, and each measure's sum, min and max.

@@ -147,7 +147,19 @@ public record TableSchema(
   }
 
   public TableSchema archivedBefore(@Nullable Long end) {
-    return new TableSchema(time, columns, segmentGranularity, clusterBy, projections, retention, undoFor, unique, transform, maxFuture, closedBefore, end);
+    return new TableSchema(
+        time,
+        columns,
+        segmentGranularity,
+        clusterBy,
+        projections,
+        retention,
+        undoFor,
+        unique,
+        transform,
+        maxFuture,
+        closedBefore,
+        end);
   }
 
   /** The same with other forms of its columns. What named one now names its other form. */

@@ -49,7 +49,8 @@ record RollupRequests(
 
   private void dropRollupsWith(Set<FileRef> unreadable, TableView table) {
     for (StoredRollup rollup : table.rollups().built()) {
-      if (!rollup.isArchive() && rollup.files().anyMatch(each -> unreadable.contains(each.file()))) {
+      if (!rollup.isArchive()
+          && rollup.files().anyMatch(each -> unreadable.contains(each.file()))) {
         LOG.warn(
             "The rollup of table {} in {} has a missing or damaged file, and will be built again",
             table.name(),

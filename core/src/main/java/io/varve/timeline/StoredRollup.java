@@ -1,20 +1,20 @@
 package io.varve.timeline;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import java.util.function.Predicate;
-import java.util.Set;
-import io.varve.schema.TableSchema;
-import io.varve.schema.ColumnType;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.base.Since;
+import io.varve.schema.ColumnType;
 import io.varve.schema.Projection;
+import io.varve.schema.TableSchema;
 import io.varve.segment.rollup.RollupShape;
 import io.varve.timeline.index.PackedCodec;
 import io.varve.timeline.index.PackedList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -114,7 +114,9 @@ public record StoredRollup(
 
   /** It covers a bucket's entries through this commit, and no others. An archive covers none. */
   public long cutOf(long bucket) {
-    return isArchive() || (until != null && bucket >= until) ? HOLE : raisedCuts.getOrDefault(bucket, cut);
+    return isArchive() || (until != null && bucket >= until)
+        ? HOLE
+        : raisedCuts.getOrDefault(bucket, cut);
   }
 
   /** The part of its span that it was built of. */
@@ -152,7 +154,17 @@ public record StoredRollup(
 
   public StoredRollup withLayers(List<Layer> others) {
     return new StoredRollup(
-        span, cut, origin, builder, plan, totals, raisedCuts, staleSlots, others, until, archivedIn);
+        span,
+        cut,
+        origin,
+        builder,
+        plan,
+        totals,
+        raisedCuts,
+        staleSlots,
+        others,
+        until,
+        archivedIn);
   }
 
   public StoredRollup withLayersThat(Predicate<Layer> wanted) {

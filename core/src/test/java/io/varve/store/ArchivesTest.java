@@ -46,7 +46,8 @@ final class ArchivesTest {
   private static final Duration LONG = Duration.ofDays(400);
 
   private static final Projection BY_KEY =
-      new Projection(Granularity.HOUR, List.of("key"), List.of("amount"), List.of(), List.of("wide"))
+      new Projection(
+              Granularity.HOUR, List.of("key"), List.of("amount"), List.of(), List.of("wide"))
           .keptFor(LONG);
   private static final Projection BY_TEXT =
       new Projection(Granularity.DAY, List.of("text"), List.of("amount"), List.of("text"))
@@ -140,7 +141,8 @@ final class ArchivesTest {
 
     List<StoredRollup> left = table().rollups().built();
     assertThat(left).noneMatch(each -> each.reads(table().schema().indexOf("flag")));
-    long kept = left.stream().flatMap(StoredRollup::files).mapToLong(it -> it.file().length()).sum();
+    long kept =
+        left.stream().flatMap(StoredRollup::files).mapToLong(it -> it.file().length()).sum();
     long stored = rig.objects.list("").stream().mapToLong(each -> each.size()).sum();
     assertThat(stored).isEqualTo(kept).isPositive();
   }
@@ -237,7 +239,8 @@ final class ArchivesTest {
       }
       pass(List.of(0, 1, 3, 8, 70).get(random.nextInt(5)));
       assertRight(CHARTS.get(random.nextInt(CHARTS.size())));
-      assertRight("SELECT key, SUM(amount) FROM t WHERE %s GROUP BY 1".formatted(window(hour - 50, hour)));
+      assertRight(
+          "SELECT key, SUM(amount) FROM t WHERE %s GROUP BY 1".formatted(window(hour - 50, hour)));
       String sql = OF_ROWS.get(random.nextInt(OF_ROWS.size()));
       assertThat(ask(sql)).as(sql).isIn(REFUSED, oracle.truth(sql, rig.appended));
     }
@@ -254,7 +257,16 @@ final class ArchivesTest {
     Interval times = Rig.hours(from, from + 12);
     var spec =
         new JobSpec(
-            Rig.TABLE, times, json, null, JobSpec.Kind.DELETE, JobSpec.Mode.COMMIT, null, sql, null, null);
+            Rig.TABLE,
+            times,
+            json,
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.COMMIT,
+            null,
+            sql,
+            null,
+            null);
     boolean archived = !table().rollups().archivesIn(times).isEmpty();
     Outcome outcome = rig.apply(new Command.SubmitJob(random.nextLong(), spec));
     assertThat(outcome instanceof Outcome.Refused).isEqualTo(archived);

@@ -2,7 +2,6 @@ package io.varve.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.segment.column.Block;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Loop;
@@ -24,6 +23,7 @@ import io.varve.query.sql.relation.Regrouping;
 import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
 import io.varve.segment.SampleRows;
+import io.varve.segment.column.Block;
 import io.varve.segment.column.RowBatch;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.image.Images;

@@ -3,12 +3,12 @@ package io.varve.bench.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.objects.ObjectStores;
-import io.varve.meta.recovery.History;
-import io.varve.timeline.catalog.NeededFile;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
+import io.varve.meta.recovery.History;
+import io.varve.objects.ObjectStores;
+import io.varve.timeline.catalog.NeededFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +57,8 @@ class YearOfRollupsTest {
       varve.putTable("once", TABLE.formatted("null", UNIQUE));
       varve.append("clicks", rows(1, 365, 5));
       varve.append("once", rows(40, 42, 1));
-      Processes.await("the rows", PATIENCE, () -> varve.rows("SELECT 1 AS x FROM once").size() == 18);
+      Processes.await(
+          "the rows", PATIENCE, () -> varve.rows("SELECT 1 AS x FROM once").size() == 18);
       charts = charts();
       assertThat(charts.getFirst()).hasSize(73);
 
@@ -74,19 +75,23 @@ class YearOfRollupsTest {
 
       String days = today.minus(Duration.ofDays(100)).plusSeconds(3_600) + "/P10D";
       varve.send("PUT", "/v1/snapshots/old", "{\"interval\": \"" + days + "\"}").orThrow();
-      String count = "SELECT COUNT(*) AS n FROM clicks %s WHERE TIME_IN_INTERVAL(__time, '" + days + "')";
-      assertThat(varve.rows(count.formatted("AT SNAPSHOT 'old'")).at("/0/n").asLong()).isEqualTo(12);
+      String count =
+          "SELECT COUNT(*) AS n FROM clicks %s WHERE TIME_IN_INTERVAL(__time, '" + days + "')";
+      assertThat(varve.rows(count.formatted("AT SNAPSHOT 'old'")).at("/0/n").asLong())
+          .isEqualTo(12);
 
       cluster.varve("backup");
       cluster.varve("verify");
       cluster.varve("restore", "--to=" + drill.resolve("objects"));
     }
-    try (LocalCluster copy = LocalCluster.up(drill, new LocalCluster.Shape(1, 0, 1, 1, 0, SETTINGS))) {
+    try (LocalCluster copy =
+        LocalCluster.up(drill, new LocalCluster.Shape(1, 0, 1, 1, 0, SETTINGS))) {
       varve = copy.client();
       assertThat(charts()).isEqualTo(charts);
 
       NeededFile lost =
-          NeededFile.in(History.read(ObjectStores.open(copy.objects().toString())).latest()).stream()
+          NeededFile.in(History.read(ObjectStores.open(copy.objects().toString())).latest())
+              .stream()
               .filter(each -> each.what().startsWith("the archive of clicks"))
               .findFirst()
               .orElseThrow();
@@ -108,24 +113,35 @@ class YearOfRollupsTest {
     assertThat(task("UPDATE clicks SET cents = 0", "").body()).contains("cannot be corrected");
     assertThat(task("DELETE FROM clicks WHERE visitor = 'v1'", "\"final\": true").body())
         .contains("cannot be erased");
-    assertThat(varve.send("POST", "/v1/tables/clicks/replaces", "{\"interval\": \"" + today.minus(Duration.ofDays(51)) + "/P1D\"}").status())
+    assertThat(
+            varve
+                .send(
+                    "POST",
+                    "/v1/tables/clicks/replaces",
+                    "{\"interval\": \"" + today.minus(Duration.ofDays(51)) + "/P1D\"}")
+                .status())
         .isEqualTo(409);
 
     varve.putTable("copy", TABLE.formatted("null", ""));
     String copy = "REPLACE INTO copy OVERWRITE ALL SELECT * FROM clicks";
     assertThat(finished(task(copy, "\"acceptLoss\": true")).path("error").asString())
         .contains("only rollups");
-    String recent = " WHERE visitor = 'nobody' AND __time >= TIME_PARSE('%s')".formatted(today.minus(Duration.ofDays(20)));
+    String recent =
+        " WHERE visitor = 'nobody' AND __time >= TIME_PARSE('%s')"
+            .formatted(today.minus(Duration.ofDays(20)));
     assertThat(finished(task("DELETE FROM clicks" + recent, "")).path("state").asString())
         .isEqualTo("succeeded");
   }
 
   /** It also ends the undo history, which has the dropped rows. */
   private void aLaterErasureGoesAhead() {
-    String sql = "DELETE FROM clicks WHERE site = 2 AND __time >= TIME_PARSE('%s')".formatted(today.minus(Duration.ofDays(2)));
+    String sql =
+        "DELETE FROM clicks WHERE site = 2 AND __time >= TIME_PARSE('%s')"
+            .formatted(today.minus(Duration.ofDays(2)));
     String job = task(sql, "\"final\": true").orThrow().json().path("job").asString();
     Processes.await("its commit", PATIENCE, () -> varve.job(job).has("erasure"));
-    assertThat(varve.job(job).at("/before/rows").asLong()).isEqualTo(varve.job(job).at("/after/rows").asLong() + 2);
+    assertThat(varve.job(job).at("/before/rows").asLong())
+        .isEqualTo(varve.job(job).at("/after/rows").asLong() + 2);
   }
 
   private void aUniqueTableTakesNoRepeatUntilItsRowsAreBack() {
@@ -134,22 +150,29 @@ class YearOfRollupsTest {
 
     for (JsonNode step : varve.get("/v1/tables/once/history").path("changes")) {
       String undo = "{\"commit\": " + step.path("commit") + "}";
-      assertThat(finished(varve.send("POST", "/v1/tables/once/undo", undo)).path("state").asString())
+      assertThat(
+              finished(varve.send("POST", "/v1/tables/once/undo", undo)).path("state").asString())
           .isEqualTo("succeeded");
     }
     varve.append("once", rows(40, 43, 1));
-    Processes.await("the new rows", PATIENCE, () -> varve.rows("SELECT visitor FROM once").size() == 24);
-    String added = "DELETE FROM once WHERE __time < TIME_PARSE('%s')".formatted(today.minus(Duration.ofDays(42)));
+    Processes.await(
+        "the new rows", PATIENCE, () -> varve.rows("SELECT visitor FROM once").size() == 24);
+    String added =
+        "DELETE FROM once WHERE __time < TIME_PARSE('%s')"
+            .formatted(today.minus(Duration.ofDays(42)));
     finished(task(added, ""));
   }
 
   private void awaitArchives(String table) {
-    String path = "/v1/tables/%s/timeline?interval=%s/P380D".formatted(table, today.minus(Duration.ofDays(410)));
+    String path =
+        "/v1/tables/%s/timeline?interval=%s/P380D"
+            .formatted(table, today.minus(Duration.ofDays(410)));
     Processes.await("retention", PATIENCE, () -> varve.get(path).required("segments").isEmpty());
   }
 
   private VarveClient.Reply task(String sql, String context) {
-    return varve.send("POST", "/v1/sql/task", "{\"query\": \"%s\", \"context\": {%s}}".formatted(sql, context));
+    return varve.send(
+        "POST", "/v1/sql/task", "{\"query\": \"%s\", \"context\": {%s}}".formatted(sql, context));
   }
 
   private JsonNode finished(VarveClient.Reply submitted) {
@@ -167,7 +190,11 @@ class YearOfRollupsTest {
       for (int i = 0; i < 6; i++) {
         lines.append(
             "{\"ts\": \"%s\", \"site\": %d, \"visitor\": \"v%d\", \"cents\": %d}\n"
-                .formatted(today.minus(Duration.ofDays(day)).plusSeconds(7_200 + i), i % 3, day % 50 + i, day * i));
+                .formatted(
+                    today.minus(Duration.ofDays(day)).plusSeconds(7_200 + i),
+                    i % 3,
+                    day % 50 + i,
+                    day * i));
       }
     }
     return lines.toString();

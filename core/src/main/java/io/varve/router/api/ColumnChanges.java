@@ -19,7 +19,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A request to rename, drop and widen columns, as users write it. */
-record ColumnChanges(@Nullable List<@Nullable Step> changes, @Nullable String requestId, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean reopen) {
+record ColumnChanges(
+    @Nullable List<@Nullable Step> changes,
+    @Nullable String requestId,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean reopen) {
   private static final int MAX_CHANGES = 1000;
   static final int MAX_ID_LENGTH = 255;
 

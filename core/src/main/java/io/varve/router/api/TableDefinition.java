@@ -112,7 +112,7 @@ public record TableDefinition(
                     p.measures(),
                     p.clusterBy().isEmpty() ? null : p.clusterBy(),
                     p.sketches().isEmpty() ? null : p.sketches(),
- p.retention() == null ? null : spelled(p.retention())))
+                    p.retention() == null ? null : spelled(p.retention())))
             .toList(),
         schema.retention() == null ? null : spelled(schema.retention()),
         schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor()),
@@ -261,7 +261,7 @@ public record TableDefinition(
         measures,
         namesOf(rollup.clusterBy(), where + ".clusterBy"),
         namesOf(rollup.sketches(), where + ".sketches"),
- rollup.retention() == null ? null : length(rollup.retention(), where + ".retention"));
+        rollup.retention() == null ? null : length(rollup.retention(), where + ".retention"));
   }
 
   private static List<String> namesOf(@Nullable List<String> given, String where) {

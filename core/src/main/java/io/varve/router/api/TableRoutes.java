@@ -38,7 +38,8 @@ record TableRoutes(CatalogLink catalog) {
         "/v1/tables/{table}/tombstones",
         Access.ADMIN,
         request -> dropTombstones(request.path("table")));
-    routes.addWithoutBody("DELETE", "/v1/tables/{table}/archives?interval&reopen", Access.ADMIN, this::dropArchives);
+    routes.addWithoutBody(
+        "DELETE", "/v1/tables/{table}/archives?interval&reopen", Access.ADMIN, this::dropArchives);
   }
 
   private CompletableFuture<HttpResponse> list(HttpRequest request) {
@@ -81,7 +82,8 @@ record TableRoutes(CatalogLink catalog) {
           if (current != null) {
             LeftOut.refuse(current.schema(), schema, request.json(JsonNode.class));
           }
-          return new Command.PutTable(CatalogLink.newRequest(), name, schema).reopeningIf(reopen, request.askedBy());
+          return new Command.PutTable(CatalogLink.newRequest(), name, schema)
+              .reopeningIf(reopen, request.askedBy());
         };
     return put(name, current -> keepsRows(current, schema), change)
         .thenApply(commit -> changed(name, commit));
@@ -113,7 +115,9 @@ record TableRoutes(CatalogLink catalog) {
   }
 
   CompletableFuture<Long> alter(String name, ColumnChanges asked, String askedBy) {
-    Function<Timeline, Command> change = timeline -> asked.commandFor(timeline.requireTable(name)).reopeningIf(asked.reopen(), askedBy);
+    Function<Timeline, Command> change =
+        timeline ->
+            asked.commandFor(timeline.requireTable(name)).reopeningIf(asked.reopen(), askedBy);
     return catalog
         .latest()
         .thenCompose(timeline -> defineOrHandOver(timeline.requireTable(name), change))

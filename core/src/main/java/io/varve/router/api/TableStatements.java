@@ -187,7 +187,12 @@ public final class TableStatements {
         .steps()
         .forEach(
             it -> steps.add(new ColumnChanges.Step(it.rename(), it.drop(), it.widen(), it.to())));
-    return routes.alter(alter.table(), new ColumnChanges(steps, sending.requestId(), reopen ? true : null), askedBy).join();
+    return routes
+        .alter(
+            alter.table(),
+            new ColumnChanges(steps, sending.requestId(), reopen ? true : null),
+            askedBy)
+        .join();
   }
 
   public long rename(Ddl.Rename rename, Sending sending) {

@@ -1,7 +1,6 @@
 package io.varve.router.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.varve.timeline.StoredRollup;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -13,6 +12,7 @@ import io.varve.http.HttpRoutes;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -104,7 +104,13 @@ record TimelineRoutes(CatalogLink catalog, Identity identity) {
             .min()
             .orElse(timeline.commit() + 1);
     return new Listing(
-        identity.cluster(), table.id(), timeline.commit(), openFrom, segments, locks, table.rollups().archivesIn(interval).stream().map(ArchiveView::of).toList());
+        identity.cluster(),
+        table.id(),
+        timeline.commit(),
+        openFrom,
+        segments,
+        locks,
+        table.rollups().archivesIn(interval).stream().map(ArchiveView::of).toList());
   }
 
   private static SegmentView view(String table, Bucket bucket, String span, Entry entry) {

@@ -112,7 +112,8 @@ record DdlService(
           defined(tables.create(view, sending, now -> bound(view, call, now)));
       case Ddl.Drop drop -> defined(tables.drop(drop, sending));
       case Ddl.AddColumns add -> defined(tables.add(add, sending));
-      case Ddl.AlterColumns alter -> defined(tables.alter(alter, sending, call.context().isOn("reopen"), call.grant().name()));
+      case Ddl.AlterColumns alter ->
+          defined(tables.alter(alter, sending, call.context().isOn("reopen"), call.grant().name()));
       case Ddl.Rename rename -> defined(tables.rename(rename, sending));
     };
   }

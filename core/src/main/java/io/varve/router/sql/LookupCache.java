@@ -1,16 +1,16 @@
 package io.varve.router.sql;
 
-import io.varve.timeline.StoredRollup;
-import io.varve.base.Interval;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Budget;
+import io.varve.base.Interval;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Window;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Bucket;
+import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +60,9 @@ final class LookupCache {
     Key key = new Key(table.id(), snapshot, plan.stages(), plan.windows(), plan.params());
     Kept known = kept.getIfPresent(key);
     List<StoredRollup> archives = table.rollups().archivesIn(Interval.ALL);
-    if (known != null && known.buckets().equals(table.buckets()) && known.archives().equals(archives)) {
+    if (known != null
+        && known.buckets().equals(table.buckets())
+        && known.archives().equals(archives)) {
       return CompletableFuture.completedFuture(known.rows());
     }
     return read.get()

@@ -2,7 +2,6 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.varve.timeline.Archives;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
@@ -29,6 +28,7 @@ import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.run.ReplacePlan;
+import io.varve.timeline.Archives;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.TableView;

@@ -1,10 +1,8 @@
 package io.varve.store.scan;
 
-import java.time.Instant;
-import io.varve.timeline.Rollups;
-import io.varve.base.VarveException;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
+import io.varve.base.VarveException;
 import io.varve.cluster.FileShares;
 import io.varve.cluster.RollupCover;
 import io.varve.cluster.api.ScanRequest;
@@ -18,6 +16,8 @@ import io.varve.store.image.FileTiers;
 import io.varve.store.image.HeldRollup;
 import io.varve.store.image.HeldRollup.Layer;
 import io.varve.store.image.TableImage;
+import io.varve.timeline.Rollups;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -52,7 +52,12 @@ final class RollupChoice {
     RollupChoice choice = new RollupChoice(image, request, select);
     if (request.query().fastPaths()) {
       RollupCover.<HeldRollup, Layer>choose(
-          select, request.query().params(), image.schema(), window, choice::startingIn, choice::read);
+          select,
+          request.query().params(),
+          image.schema(),
+          window,
+          choice::startingIn,
+          choice::read);
     }
     choice.requireArchivesRead(window);
     return choice.reads;
@@ -98,7 +103,10 @@ final class RollupChoice {
   }
 
   private void read(HeldRollup rollup, Layer layer, Interval times) {
-    Interval kept = choosesAlone(layer) && archivesIn(image, times).isEmpty() ? whereQuicker(layer, times) : times;
+    Interval kept =
+        choosesAlone(layer) && archivesIn(image, times).isEmpty()
+            ? whereQuicker(layer, times)
+            : times;
     if (request.slots() != Slots.ALL
         && FileShares.areWhole(select.rollupNeed(), share.keyColumn())) {
       add(rollup, layer, times, kept.equals(Interval.NONE));

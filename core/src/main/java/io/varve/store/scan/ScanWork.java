@@ -113,7 +113,8 @@ final class ScanWork {
   private static long newestNear(long time, TableImage image) {
     Granularity width = image.schema().segmentGranularity();
     Interval bucket = width.bucketOf(time);
-    long newest = RollupChoice.archivesIn(image, bucket).isEmpty() ? Long.MIN_VALUE : bucket.end() - 1;
+    long newest =
+        RollupChoice.archivesIn(image, bucket).isEmpty() ? Long.MIN_VALUE : bucket.end() - 1;
     for (TailSlice slice : image.tail()) {
       newest =
           Math.max(

@@ -1,18 +1,18 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.command.Outcome;
-import io.varve.timeline.command.Command;
-import io.varve.timeline.Reopening;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Archives;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
+import io.varve.timeline.Reopening;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredRollup.Layer;
 import io.varve.timeline.StoredRollup.Shape;
 import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -148,7 +148,8 @@ final class ArchiveRules {
         table.withRollups(
             table
                 .rollups()
-                .withBuilt(kept.layers().isEmpty() ? built.without(kept.span()) : built.with(kept))));
+                .withBuilt(
+                    kept.layers().isEmpty() ? built.without(kept.span()) : built.with(kept))));
     rollups.dropOver(name, archive.span());
   }
 
@@ -192,7 +193,8 @@ final class ArchiveRules {
       throw Refusal.invalid("An archive goes whole, so the interval must be of whole UTC days");
     }
     if (!archives.isEmpty()) {
-      Interval days = new Interval(archives.getFirst().span().start(), archives.getLast().span().end());
+      Interval days =
+          new Interval(archives.getFirst().span().start(), archives.getLast().span().end());
       new ClosingRules(state).loses(table, Reopening.Kind.RETENTION, days, "its archives");
     }
     archives.forEach(each -> keep(table.name(), each, _ -> false));

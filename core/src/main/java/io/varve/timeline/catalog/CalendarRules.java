@@ -77,6 +77,9 @@ final class CalendarRules {
   }
 
   private boolean nothingExpires() {
-    return state.tables.stream().allMatch(table -> table.schema().retention() == null && new Archives(table.schema()).projections().isEmpty());
+    return state.tables.stream()
+        .allMatch(table ->
+            table.schema().retention() == null
+                && new Archives(table.schema()).projections().isEmpty());
   }
 }

@@ -1,14 +1,14 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.Archives;
-import java.time.Duration;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Job;
 import io.varve.timeline.Reopening;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table's closed period. The commit that hides or restores rows is what must have a permit, so it
- * does not matter when its job or its lock began. Appends, merges and the steps of retention never come here.
+ * does not matter when its job or its lock began. Appends, merges and the steps of retention never
+ * come here.
  */
 record ClosingRules(State state) {
   private static final int KEPT_REOPENINGS = 10_000;

@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import org.jspecify.annotations.Nullable;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.InputField;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What makes a table's definition valid, and how it may change. */
 final class Definitions {

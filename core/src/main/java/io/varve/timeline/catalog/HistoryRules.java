@@ -74,7 +74,12 @@ final class HistoryRules {
     List<Long> starts = table.buckets().stream().map(Bucket::start).toList();
     record(table, Change.Kind.DROP, 0, state.commit, starts);
     if (state.rules.since(Rules.V2)) {
-      TableView bare = table.withBuckets(List.of()).withRollups(table.rollups().onlyArchivesIn(Interval.ALL)).withTasks(List.of()).withFlushes(List.of());
+      TableView bare =
+          table
+              .withBuckets(List.of())
+              .withRollups(table.rollups().onlyArchivesIn(Interval.ALL))
+              .withTasks(List.of())
+              .withFlushes(List.of());
       // The positions count what the inbox holds, so an undo needs that too.
       Inbox inbox = state.table(table.name()).inbox();
       if (of(table).revisions().isEmpty()) {

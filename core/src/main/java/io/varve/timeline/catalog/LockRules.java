@@ -244,7 +244,10 @@ final class LockRules {
     return Timeline.ofTables(
         first.commit(),
         state.nextId,
-        Index.of(TableView.ORDER, first.tables()).with(then.withBuckets(buckets).withRollups(then.rollups().onlyArchivesIn(Interval.ALL))));
+        Index.of(TableView.ORDER, first.tables())
+            .with(
+                then.withBuckets(buckets)
+                    .withRollups(then.rollups().onlyArchivesIn(Interval.ALL))));
   }
 
   private void add(TableView table, Interval interval, long cut, long job, long leaseMillis) {

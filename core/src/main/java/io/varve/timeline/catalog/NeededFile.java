@@ -230,10 +230,16 @@ public record NeededFile(
 
     private void rollup(String whose, StoredRollup rollup) {
       if (enters.test(rollup)) {
-        String what = (rollup.isArchive() ? "the archive of " : "the rollup of ") + whose + " in " + rollup.span();
+        String what =
+            (rollup.isArchive() ? "the archive of " : "the rollup of ")
+                + whose
+                + " in "
+                + rollup.span();
         rollup
             .files()
-            .forEach(file -> each.accept(new NeededFile(what, file.file(), file.summary(), !rollup.isArchive())));
+            .forEach(file ->
+                each.accept(
+                    new NeededFile(what, file.file(), file.summary(), !rollup.isArchive())));
       }
     }
 

@@ -20,7 +20,8 @@ final class RollupTotals {
   static Totals ofRowsIn(TableView table, Interval span) {
     Totals totals = Totals.NONE;
     for (StoredRollup archive : table.rollups().archivesIn(span)) {
-      totals = span.encloses(archive.span()) ? totals.plus(new Totals(archive.totals(), null)) : totals;
+      totals =
+          span.encloses(archive.span()) ? totals.plus(new Totals(archive.totals(), null)) : totals;
     }
     long length = Rollups.LENGTHS.getFirst();
     for (long start = span.start(); start < span.end(); start += length) {

@@ -89,10 +89,15 @@ final class SnapshotRules {
         && asked.accept().containsAll(given.accept());
   }
 
-  /** A rollup that reaches further stands for rows that it does not keep, unless it is an archive. */
+  /**
+   * A rollup that reaches further stands for rows that it does not keep, unless it is an archive.
+   */
   private static TableView partOf(TableView table, Interval interval) {
     List<StoredRollup> inside =
-        table.rollups().built().stream().filter(each -> each.isArchive() ? interval.overlaps(each.span()) : interval.encloses(each.span())).toList();
+        table.rollups().built().stream()
+            .filter(each ->
+                each.isArchive() ? interval.overlaps(each.span()) : interval.encloses(each.span()))
+            .toList();
     return table
         .withBuckets(List.copyOf(table.buckets(interval)))
         .withRollups(Rollups.NONE.withBuilt(inside));

@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import java.util.ArrayList;
 import io.varve.base.Digests;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
@@ -13,6 +12,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -245,13 +245,13 @@ final class TableRules {
     Timeline timeline = state.timeline();
     long unwantedEnd = Math.min(horizon, archives.firstWantedDay(table.schema()));
     List<Long> starts = new ArrayList<>();
-        table.bucketIndex().between(Long.MIN_VALUE, unwantedEnd).stream()
-            .filter(bucket -> !bucket.committed().isEmpty())
-            .filter(bucket ->
-                timeline.lockOver(table.name(), new Interval(bucket.start(), bucket.start() + 1))
-                    == null)
-            .limit(BUCKETS_EXPIRED_A_TICK)
-            .forEach(bucket -> starts.add(bucket.start()));
+    table.bucketIndex().between(Long.MIN_VALUE, unwantedEnd).stream()
+        .filter(bucket -> !bucket.committed().isEmpty())
+        .filter(bucket ->
+            timeline.lockOver(table.name(), new Interval(bucket.start(), bucket.start() + 1))
+                == null)
+        .limit(BUCKETS_EXPIRED_A_TICK)
+        .forEach(bucket -> starts.add(bucket.start()));
     starts.addAll(archives.archive(table.name(), horizon, BUCKETS_EXPIRED_A_TICK - starts.size()));
     if (!starts.isEmpty()) {
       BucketEditor buckets = new BucketEditor(state, table.name());

@@ -1,10 +1,10 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.StoredRollup;
-import io.varve.timeline.Bucket;
 import io.varve.base.Interval;
+import io.varve.timeline.Bucket;
 import io.varve.timeline.Job;
 import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.TableHistory.Revision;
 import java.time.Duration;
@@ -23,13 +23,16 @@ record UndoObstacles(State state) {
     return retention(state.table(past.name()), revision).or(() -> lock(past.name(), revision));
   }
 
-  /** Retention would drop the rows again at its next step, or has left an archive in their place. */
+  /**
+   * Retention would drop the rows again at its next step, or has left an archive in their place.
+   */
   Optional<String> retention(TableView table, Revision revision) {
     for (Bucket bucket : revision.before()) {
       for (StoredRollup rollup : table.rollups().over(bucket.start())) {
         if (rollup.isArchive() && rollup.archivedIn() != revision.commit()) {
           return Optional.of(
-              "Commit %d has left only rollups of %s".formatted(rollup.archivedIn(), rollup.span()));
+              "Commit %d has left only rollups of %s"
+                  .formatted(rollup.archivedIn(), rollup.span()));
         }
       }
     }

@@ -1,8 +1,8 @@
 package io.varve.worker.job;
 
-import io.varve.timeline.Archives;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;

@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.timeline.Archives;
 import io.varve.base.Futures;
 import io.varve.base.Interval;
 import io.varve.query.exec.CompiledSelect;
@@ -14,6 +13,7 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentSummary;
 import io.varve.segment.column.BlockView;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.ObjectKeys;

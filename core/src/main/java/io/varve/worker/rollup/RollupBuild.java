@@ -1,11 +1,5 @@
 package io.varve.worker.rollup;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.TreeMap;
-import java.util.Comparator;
-import java.time.Duration;
-import io.varve.timeline.Archives;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
@@ -19,6 +13,7 @@ import io.varve.segment.SegmentSummary;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupChooser;
 import io.varve.segment.rollup.RollupShape;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredRollup.Layer;
@@ -40,7 +35,9 @@ import io.varve.worker.rewrite.Packer;
 import io.varve.worker.rewrite.Passes;
 import io.varve.worker.rollup.RollupSources.Raw;
 import io.varve.worker.rollup.RollupSources.Rolled;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -49,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -57,6 +55,8 @@ import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out one build: makes and stages its files a few slots at a time, and commits them.
@@ -91,7 +91,9 @@ final class RollupBuild {
   /** What decides when a file ends. Any edit ends those without the table's key. */
   private record Fate(boolean draft, boolean lacksKey, Duration retention) {
     static final Comparator<Fate> ORDER =
-        Comparator.comparing(Fate::draft).thenComparing(Fate::lacksKey).thenComparing(Fate::retention);
+        Comparator.comparing(Fate::draft)
+            .thenComparing(Fate::lacksKey)
+            .thenComparing(Fate::retention);
   }
 
   /** The build and its table, as some timeline shows them. */
@@ -126,7 +128,8 @@ final class RollupBuild {
     begun = build;
     latest = new View(table, build);
     RollupPlan plan = RollupPlan.of(table, build.span(), context.capacity());
-    plan.archived().forEach(shape -> retentions.put(shape, new Archives(schema).retentionOf(shape)));
+    plan.archived()
+        .forEach(shape -> retentions.put(shape, new Archives(schema).retentionOf(shape)));
     layers =
         plan.shapes().stream()
             .filter(
@@ -238,7 +241,9 @@ final class RollupBuild {
   private List<Layer> write(Pass pass, Map<Shape, List<Raw>> raw) {
     List<Layer> made = new ArrayList<>();
     Map<Fate, List<RollupSources>> alike = new TreeMap<>(Fate.ORDER);
-    wanted().forEach(each -> alike.computeIfAbsent(fateOf(each.shape), _ -> new ArrayList<>()).add(each));
+    wanted()
+        .forEach(
+            each -> alike.computeIfAbsent(fateOf(each.shape), _ -> new ArrayList<>()).add(each));
     for (List<RollupSources> together : alike.values()) {
       Packer packer = new Packer(context);
       List<Shape> shapes = new ArrayList<>();
@@ -447,7 +452,8 @@ final class RollupBuild {
 
   private CompletableFuture<Outcome.Done> commit() {
     List<Shape> kept = wanted().map(layer -> layer.shape).toList();
-    if (!kept.containsAll(retentions.keySet()) && view().table.rollups().archivesIn(begun.span()).isEmpty()) {
+    if (!kept.containsAll(retentions.keySet())
+        && view().table.rollups().archivesIn(begun.span()).isEmpty()) {
       LOG.warn(
           "Table {} keeps the rows of {} past its retention, since a projection with a retention cannot be rolled up there: a sum overflows or is NaN, or one key has too many groups",
           table,

@@ -1,15 +1,15 @@
 package io.varve.worker.rollup;
 
-import java.util.LinkedHashSet;
-import io.varve.timeline.Archives;
 import io.varve.base.Interval;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredRollup.Shape;
 import io.varve.timeline.TableView;
 import io.varve.worker.env.Capacity;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -89,7 +89,10 @@ public record RollupPlan(List<Shape> shapes, List<Shape> archived, int fingerpri
     List<Shape> archived = length == Rollups.DAY ? archives.shapes() : List.of();
     Set<Shape> shapes = new LinkedHashSet<>();
     for (Projection declared : wish.overArchive ? archives.projections() : schema.projections()) {
-      declared.parts().forEach(part -> shapes.addAll(shapesOf(schema, part, length, declared.retention() != null)));
+      declared
+          .parts()
+          .forEach(
+              part -> shapes.addAll(shapesOf(schema, part, length, declared.retention() != null)));
     }
     wish.chosen.forEach(each -> shapes.addAll(shapesOf(schema, each, length, false)));
     shapes.addAll(archived);
@@ -109,7 +112,8 @@ public record RollupPlan(List<Shape> shapes, List<Shape> archived, int fingerpri
     return shapes.stream().anyMatch(Shape::keepsRows);
   }
 
-  private static List<Shape> shapesOf(TableSchema schema, Projection part, long length, boolean lasts) {
+  private static List<Shape> shapesOf(
+      TableSchema schema, Projection part, long length, boolean lasts) {
     return grainsOf(schema, part.granularity().millis(), length, lasts)
         .map(grain -> Shape.of(schema, part, grain, length))
         .toList();
@@ -122,6 +126,7 @@ public record RollupPlan(List<Shape> shapes, List<Shape> archived, int fingerpri
       return Stream.of(length, own < shortest ? own : length);
     }
     return Stream.concat(
-        Stream.of(length), Archives.CHART_GRAINS.stream().map(grain -> Math.max(own, grain.millis())));
+        Stream.of(length),
+        Archives.CHART_GRAINS.stream().map(grain -> Math.max(own, grain.millis())));
   }
 }

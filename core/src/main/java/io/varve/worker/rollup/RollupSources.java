@@ -45,9 +45,8 @@ final class RollupSources {
   }
 
   /**
-   * Empty if an earlier build within the span found the shape not worth having, or an archive
-   * lacks it. Hours say nothing
-   * of their day, which may shrink far more.
+   * Empty if an earlier build within the span found the shape not worth having, or an archive lacks
+   * it. Hours say nothing of their day, which may shrink far more.
    */
   static Optional<RollupSources> of(
       TableView table, StoredRollup build, Shape shape, Capacity capacity) {
@@ -75,7 +74,8 @@ final class RollupSources {
               || Rollups.lengthOf(rollup.span()) > Rollups.LENGTHS.getFirst();
       if (layer.isPresent()) {
         sources.rolled.put(rollup.span(), new Rolled(rollup, layer.get(), slots));
-      } else if (rollup.isArchive() || (telling && tried(RollupPlan.of(table, rollup.span(), capacity), rollup, shape))) {
+      } else if (rollup.isArchive()
+          || (telling && tried(RollupPlan.of(table, rollup.span(), capacity), rollup, shape))) {
         return Optional.empty();
       }
     }

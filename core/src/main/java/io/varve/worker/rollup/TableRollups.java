@@ -1,6 +1,5 @@
 package io.varve.worker.rollup;
 
-import java.util.stream.Stream;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -19,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows how each span of one table changes, and tells which are due for a rollup. */
@@ -86,7 +86,10 @@ final class TableRollups {
   Map<Interval, Interval> due(TableView next, long now, long wallMillis) {
     this.wallMillis = wallMillis;
     next.forEachChangedBucket(table, (before, after) -> note(before, after, now));
-    table.rollups().builtIndex().compareWith(next.rollups().builtIndex(), (before, after) -> note(before, after, now));
+    table
+        .rollups()
+        .builtIndex()
+        .compareWith(next.rollups().builtIndex(), (before, after) -> note(before, after, now));
     table = next;
     plans.clear();
     Map<Interval, Interval> due = new LinkedHashMap<>();
@@ -186,7 +189,12 @@ final class TableRollups {
     Bucket.compare(
         before, after, lost -> added[0] -= rowsOf(lost), gained -> added[0] += rowsOf(gained));
     boolean replaced = before != null && (after == null || before.version() != after.version());
-    note(Rollups.LENGTHS, Objects.requireNonNullElse(after, before).start(), added[0], replaced, now);
+    note(
+        Rollups.LENGTHS,
+        Objects.requireNonNullElse(after, before).start(),
+        added[0],
+        replaced,
+        now);
   }
 
   private void note(@Nullable StoredRollup before, @Nullable StoredRollup after, long now) {
@@ -240,8 +248,8 @@ final class TableRollups {
 
   private Stream<Duration> retentions() {
     return Stream.concat(
-            Stream.ofNullable(table.schema().retention()),
-            table.schema().projections().stream().flatMap(it -> Stream.ofNullable(it.retention())));
+        Stream.ofNullable(table.schema().retention()),
+        table.schema().projections().stream().flatMap(it -> Stream.ofNullable(it.retention())));
   }
 
   /** Whether a day's rows are due to go into its archive. */

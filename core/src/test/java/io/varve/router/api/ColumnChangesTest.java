@@ -21,7 +21,12 @@ final class ColumnChangesTest extends ApiSetting {
 
   @Test
   void aClosedTableKeepsLessOnlyIfTheRequestReopensIt() throws Exception {
-    String definition = "{" + TIME + "," + COLUMNS + ", 'projections': [{'granularity': 'day', 'dimensions': []%s}]}";
+    String definition =
+        "{"
+            + TIME
+            + ","
+            + COLUMNS
+            + ", 'projections': [{'granularity': 'day', 'dimensions': []%s}]}";
     ok("PUT " + table, definition.formatted(", 'retention': 'P400D'"));
     assertThat(ok("GET " + table, "").at("/projections/0/retention").asString()).isEqualTo("P400D");
     assertRefused(409, "projections[0].retention", "PUT " + table, definition.formatted(""));

@@ -6,11 +6,11 @@ import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.THE_HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.schema.TableSchema;
+import io.varve.base.Interval;
+import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
-import io.varve.schema.Column;
-import io.varve.base.Interval;
+import io.varve.schema.TableSchema;
 import io.varve.timeline.Completeness;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.JobSpec.Kind;
@@ -73,11 +73,13 @@ final class ClosingRulesTest {
   void aDefinitionThatKeepsLessMustSayThatItReopens() {
     Column id = new Column("id", ColumnType.LONG);
     Column more = new Column("more", ColumnType.LONG);
-    world.done(new Command.PutTable(world.request(), TABLE, World.schema(Duration.ofDays(9), id, more)));
+    world.done(
+        new Command.PutTable(world.request(), TABLE, World.schema(Duration.ofDays(9), id, more)));
     world.done(close(H + HOUR));
     world.done(new Command.PutTable(world.request(), TABLE, World.schema(null, id, more)));
     world.done(alter(new ColumnChange.Rename("more", "other")));
-    TableSchema shorter = World.schema(Duration.ofHours(1), id, new Column("other", ColumnType.LONG));
+    TableSchema shorter =
+        World.schema(Duration.ofHours(1), id, new Column("other", ColumnType.LONG));
 
     world.refuses(new Command.PutTable(world.request(), TABLE, shorter), Reason.CONFLICT);
     world.refuses(alter(new ColumnChange.Drop("other")), Reason.CONFLICT);
