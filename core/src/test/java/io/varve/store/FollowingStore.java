@@ -23,6 +23,7 @@ import io.varve.query.sql.relation.Regrouping;
 import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
 import io.varve.segment.SampleRows;
+import io.varve.segment.column.Block;
 import io.varve.segment.column.RowBatch;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.image.Images;
@@ -161,10 +162,14 @@ final class FollowingStore {
 
   /** One plain scan of the raw rows. */
   List<String> truth(String sql) {
+    return truth(sql, rig.entries().stream().map(entry -> rig.open(entry).raw()).toList());
+  }
+
+  List<String> truth(String sql, List<? extends Block> rows) {
     PlannedQuery planned = plan(sql);
     return outcome(() -> {
       Scan scan = compile(planned).open(planned.params(), Limits.NONE.withoutFastPaths());
-      rig.entries().forEach(entry -> scan.add(rig.open(entry).raw()));
+      rows.forEach(scan::add);
       return LocalStages.run(planned, 1, scan.finish(), Limits.NONE);
     });
   }
