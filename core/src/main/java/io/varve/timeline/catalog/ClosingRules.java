@@ -2,11 +2,13 @@ package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Job;
 import io.varve.timeline.Reopening;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table's closed period. The commit that hides or restores rows is what must have a permit, so it
- * does not matter when its job or its lock began. Appends, merges and retention never come here.
+ * does not matter when its job or its lock began. Appends, merges and the steps of retention never
+ * come here.
  */
 record ClosingRules(State state) {
   private static final int KEPT_REOPENINGS = 10_000;
@@ -65,6 +68,42 @@ record ClosingRules(State state) {
       long end = table.schema().segmentGranularity().bucketOf(closed.getLast()).end();
       record(table, kind, job, lock, new Interval(closed.getFirst(), Math.min(end, endOf(table))));
     }
+  }
+
+  /** For a commit that gives a table another definition. */
+  void redefined(TableView table, TableSchema next) {
+    if (next.droppedIds().length > table.schema().droppedIds().length) {
+      loses(table, Reopening.Kind.COLUMNS, Interval.ALL, "the column's values");
+    } else if (keepsLess(table.schema(), next)) {
+      loses(table, Reopening.Kind.RETENTION, Interval.ALL, "rows or rollups sooner");
+    }
+  }
+
+  /** For a commit that takes something from some times, other than by a correction. */
+  void loses(TableView table, Reopening.Kind kind, Interval times, String what) {
+    if (times.start() >= endOf(table)) {
+      return;
+    }
+    if (!state.permits.has(state.commit)) {
+      throw Refusal.conflict(
+          "Nothing was changed: table %s is closed before %s, and that period would lose %s. Repeat the request with %s"
+              .formatted(
+                  table.name(),
+                  Instant.ofEpochMilli(endOf(table)),
+                  what,
+                  kind == Reopening.Kind.COLUMNS ? "\"reopen\": true" : "reopen=true in its URL"));
+    }
+    record(table, kind, 0, 0, new Interval(times.start(), Math.min(times.end(), endOf(table))));
+  }
+
+  private static boolean keepsLess(TableSchema old, TableSchema next) {
+    Duration before = old.retention();
+    Duration after = next.retention();
+    Archives archives = new Archives(old);
+    return (after != null && (before == null || after.compareTo(before) < 0))
+        || archives.shapes().stream()
+            .anyMatch(shape ->
+                new Archives(next).retentionOf(shape).compareTo(archives.retentionOf(shape)) < 0);
   }
 
   /** Its successor would be open, so to give up its name would be a way round. */
