@@ -188,7 +188,7 @@ final class StoreLink {
   int load() {
     int legs = outstanding();
     long quiet = legs == 0 ? 0 : (loop.nanos() - movedAtNanos) / QUIET_FOR_A_LEG.toNanos();
-    return legs + Math.clamp(quiet, 0, MAX_HANDICAP);
+    return Math.clamp(legs + quiet, legs, Math.max(legs, MAX_HANDICAP + 1));
   }
 
   /** Sends a slot's queries to one of its stores unless that is busier, which suits its caches. */
