@@ -81,7 +81,11 @@ public record DerivedRollup(Rollup rollup, MemorySegment memory, long rowsLeftOu
   }
 
   static @Nullable DerivedRollup of(
-      RollupRows rolled, List<ColumnType> types, Rollup.Scope scope, long rowsLeftOut, long maxBytes) {
+      RollupRows rolled,
+      List<ColumnType> types,
+      Rollup.Scope scope,
+      long rowsLeftOut,
+      long maxBytes) {
     if (!stringsFit(rolled.lanes().stream().mapToLong(Vector::decodedBytes).sum(), maxBytes)) {
       return null;
     }

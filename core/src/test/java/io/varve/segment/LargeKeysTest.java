@@ -43,7 +43,8 @@ class LargeKeysTest {
           List.of("key"),
           List.of(),
           null);
-  private static final RollupShape FINE = RollupShape.of(MINUTE, List.of(1, 2, 0, 3), List.of(4, 5));
+  private static final RollupShape FINE =
+      RollupShape.of(MINUTE, List.of(1, 2, 0, 3), List.of(4, 5));
   private static final List<RollupShape> SHAPES =
       List.of(
           FINE,
@@ -84,7 +85,8 @@ class LargeKeysTest {
     for (int left = random.nextInt(90_000, 130_000); left > 0; left--) {
       rows.putLong(0, random.nextLong(HOUR));
       if (random.nextDouble() >= nulls) {
-        rows.putLong(1, random.nextDouble() < large ? 40 * random.nextInt(-1, 3) : random.nextInt(-99, 99));
+        rows.putLong(
+            1, random.nextDouble() < large ? 40 * random.nextInt(-1, 3) : random.nextInt(-99, 99));
       }
       if (random.nextDouble() >= nulls) {
         rows.putLong(2, random.nextInt(-3, 9));

@@ -7,7 +7,6 @@ import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.StoreApi;
-import io.varve.known.KnownBug;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import java.util.ArrayList;

@@ -37,7 +37,8 @@ record Summarized(TableSchema schema, List<Segment> segments) {
       Rollup finer = rollups.getFirst();
       long[] all = {RowRange.of(0, finer.rows())};
       DerivedRollup coarser =
-          DerivedRollup.of(shape(need, grain), schema.types(), finer, all, Rollup.Scope.ALL, ROOMY, ROOMY);
+          DerivedRollup.of(
+              shape(need, grain), schema.types(), finer, all, Rollup.Scope.ALL, ROOMY, ROOMY);
       if (coarser != null) {
         rollups.addFirst(coarser.rollup());
       }

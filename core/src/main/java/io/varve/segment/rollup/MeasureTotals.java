@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** One measure's count and sum, and maybe its extremes, in each group of a {@link RollupAggregator}. */
+/**
+ * One measure's count and sum, and maybe its extremes, in each group of a {@link RollupAggregator}.
+ */
 final class MeasureTotals implements Totals {
   private static final int SUM = 0;
   private static final int MIN = 1;

@@ -1,8 +1,8 @@
 package io.varve.segment.rollup;
 
-import io.varve.schema.Slots;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Projection;
+import io.varve.schema.Slots;
 import io.varve.segment.bytes.Bits;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.Block;
@@ -68,7 +68,12 @@ final class RollupAggregator {
    * @param extremes whether raw rows' measures get a min and a max
    */
   RollupAggregator(
-      Block block, long grain, List<Integer> groupedBy, List<Integer> measures, boolean extremes, HeapBudget budget) {
+      Block block,
+      long grain,
+      List<Integer> groupedBy,
+      List<Integer> measures,
+      boolean extremes,
+      HeapBudget budget) {
     this.extremes = extremes;
     this.block = block;
     this.grain = grain;
@@ -160,8 +165,13 @@ final class RollupAggregator {
   /** With fewer rows than its ranks have cells, a key would spend its time on empty ones. */
   private int leastRankedRows() {
     boolean suits =
-        sieve == null && words.length == 1 && innerBits <= GroupRanks.MAX_BITS && !followsSortOrder();
-    return suits ? Math.max(LEAST_RANKED_ROWS, GroupRanks.cellsFor(innerBits) / 2) : Integer.MAX_VALUE;
+        sieve == null
+            && words.length == 1
+            && innerBits <= GroupRanks.MAX_BITS
+            && !followsSortOrder();
+    return suits
+        ? Math.max(LEAST_RANKED_ROWS, GroupRanks.cellsFor(innerBits) / 2)
+        : Integer.MAX_VALUE;
   }
 
   /** The first key with so many rows in a range, or an empty range at their end. */
@@ -352,7 +362,8 @@ final class RollupAggregator {
   /** The rollup, leaving out any measure whose sum would not be exact. It may be asked once. */
   RollupRows rollup() {
     Lanes lanes = lanes();
-    return new RollupRows(RollupShape.of(grain, named, lanes.measures, extremes, Slots.ALL), lanes.vectors);
+    return new RollupRows(
+        RollupShape.of(grain, named, lanes.measures, extremes, Slots.ALL), lanes.vectors);
   }
 
   /** The groups' columns, their sizes, and then the {@link Totals#lanes} of each measure. */

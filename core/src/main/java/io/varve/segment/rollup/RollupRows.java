@@ -27,7 +27,12 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
     try {
       RollupAggregator grouping =
           new RollupAggregator(
-              source, shape.grainMillis(), shape.groupedBy(), measures, shape.hasExtremes(), new HeapBudget(maxBytes));
+              source,
+              shape.grainMillis(),
+              shape.groupedBy(),
+              measures,
+              shape.hasExtremes(),
+              new HeapBudget(maxBytes));
       if (!grouping.addUp(ranges, maxRows)) {
         return null;
       }

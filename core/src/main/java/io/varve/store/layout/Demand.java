@@ -1,7 +1,5 @@
 package io.varve.store.layout;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import io.varve.base.Interval;
 import io.varve.schema.Granularity;
 import java.time.Duration;
@@ -9,7 +7,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Which buckets a layout's queries have lately read, and how finely they cut each. For one thread.
@@ -94,7 +94,8 @@ final class Demand {
       if (!cutMinutes.isEmpty()) {
         long first = cutMinutes.firstKey();
         long last = cutMinutes.lastKey();
-        if (!nearEnds.encloses(new Interval(first, Math.min(last + 2 * Grains.MINUTE, bucketEnd)))) {
+        if (!nearEnds.encloses(
+            new Interval(first, Math.min(last + 2 * Grains.MINUTE, bucketEnd)))) {
           nearEnds = new Interval(first, last + Grains.MINUTE + FINE_AHEAD_MILLIS);
         }
       }
@@ -144,7 +145,12 @@ final class Demand {
     Map<Long, Want> wants = new HashMap<>();
     long width = bucket.millis();
     uses.forEach((start, use) ->
-        wants.put(start, new Want(use.groups.orElse(width, now), use.ends.orElse(width, now), use.nearEnds(start + width, now))));
+        wants.put(
+            start,
+            new Want(
+                use.groups.orElse(width, now),
+                use.ends.orElse(width, now),
+                use.nearEnds(start + width, now))));
     return wants;
   }
 

@@ -1,10 +1,7 @@
 package io.varve.store.layout;
 
-import io.varve.store.layout.FileExtras.Step;
-import io.varve.query.exec.read.Span;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import io.varve.base.Interval;
+import io.varve.query.exec.read.Span;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
@@ -17,12 +14,13 @@ import io.varve.segment.column.Block;
 import io.varve.segment.column.RowRange;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupShape;
+import io.varve.store.layout.FileExtras.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +142,8 @@ final class FileDeriver {
     if (earlier != null && !steps.isEmpty()) {
       for (DerivedRollup kept : earlier.rollups()) {
         long grain = kept.rollup().shape().grainMillis();
-        if (steps.contains(new Step(grain, kept.rollup().scope().times())) || grain == Grains.EXACT) {
+        if (steps.contains(new Step(grain, kept.rollup().scope().times()))
+            || grain == Grains.EXACT) {
           rollups.add(kept);
         }
       }
@@ -214,13 +213,16 @@ final class FileDeriver {
       if (large.count() < LEAST_ROLLED_ROWS) {
         if (huge) {
           // The largest keys are tried again in time, since one odd file may have raised it.
-          layout.minKeyRows().put(grain, Math.max(HUGE_KEY_ROWS, minRows - minRows / FORGOTTEN_ONE_IN));
+          layout
+              .minKeyRows()
+              .put(grain, Math.max(HUGE_KEY_ROWS, minRows - minRows / FORGOTTEN_ONE_IN));
         }
         return false;
       }
       boolean whole = grain == schema.segmentGranularity().millis();
       // With all its keys, it can go into a summary.
-      boolean nearlyAll = !huge && grain >= Grains.MINUTE && large.count() >= segment.rows() / 4 * 3L;
+      boolean nearlyAll =
+          !huge && grain >= Grains.MINUTE && large.count() >= segment.rows() / 4 * 3L;
       int shrink = huge && whole && seeksWell() ? 1 : MIN_SHRINK;
       if (offer(shape, nearlyAll ? rowsIn(0, times) : large, shrink)) {
         return true;
@@ -290,7 +292,9 @@ final class FileDeriver {
     LongStream ranges =
         minRows > 0
             ? keysWith(minRows)
-            : always || raw.sortColumn(0) == 0 ? LongStream.of(RowRange.of(0, raw.rows())) : allKeys();
+            : always || raw.sortColumn(0) == 0
+                ? LongStream.of(RowRange.of(0, raw.rows()))
+                : allKeys();
     if (!always) {
       ranges =
           ranges.map(range ->
@@ -299,7 +303,8 @@ final class FileDeriver {
                   RowRange.firstAtLeast(raw, 0, range, times.end())));
     }
     return new Rows(
-        new Rollup.Scope(minRows, times), ranges.filter(range -> RowRange.size(range) > 0).toArray());
+        new Rollup.Scope(minRows, times),
+        ranges.filter(range -> RowRange.size(range) > 0).toArray());
   }
 
   private LongStream allKeys() {

@@ -60,7 +60,8 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
       // The large keys, which are asked for most, shrink far more than all do together.
       long most = source.rows() / 4 * 3L;
       DerivedRollup coarser =
-          DerivedRollup.of(layout.shape(grain), schema.types(), source, all, Rollup.Scope.ALL, most, maxBytes);
+          DerivedRollup.of(
+              layout.shape(grain), schema.types(), source, all, Rollup.Scope.ALL, most, maxBytes);
       if (coarser != null) {
         rollups.addFirst(coarser);
       }
@@ -81,7 +82,8 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
     }
     // Only a query can leave out some times, or slots that the shape does not tell.
     Span times = new Span(span.start(), span.end() - 1);
-    return query(grain).run(scan -> files.forEach(file -> scan.add(file, times, 0, 1)), Rollup.Scope.ALL, 0);
+    return query(grain)
+        .run(scan -> files.forEach(file -> scan.add(file, times, 0, 1)), Rollup.Scope.ALL, 0);
   }
 
   /** A query that seeks reads so few rows of a bucket that grains within it would spare little. */

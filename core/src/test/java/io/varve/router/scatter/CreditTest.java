@@ -310,7 +310,8 @@ class CreditTest {
 
     assertThat(delayMillis.size()).isGreaterThan(4_990);
     assertThat(waiting).hasSizeLessThan(250);
-    assertThat(delayMillis.longStream().max().orElseThrow()).isLessThan(Timeouts.LONG_QUEUE.toMillis());
+    assertThat(delayMillis.longStream().max().orElseThrow())
+        .isLessThan(Timeouts.LONG_QUEUE.toMillis());
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.varve.store.layout;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.function.LongFunction;
 import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,10 +20,12 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -187,14 +187,17 @@ final class LayoutsTest {
       store.pass(Duration.ofSeconds(39));
       for (int other = 0; other < 3; other++) {
         String sql = from.apply(Math.max(0, start + random.nextLong(-2 * MINUTE, 6 * MINUTE)));
-        assertThat(store.ask(sql, Slots.ALL, true)).as(sql).isEqualTo(store.ask(sql, Slots.ALL, false));
+        assertThat(store.ask(sql, Slots.ALL, true))
+            .as(sql)
+            .isEqualTo(store.ask(sql, Slots.ALL, false));
       }
       if (clusterBy.length() <= 3) {
         assertThat(store.readBy(from.apply(start + 40_000)).rawRows()).isLessThan(twoSeconds);
       }
     }
     if (clusterBy.length() <= 3) {
-      assertThat(store.readBy(from.apply(19 * MINUTE + 1_234)).rawRows()).isGreaterThan(5 * twoSeconds);
+      assertThat(store.readBy(from.apply(19 * MINUTE + 1_234)).rawRows())
+          .isGreaterThan(5 * twoSeconds);
     }
   }
 

@@ -47,7 +47,8 @@ public final class SegmentCover {
     for (int index = fromIndex; index < rollups.size(); index++) {
       Rollup rollup = rollups.get(index);
       if (rollup.shape().grainMillis() < finerThan
- && holds(rollup, first, last) && usable.test(segment, rollup)) {
+          && holds(rollup, first, last)
+          && usable.test(segment, rollup)) {
         coverWith(segment, index, first, last, spans);
         return;
       }
