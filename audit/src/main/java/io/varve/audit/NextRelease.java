@@ -52,7 +52,8 @@ final class NextRelease {
   private static Path jarsOf(LocalCluster running) throws IOException {
     Path line = Path.of("/proc/" + running.nodes().getFirst().pid(), "cmdline");
     List<String> words = List.of(Files.readString(line).split("\0", -1));
-    return Path.of(words.get(words.indexOf("-cp") + 1)).resolveSibling("");
+    // It is a wildcard, or after an @ a file beside the jars that lists them.
+    return Path.of(words.get(words.indexOf("-cp") + 1).replaceFirst("^@", "")).resolveSibling("");
   }
 
   private static List<Path> copy(Path from, String ending, Path to) throws IOException {

@@ -1,5 +1,6 @@
 package io.varve.cli;
 
+import io.varve.cli.admin.PrepareCommand;
 import io.varve.base.VarveException;
 import io.varve.base.Version;
 import io.varve.cli.admin.BackupCommand;
@@ -36,6 +37,7 @@ public final class Main {
           StartCommand.class,
           DownCommand.class,
           NodeCommand.class,
+          PrepareCommand.class,
           SqlCommand.class,
           LoadCommand.class,
           ExportCommand.class,

@@ -1,5 +1,9 @@
 package io.varve.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -23,6 +27,28 @@ public record ClusterKey(SslContext server, SslContext client) {
   public static final String STORE_PASSWORD = "varve-cluster";
 
   private static final String PROTOCOL = "TLSv1.3";
+
+  /** A public password gains nothing from being hashed 10,000 times at each start of a node. */
+  private static final List<String> QUICK_TO_OPEN =
+      Stream.of("keyPbe", "certPbe", "mac")
+          .map(part -> "-J-Dkeystore.pkcs12." + part + "IterationCount=1")
+          .toList();
+
+  /** Writes a new key. The JDK has no public API that makes a certificate, only a tool. */
+  public static void create(Path keyStore) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(QUICK_TO_OPEN);
+    command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-groupname", "secp256r1"));
+    command.addAll(List.of("-alias", "cluster", "-dname", "CN=Varve cluster"));
+    command.addAll(List.of("-startdate", "-1d", "-validity", "36500", "-storetype", "PKCS12"));
+    command.addAll(List.of("-storepass", STORE_PASSWORD, "-keystore", keyStore.toString()));
+    Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(keytool.getInputStream().readAllBytes(), UTF_8);
+    if (keytool.waitFor() != 0) {
+      throw new VarveException(ErrorCode.INTERNAL, "keytool failed: " + output);
+    }
+  }
 
   /** Presents the store's one private key, and trusts every certificate in the store. */
   public static ClusterKey load(Path keyStore) {

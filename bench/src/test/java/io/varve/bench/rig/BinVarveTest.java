@@ -179,6 +179,10 @@ final class BinVarveTest {
           .content()
           .contains("io.varve.cli.node.NodeMain source: shared objects file");
     }
+    assertThat(dir.resolve("loaded-" + cluster().nodes("writer").getFirst().pid()))
+        .content()
+        .contains(".PutObjectRequest source: shared objects file")
+        .contains(".SSLEngineImpl source: shared objects file");
     assertThat(dir.resolve("varve-data/logs/router-1.log"))
         .content()
         .contains("Warmed up")

@@ -1,5 +1,6 @@
 package io.varve.cli.admin;
 
+import io.varve.cli.launch.ClassCache;
 import io.varve.base.VarveException;
 import io.varve.cli.launch.JvmFlags;
 import io.varve.cli.launch.Machine;
@@ -81,8 +82,10 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeFile node = merged();
-    JvmFlags flags = JvmFlags.alone(node.toConfig().role(), Machine.current());
-    List<String> command = NodeProcess.command(node, flags, false);
+    List<String> command = commandOf(node);
+    if (ClassCache.isMissing()) {
+      System.err.println("Nodes start faster once 'varve prepare' has run here");
+    }
     String execFile = System.getProperty(EXEC_FILE);
     if (execFile == null) {
       NodeMain.run(node);
@@ -90,6 +93,11 @@ public final class NodeCommand implements Callable<Integer> {
       Files.writeString(Path.of(execFile), String.join("\0", command) + "\0");
     }
     return 0;
+  }
+
+  static List<String> commandOf(NodeFile node) {
+    JvmFlags flags = JvmFlags.alone(node.toConfig().role(), Machine.current());
+    return NodeProcess.command(node, flags, false);
   }
 
   NodeFile merged() {

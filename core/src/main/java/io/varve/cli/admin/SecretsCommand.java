@@ -53,7 +53,7 @@ public final class SecretsCommand implements Callable<Integer> {
     Mappers.JSON
         .writerWithDefaultPrettyPrinter()
         .writeValue(folder.resolve(Secrets.TOKENS), tokens);
-    createKey(folder.resolve(Secrets.CLUSTER_KEY));
+    ClusterKey.create(folder.resolve(Secrets.CLUSTER_KEY));
     StreamKeys.create(folder.toAbsolutePath().resolve(StreamKeys.FILE));
     for (String file : List.of(Secrets.TOKENS, Secrets.CLUSTER_KEY)) {
       Files.setPosixFilePermissions(
@@ -66,37 +66,5 @@ public final class SecretsCommand implements Callable<Integer> {
     byte[] bytes = new byte[TOKEN_BYTES];
     RANDOM.nextBytes(bytes);
     return List.of(HexFormat.of().formatHex(bytes));
-  }
-
-  /** The JDK has no public API that makes a certificate, only this tool. */
-  private static void createKey(Path file) throws IOException, InterruptedException {
-    Process keytool =
-        new ProcessBuilder(
-                NodeProcess.jdkTool("keytool"),
-                "-genkeypair",
-                "-keyalg",
-                "EC",
-                "-groupname",
-                "secp256r1",
-                "-alias",
-                "cluster",
-                "-dname",
-                "CN=Varve cluster",
-                "-startdate",
-                "-1d",
-                "-validity",
-                "36500",
-                "-storetype",
-                "PKCS12",
-                "-storepass",
-                ClusterKey.STORE_PASSWORD,
-                "-keystore",
-                file.toString())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(keytool.getInputStream().readAllBytes(), UTF_8);
-    if (keytool.waitFor() != 0) {
-      throw new VarveException(ErrorCode.INTERNAL, "keytool failed: " + output);
-    }
   }
 }

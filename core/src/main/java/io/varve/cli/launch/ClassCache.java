@@ -1,5 +1,10 @@
 package io.varve.cli.launch;
 
+import io.varve.cluster.node.Role;
+import io.varve.cluster.node.Secrets;
+import io.varve.transport.ClusterKey;
+import static java.util.stream.Collectors.joining;
+import java.util.Map;
 import io.varve.base.Pools;
 import io.varve.cli.node.NodeMain;
 import io.varve.cli.rehearsal.Rehearsal;
@@ -24,7 +29,7 @@ import org.apache.ratis.util.FileUtils;
  * The JDK's ahead-of-time cache of loaded and linked classes. One is made for each build, JDK and
  * layout of the heap, and kept beside the jars. Nodes run without it too.
  */
-enum ClassCache {
+public enum ClassCache {
   WIDE_REFERENCES("-XX:+UseZGC"),
   NARROW_REFERENCES("-XX:+UseSerialGC");
 
@@ -36,45 +41,85 @@ enum ClassCache {
   private static final List<String> WITHOUT_PROFILES =
       List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTReplayTraining");
 
+  /** The training run must use nothing of the user's account, and ask nobody for one. */
+  private static final Map<String, String> MADE_UP_ACCOUNT =
+      Map.of(
+          "AWS_ACCESS_KEY_ID", "made-up",
+          "AWS_SECRET_ACCESS_KEY", "made-up",
+          "AWS_CONFIG_FILE", "/dev/null",
+          "AWS_SHARED_CREDENTIALS_FILE", "/dev/null",
+          "AWS_EC2_METADATA_DISABLED", "true");
+
   private final String collector;
 
   ClassCache(String collector) {
     this.collector = collector;
   }
 
-  /** The training run, in the given scratch folder. */
-  public static void main(String[] args) {
-    var rehearsal = new Rehearsal(Path.of(args[0]), TRAINING);
+  /** The training run, in the given scratch folder. It uses TLS and S3, as a deployment does. */
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Path scratch = Path.of(args[0]);
+    Path keyStore = scratch.resolve(Secrets.CLUSTER_KEY);
+    ClusterKey.create(keyStore);
+    NodeMain.prepareProcess(Role.WRITER);
+    var rehearsal = new Rehearsal(scratch.resolve("cluster"), TRAINING);
     boolean whole =
-        rehearsal.ofStream() && rehearsal.ofCluster(TRAINING_QUERIES, null, NodeMain::startRole);
+        rehearsal.ofStream()
+            && rehearsal.ofStreamOnS3()
+            && rehearsal.ofCluster(
+                TRAINING_QUERIES, ClusterKey.load(keyStore), NodeMain::startRole);
     System.exit(whole ? 0 : 1);
   }
 
-  /** None if the cache has not been made, or if the user's flags name a cache of their own. */
+  /**
+   * The options that name the cache and the class path. There is no cache if it has not been made,
+   * or if the user's flags name one of their own.
+   */
   static List<String> optionsFor(List<String> flags) {
-    if (flags.stream()
-        .anyMatch(flag -> flag.matches("-Xshare.*|-XX:.?(AOT[CM]|.*Archive(File|Classes)).*"))) {
-      return List.of();
-    }
+    boolean own =
+        flags.stream()
+            .anyMatch(flag -> flag.matches("-Xshare.*|-XX:.?(AOT[CM]|.*Archive(File|Classes)).*"));
     ClassCache cache =
         flags.contains(WIDE_REFERENCES.collector) ? WIDE_REFERENCES : NARROW_REFERENCES;
-    return cache
-        .file()
-        .filter(Files::exists)
-        .map(file ->
-            Stream.concat(Stream.of("-XX:AOTCache=" + file), WITHOUT_PROFILES.stream()).toList())
-        .orElse(List.of());
+    Optional<Path> file = cache.file().filter(made -> !own && Files.exists(made));
+    List<String> options = new ArrayList<>();
+    if (file.isPresent()) {
+      options.add("-XX:AOTCache=" + file.get());
+      options.addAll(WITHOUT_PROFILES);
+    }
+    options.addAll(flags);
+    options.add("-cp");
+    options.add(file.map(made -> "@" + classPathOf(made)).orElseGet(NodeProcess::classPath));
+    return options;
+  }
+
+  /** Whether {@code bin/varve} runs jars that lack a cache. */
+  public static boolean isMissing() {
+    return Stream.of(values()).flatMap(cache -> cache.file().stream()).anyMatch(Files::notExists);
+  }
+
+  /**
+   * A file that lists the jars. A cache holds only for their order in its training, and a folder in
+   * a container's image lists them in another order on each machine.
+   */
+  private static Path classPathOf(Path cache) {
+    return Path.of(cache + ".jars");
+  }
+
+  private static List<File> jarsIn(Path folder) {
+    File[] jars = folder.toFile().listFiles((_, name) -> name.endsWith(".jar"));
+    return Stream.ofNullable(jars).flatMap(Stream::of).map(File::getAbsoluteFile).sorted().toList();
   }
 
   /** Makes those that are missing, if the jars' folder can be written. */
-  static void makeAll() {
+  public static void makeAll() {
     if (Stream.of(values()).flatMap(cache -> cache.file().stream()).anyMatch(ClassCache::isDue)) {
       System.err.println("Caching this build's classes, once");
     }
     try (var makers = Pools.fixed("class-cache", values().length)) {
       for (ClassCache cache : values()) {
         makers.execute(
-            () -> cache.file().ifPresent(file -> cache.make(file, NodeProcess.classPath())));
+            () -> cache.file().ifPresent(cache::make));
       }
     }
   }
@@ -94,18 +139,17 @@ enum ClassCache {
    * been unpacked over the one that it was made from.
    */
   Path fileIn(Path folder) {
-    File[] jars = folder.toFile().listFiles((_, name) -> name.endsWith(".jar"));
+    // An image keeps times only to the second.
     int build =
-        Stream.ofNullable(jars)
-            .flatMap(Stream::of)
-            .mapToInt(jar -> Objects.hash(jar.getName(), jar.length(), jar.lastModified()))
+        jarsIn(folder).stream()
+            .mapToInt(jar -> Objects.hash(jar.getPath(), jar.length(), jar.lastModified() / 1_000))
             .sum();
     return folder.resolve(
         "%s-%s-%08x.aot".formatted(name().toLowerCase(Locale.ROOT), Runtime.version(), build));
   }
 
   /** Whoever finds it missing tries, whatever became of earlier tries. */
-  void make(Path file, String classPath) {
+  void make(Path file) {
     if (!isDue(file)) {
       return;
     }
@@ -117,7 +161,7 @@ enum ClassCache {
         Path drafts = Files.createDirectories(Path.of(file + ".drafts"));
         try (Closeable _ = () -> FileUtils.deleteFully(drafts)) {
           // The training of a launcher that was killed may still be writing its own draft.
-          train(file, classPath, Files.createTempDirectory(drafts, null));
+          train(file, Files.createTempDirectory(drafts, null));
         }
       }
     } catch (InterruptedException _) {
@@ -127,10 +171,14 @@ enum ClassCache {
     }
   }
 
-  private void train(Path file, String classPath, Path scratch)
+  private void train(Path file, Path scratch)
       throws IOException, InterruptedException {
     Path log = Path.of(file + ".log");
     Path draft = scratch.resolve("draft");
+    String jars =
+        jarsIn(file.getParent()).stream().map(File::getPath).collect(joining(File.pathSeparator));
+    Files.writeString(
+        classPathOf(file), '"' + jars.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
     List<String> command = new ArrayList<>(List.of(NodeProcess.jdkTool("java"), collector));
     command.addAll(JvmFlags.COMMON);
     command.addAll(
@@ -139,11 +187,14 @@ enum ClassCache {
             "-XX:TieredStopAtLevel=1",
             "-XX:AOTCacheOutput=" + draft,
             "-cp",
-            classPath,
+            "@" + classPathOf(file),
             ClassCache.class.getName(),
-            scratch.resolve("cluster").toString()));
+            scratch.toString()));
+    var builder = new ProcessBuilder(command);
+    builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
+    builder.environment().putAll(MADE_UP_ACCOUNT);
     Process training =
-        new ProcessBuilder(command)
+        builder
             .redirectInput(new File("/dev/null"))
             .redirectOutput(log.toFile())
             .redirectErrorStream(true)

@@ -21,6 +21,8 @@ public record JvmFlags(
           "-XX:+PerfDisableSharedMem",
           // Otherwise loading classes sets off full collections, just when the first work comes.
           "-XX:MetaspaceSize=128m",
+          // Netty locks keys into stores that never leave the memory, at 10,000 hashes each.
+          "-Dkeystore.pkcs12.keyPbeIterationCount=1",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-Dio.netty.leakDetection.level=disabled");
@@ -85,6 +87,18 @@ public record JvmFlags(
    * journal/warm-up-flags.md.
    */
   private static final String COMPILE_ONCE = "-XX:InlineSmallCode=600";
+
+  /**
+   * The optimizing compiler waits for ten times the usual calls. What a writer does for each row
+   * has those within a second of a backlog, and what only starts the process never has. See
+   * journal/cold-writers.md.
+   */
+  private static final List<String> OPTIMIZE_ONLY_ROWS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=50000",
+          "-XX:Tier4MinInvocationThreshold=6000",
+          "-XX:Tier4CompileThreshold=150000",
+          "-XX:Tier4BackEdgeThreshold=400000");
 
   /** Only a {@link Profile} asks for another than the first. */
   public enum Tuning {
@@ -179,6 +193,8 @@ public record JvmFlags(
       options.addAll(quickCompiler());
     } else if (role == Role.STORE || role == Role.ROUTER) {
       options.add(COMPILE_ONCE);
+    } else if (role == Role.WRITER) {
+      options.addAll(OPTIMIZE_ONLY_ROWS);
     }
     if (!system.equals("Linux")) {
       options.remove(HUGE_PAGES);

@@ -39,13 +39,10 @@ public final class NodeProcess {
     command.add(jdkTool("java"));
     command.add(marker(config.dataDir().toString()));
     command.add("-D" + NodeMain.ATTACHED + "=" + attached);
-    List<String> options = flags.options(config.name(), System.getenv());
-    command.addAll(ClassCache.optionsFor(options));
     if (config.role() != Role.META && config.role() != Role.ROUTER) {
       command.add(DeathNote.jvmOption(config.dataDir()));
     }
-    command.addAll(options);
-    command.addAll(List.of("-cp", classPath()));
+    command.addAll(ClassCache.optionsFor(flags.options(config.name(), System.getenv())));
     command.add(NodeMain.class.getName());
     command.add(Mappers.JSON.writeValueAsString(node));
     return command;

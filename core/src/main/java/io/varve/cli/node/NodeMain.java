@@ -52,19 +52,24 @@ public final class NodeMain {
   /** Runs the node until the process ends. */
   public static void run(NodeFile file) {
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::die);
-    Thread.startVirtualThread(SoftHeapLimit::followLiveData);
-    Thread.startVirtualThread(OldGenerationLimit::followLiveData);
     NodeConfig config = file.toConfig();
     new MemoryLedger(config, MemoryLimits.ofThisProcess()).requireFit();
-    if (config.role() == Role.WRITER || config.role() == Role.WORKER) {
-      NativeCodecs.load();
-    }
+    prepareProcess(config.role());
     Secrets secrets = file.loadSecrets();
     NodeServer node = NodeServer.start(config, secrets, new Rehearsals(secrets)::startRole);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     SessionShare.restore();
     LOG.info("{} is listening on {}", config.name(), config.httpAddress());
     throw new VarveException(ErrorCode.CONFLICT, node.awaitRefusal());
+  }
+
+  /** What a JVM does once, before its node starts. */
+  public static void prepareProcess(Role role) {
+    Thread.startVirtualThread(SoftHeapLimit::followLiveData);
+    Thread.startVirtualThread(OldGenerationLimit::followLiveData);
+    if (role == Role.WRITER || role == Role.WORKER) {
+      NativeCodecs.load();
+    }
   }
 
   /** Starts the role that the context's configuration names. */

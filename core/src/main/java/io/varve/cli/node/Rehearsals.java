@@ -1,5 +1,6 @@
 package io.varve.cli.node;
 
+import io.varve.timeline.Timeline;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.varve.cli.rehearsal.Rehearsal;
 import io.varve.cluster.api.StoreApi;
@@ -42,7 +43,7 @@ record Rehearsals(Secrets secrets) {
     switch (config.role()) {
       case WRITER -> {
         // Until it has blamed the record that it died of, that goes from one writer to the next.
-        if (!DeathNote.isMarked(config.dataDir())) {
+        if (!DeathNote.isMarked(config.dataDir()) && !rowsWait(PeerTraffic.outline(context))) {
           rehearsal.ofStream();
         }
       }
@@ -62,6 +63,13 @@ record Rehearsals(Secrets secrets) {
       case META, WORKER -> {}
     }
     return NodeMain.startRole(context);
+  }
+
+  /** Then real rows are the better warm-up, and answers are marked until they have been read. */
+  static boolean rowsWait(Timeline timeline) {
+    return timeline.tables().stream()
+        .flatMap(table -> table.tasks().stream())
+        .anyMatch(task -> task.session() == 0 || task.inherits() || task.lagging());
   }
 
   private void rehearseCluster(Rehearsal rehearsal) {

@@ -1,5 +1,7 @@
 package io.varve.cli.rehearsal;
 
+import org.apache.kafka.common.compress.Compression;
+import io.varve.objects.ObjectStore;
 import io.varve.base.TimeSlices;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.RoleNode;
@@ -67,15 +69,31 @@ public record Rehearsal(Path folder, Duration limit) {
 
   /** Runs only a writer's tasks, which costs far less. Tells whether all went well. */
   public boolean ofStream() {
+    return run((timeIsUp, done) ->
+        done.accept(readStream(ObjectStores.open(folder.toString()), timeIsUp)));
+  }
+
+  /** The same on S3, whose other calls it makes too. The environment must hold some credentials. */
+  public boolean ofStreamOnS3() {
     return run((timeIsUp, done) -> {
-      MadeUpTable table = MadeUpTable.NUMBERED;
-      try (var broker = new StandInBroker(table::liveRow, FETCH_TIME)) {
-        var objects = ObjectStores.open(folder.toString());
-        long commits =
-            DryRun.run(table.schema(), broker.stream(), objects, ENOUGH_COMMITS, timeIsUp);
-        done.accept(commits + " made-up commits");
+      try (var bucket = new StandInBucket()) {
+        ObjectStore objects = ObjectStores.open(bucket.location());
+        String key = objects.list("").getFirst().key();
+        var _ = objects.get(key);
+        var _ = objects.fetch(key, 0, StandInBucket.LISTING.length, Runnable::run).join();
+        objects.delete(key);
+        done.accept(readStream(objects, timeIsUp));
       }
     });
+  }
+
+  private static String readStream(ObjectStore objects, BooleanSupplier timeIsUp)
+      throws IOException {
+    MadeUpTable table = MadeUpTable.NUMBERED;
+    try (var broker = new StandInBroker(table::liveRow, FETCH_TIME, Compression.lz4().build())) {
+      return DryRun.run(table.schema(), broker.stream(), objects, ENOUGH_COMMITS, timeIsUp)
+          + " made-up commits";
+    }
   }
 
   /** A failure is only logged, since the node can do without. */

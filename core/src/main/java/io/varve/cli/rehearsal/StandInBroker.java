@@ -53,8 +53,15 @@ final class StandInBroker implements AutoCloseable {
   private final List<Thread> serving = new CopyOnWriteArrayList<>();
   private final Supplier<String> values;
   private final Duration fetchTime;
+  private final Compression compression;
 
   StandInBroker(Supplier<String> values, Duration fetchTime) throws IOException {
+    this(values, fetchTime, Compression.NONE);
+  }
+
+  StandInBroker(Supplier<String> values, Duration fetchTime, Compression compression)
+      throws IOException {
+    this.compression = compression;
     this.fetchTime = fetchTime;
     this.values = values;
     Thread.ofPlatform().daemon().name("broker").start(this::acceptAndServe);
@@ -164,7 +171,7 @@ final class StandInBroker implements AutoCloseable {
                   .setLastStableOffset(end)
                   .setRecords(
                       MemoryRecords.withRecords(
-                          asked.fetchOffset(), Compression.NONE, 0, records)));
+                          asked.fetchOffset(), compression, 0, records)));
     }
     return new FetchResponseData().setResponses(List.of(topic));
   }

@@ -1,5 +1,6 @@
 package io.varve.cluster.warm;
 
+import io.varve.timeline.Timeline;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.Traffic;
 import io.varve.cluster.metadata.MetaApi;
@@ -24,7 +25,7 @@ public final class PeerTraffic {
   /** Whether another node of its role has answered a request lately, and tells it. It blocks. */
   public static <T> boolean exists(NodeContext node, Method<Traffic.Ask, Traffic<T>> recent) {
     List<Node> peers =
-        members(node).stream()
+        outline(node).nodes().stream()
             .filter(peer -> peer.role().equals(node.config().role().label()))
             .filter(peer -> !peer.name().equals(node.config().name()))
             .toList();
@@ -34,16 +35,16 @@ public final class PeerTraffic {
         .anyMatch(traffic -> !traffic.served().isEmpty());
   }
 
-  /** As any replica knows them. A new cluster's replicas may not answer yet. */
-  private static List<Node> members(NodeContext node) {
+  /** As any replica knows it. It is empty if none answers, as in a new cluster. It blocks. */
+  public static Timeline outline(NodeContext node) {
     for (String replica : node.config().metaRpcAddresses().values()) {
       try {
-        var ticket = node.rpc().call(replica, MetaApi.CURRENT, Empty.INSTANCE, REPLICA_WAIT).join();
-        return Transfers.take(node.rpc(), replica, ticket).nodes();
+        var ticket = node.rpc().call(replica, MetaApi.SNAPSHOT, true, REPLICA_WAIT).join();
+        return Transfers.take(node.rpc(), replica, ticket);
       } catch (CompletionException | VarveException failure) {
-        LOG.debug("{} names no peers", replica, failure);
+        LOG.debug("{} gives no timeline", replica, failure);
       }
     }
-    return List.of();
+    return Timeline.EMPTY;
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.cli.launch;
 
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +21,18 @@ final class ClassCacheTest {
     assertThat(ClassCache.WIDE_REFERENCES.fileIn(lib)).doesNotExist().hasParentRaw(lib);
   }
 
+  /** As in a container's image. */
+  @Test
+  void itIsStillUsedOnceTimesHaveBeenCutToSeconds(@TempDir Path lib) throws IOException {
+    Path jar = Files.writeString(lib.resolve("varve-core.jar"), "one build");
+    Files.setLastModifiedTime(jar, FileTime.fromMillis(1_700_000_000_123L));
+    Path cache = ClassCache.WIDE_REFERENCES.fileIn(lib);
+
+    Files.setLastModifiedTime(jar, FileTime.fromMillis(1_700_000_000_000L));
+
+    assertThat(ClassCache.WIDE_REFERENCES.fileIn(lib)).isEqualTo(cache);
+  }
+
   /** B19. The folder has no jars, so this try fails too. */
   @Test
   void aTrainingThatFailedIsTriedAgainAndLeavesNoDraft(@TempDir Path lib) throws IOException {
@@ -28,7 +41,7 @@ final class ClassCacheTest {
     Path drafts = Files.createDirectories(Path.of(cache + ".drafts"));
     Files.writeString(drafts.resolve("draft"), "half of a cache");
 
-    ClassCache.NARROW_REFERENCES.make(cache, lib + "/*");
+    ClassCache.NARROW_REFERENCES.make(cache);
 
     assertThat(log).content().contains(ClassCache.class.getName()).doesNotContain("earlier");
     assertThat(drafts).doesNotExist();
