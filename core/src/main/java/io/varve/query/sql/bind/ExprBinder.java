@@ -14,6 +14,7 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -201,14 +202,17 @@ record ExprBinder(
   }
 
   private Expr typedLiteral(SqlUnknownLiteral literal) {
-    if (!literal.tag.equals("TIMESTAMP") && !literal.tag.equals("DATE")) {
+    if (!Set.of("TIMESTAMP", "TIMESTAMP WITH TIME ZONE", "DATE").contains(literal.tag)) {
       throw SqlErrors.unsupported("A literal of the type " + literal.tag);
     }
     Expr text = slot(Literals.slotOf(literal.getValue()));
-    return literal.tag.equals("DATE")
-        ? Typed.date(coercion().cast(text, ColumnType.TIMESTAMP))
-        : Exprs.call(
+    if (literal.tag.equals("DATE")) {
+      return Typed.date(coercion().cast(text, ColumnType.TIMESTAMP));
+    }
+    Expr time =
+        Exprs.call(
             Comparisons.TIME_LITERAL, ColumnType.TIMESTAMP, text, Exprs.of(coercion().zone()));
+    return literal.tag.equals("TIMESTAMP") ? Typed.clock(time) : time;
   }
 
   private static Expr keywordLiteral(SqlLiteral literal) {

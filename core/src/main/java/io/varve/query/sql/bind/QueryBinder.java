@@ -8,10 +8,8 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.expr.Typed;
-import io.varve.query.sql.operator.Operator;
 import io.varve.query.sql.operator.Operator.Scan;
 import io.varve.query.sql.operator.Operator.Stage;
-import io.varve.query.sql.operator.Operator.Union;
 import io.varve.query.sql.operator.Operator.Unnest;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.Schemas;
@@ -21,7 +19,6 @@ import io.varve.timeline.NamedSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
@@ -31,14 +28,13 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlSetOperator;
 import org.apache.calcite.sql.SqlUnnestOperator;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds a query's structure: WITH, UNION and FROM.
+ * Binds a query's structure: WITH and FROM.
  *
  * @param named the WITH queries in sight
  * @param inFrom whether the query around this one may yet exclude its rows
@@ -92,7 +88,9 @@ public record QueryBinder(
           case SqlOrderBy ordered when ending == null -> bind(ordered.query, ordered);
           case SqlOrderBy ordered ->
               new SelectBinder(this, bind(ordered).asRelation(List.of())).bindAll(false, ending);
-          case SqlCall union when union.getKind() == SqlKind.UNION -> union(union, ending);
+          case SqlCall set when set.isA(SqlKind.SET_QUERY) -> new SetBinder(this).bind(set, ending);
+          case SqlCall rows when rows.getKind() == SqlKind.VALUES ->
+              new SelectBinder(this, new ValuesBinder(binding).bind(rows)).bindAll(false, ending);
           default -> throw SqlErrors.unsupported(describe(query));
         };
     binding.size().leave();
@@ -100,33 +98,6 @@ public record QueryBinder(
       throw SqlErrors.pastLimit("number of nested queries", MAX_STAGES);
     }
     return bound;
-  }
-
-  private BoundQuery union(SqlCall union, @Nullable SqlOrderBy ending) {
-    Relation all = united(OperatorBinder.terms(union).stream().map(this::bind).toList());
-    return new SelectBinder(this, all)
-        .bindAll(!((SqlSetOperator) union.getOperator()).isAll(), ending);
-  }
-
-  /** Brings each column of the branches to one type. */
-  private Relation united(List<BoundQuery> queries) {
-    List<String> names = queries.getFirst().names();
-    if (queries.stream().anyMatch(query -> query.names().size() != names.size())) {
-      throw SqlErrors.invalid("The queries of a UNION must have the same number of columns");
-    }
-    List<Relation> given = queries.stream().map(query -> query.asRelation(List.of())).toList();
-    List<List<Expr>> columns =
-        IntStream.range(0, names.size())
-            .mapToObj(i -> given.stream().map(branch -> branch.scope().exprs().get(i)).toList())
-            .map(binding.coercion()::alternatives)
-            .toList();
-    Union all =
-        new Union(
-            IntStream.range(0, given.size())
-                .<Operator>mapToObj(i ->
-                    given.get(i).giving(columns.stream().map(column -> column.get(i)).toList()))
-                .toList());
-    return Relation.of(all, new Scope(List.of(), names, Exprs.references(all.columns())));
   }
 
   private static String describe(SqlNode node) {
