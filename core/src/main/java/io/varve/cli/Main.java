@@ -1,6 +1,5 @@
 package io.varve.cli;
 
-import io.varve.cli.admin.PrepareCommand;
 import io.varve.base.VarveException;
 import io.varve.base.Version;
 import io.varve.cli.admin.BackupCommand;
@@ -8,6 +7,7 @@ import io.varve.cli.admin.DownCommand;
 import io.varve.cli.admin.FinalizeUpgradeCommand;
 import io.varve.cli.admin.MoveReplicaCommand;
 import io.varve.cli.admin.NodeCommand;
+import io.varve.cli.admin.PrepareCommand;
 import io.varve.cli.admin.RestoreCommand;
 import io.varve.cli.admin.SecretsCommand;
 import io.varve.cli.admin.StartCommand;

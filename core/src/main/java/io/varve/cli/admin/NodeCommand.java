@@ -1,7 +1,7 @@
 package io.varve.cli.admin;
 
-import io.varve.cli.launch.ClassCache;
 import io.varve.base.VarveException;
+import io.varve.cli.launch.ClassCache;
 import io.varve.cli.launch.JvmFlags;
 import io.varve.cli.launch.Machine;
 import io.varve.cli.launch.NodeProcess;

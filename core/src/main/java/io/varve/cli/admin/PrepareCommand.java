@@ -15,7 +15,8 @@ import picocli.CommandLine.Command;
 public final class PrepareCommand implements Runnable {
   private static final String ANY_NODE =
       """
-      {"role": "writer", "objects": "objects", "meta": {"m": "127.0.0.1:8404"}}""";
+      {"role": "writer", "objects": "objects", "meta": {"m": "127.0.0.1:8404"}}\
+      """;
 
   @Override
   public void run() {

@@ -1,11 +1,7 @@
 package io.varve.cli.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
-import io.varve.cli.launch.NodeProcess;
 import io.varve.cluster.node.Secrets;
 import io.varve.cluster.node.StreamKeys;
 import io.varve.cluster.node.TokenFile;

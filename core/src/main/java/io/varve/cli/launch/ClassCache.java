@@ -1,13 +1,13 @@
 package io.varve.cli.launch;
 
-import io.varve.cluster.node.Role;
-import io.varve.cluster.node.Secrets;
-import io.varve.transport.ClusterKey;
 import static java.util.stream.Collectors.joining;
-import java.util.Map;
+
 import io.varve.base.Pools;
 import io.varve.cli.node.NodeMain;
 import io.varve.cli.rehearsal.Rehearsal;
+import io.varve.cluster.node.Role;
+import io.varve.cluster.node.Secrets;
+import io.varve.transport.ClusterKey;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -118,8 +119,7 @@ public enum ClassCache {
     }
     try (var makers = Pools.fixed("class-cache", values().length)) {
       for (ClassCache cache : values()) {
-        makers.execute(
-            () -> cache.file().ifPresent(cache::make));
+        makers.execute(() -> cache.file().ifPresent(cache::make));
       }
     }
   }
@@ -171,8 +171,7 @@ public enum ClassCache {
     }
   }
 
-  private void train(Path file, Path scratch)
-      throws IOException, InterruptedException {
+  private void train(Path file, Path scratch) throws IOException, InterruptedException {
     Path log = Path.of(file + ".log");
     Path draft = scratch.resolve("draft");
     String jars =

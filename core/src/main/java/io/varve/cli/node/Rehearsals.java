@@ -1,6 +1,5 @@
 package io.varve.cli.node;
 
-import io.varve.timeline.Timeline;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.varve.cli.rehearsal.Rehearsal;
 import io.varve.cluster.api.StoreApi;
@@ -13,6 +12,7 @@ import io.varve.cluster.warm.PeerTraffic;
 import io.varve.cluster.warm.WarmUp;
 import io.varve.router.sql.SqlRoutes;
 import io.varve.store.warm.SavedScans;
+import io.varve.timeline.Timeline;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 

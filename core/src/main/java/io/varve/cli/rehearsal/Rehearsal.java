@@ -1,10 +1,9 @@
 package io.varve.cli.rehearsal;
 
-import org.apache.kafka.common.compress.Compression;
-import io.varve.objects.ObjectStore;
 import io.varve.base.TimeSlices;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.RoleNode;
+import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.transport.ClusterKey;
 import io.varve.writer.stream.DryRun;
@@ -22,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

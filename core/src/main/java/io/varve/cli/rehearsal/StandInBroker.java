@@ -170,8 +170,7 @@ final class StandInBroker implements AutoCloseable {
                   .setHighWatermark(end)
                   .setLastStableOffset(end)
                   .setRecords(
-                      MemoryRecords.withRecords(
-                          asked.fetchOffset(), compression, 0, records)));
+                      MemoryRecords.withRecords(asked.fetchOffset(), compression, 0, records)));
     }
     return new FetchResponseData().setResponses(List.of(topic));
   }

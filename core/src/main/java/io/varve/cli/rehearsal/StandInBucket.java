@@ -13,7 +13,8 @@ final class StandInBucket implements AutoCloseable {
   static final byte[] LISTING =
       """
       <ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>made-up</Key><Size>1</Size>\
-      <LastModified>2027-01-01T00:00:00.000Z</LastModified></Contents></ListBucketResult>"""
+      <LastModified>2027-01-01T00:00:00.000Z</LastModified></Contents></ListBucketResult>\
+      """
           .getBytes(UTF_8);
 
   private final HttpServer server = HttpServer.create(new InetSocketAddress(Cast.HOST, 0), 0);

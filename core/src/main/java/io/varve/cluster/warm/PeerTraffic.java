@@ -1,14 +1,13 @@
 package io.varve.cluster.warm;
 
-import io.varve.timeline.Timeline;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.Traffic;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.Transfers;
 import io.varve.cluster.node.NodeContext;
-import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.timeline.Node;
+import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
