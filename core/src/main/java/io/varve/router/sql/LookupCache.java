@@ -3,12 +3,14 @@ package io.varve.router.sql;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Budget;
+import io.varve.base.Interval;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Window;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Bucket;
+import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +37,7 @@ final class LookupCache {
       Map<Integer, List<Window>> windows,
       Params params) {}
 
-  private record Kept(List<Bucket> buckets, RowBatch rows) {}
+  private record Kept(List<Bucket> buckets, List<StoredRollup> archives, RowBatch rows) {}
 
   private final Cache<Key, Kept> kept =
       Caffeine.newBuilder()
@@ -57,12 +59,15 @@ final class LookupCache {
       Supplier<CompletableFuture<RowBatch>> read) {
     Key key = new Key(table.id(), snapshot, plan.stages(), plan.windows(), plan.params());
     Kept known = kept.getIfPresent(key);
-    if (known != null && known.buckets().equals(table.buckets())) {
+    List<StoredRollup> archives = table.rollups().archivesIn(Interval.ALL);
+    if (known != null
+        && known.buckets().equals(table.buckets())
+        && known.archives().equals(archives)) {
       return CompletableFuture.completedFuture(known.rows());
     }
     return read.get()
         .thenApply(rows -> {
-          kept.put(key, new Kept(table.buckets(), rows));
+          kept.put(key, new Kept(table.buckets(), archives, rows));
           return rows;
         });
   }
