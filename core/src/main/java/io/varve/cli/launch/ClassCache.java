@@ -175,7 +175,9 @@ public enum ClassCache {
     Path log = Path.of(file + ".log");
     Path draft = scratch.resolve("draft");
     String jars =
-        jarsIn(file.resolveSibling("")).stream().map(File::getPath).collect(joining(File.pathSeparator));
+        jarsIn(file.resolveSibling("")).stream()
+            .map(File::getPath)
+            .collect(joining(File.pathSeparator));
     Files.writeString(
         classPathOf(file), '"' + jars.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
     List<String> command = new ArrayList<>(List.of(NodeProcess.jdkTool("java"), collector));
