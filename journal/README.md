@@ -16,7 +16,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Admission by pace and slack](pace-and-slack.md)
 - [One brake in each router](brake.md)
 - [One watermark that ages by itself](watermark.md)
-- [Layouts that a store chooses](chosen-layouts.md)
+- [Layouts that a store chooses](chosen-layouts.md), and [deriving less after a rewrite](deriving-less.md)
 
 ## Bugs
 
