@@ -114,6 +114,14 @@ public final class Api {
     }
     Json time = shown.get("time");
     Json retention = shown.get("retention");
+    Transform transform = Transform.of(unstored, derived, shown.get("where").textOrNull());
+    List<String> key = shown.get("key").list().stream().map(Json::text).toList();
+    if (!key.isEmpty()) {
+      TimeSpec.Format format = time.value() == null ? TimeSpec.Format.ISO : time.get("format").constant(TimeSpec.Format.class);
+      return new TableSchema(TimeSpec.none(format), columns, Granularity.DAY, key.subList(0, 1), List.of(), null)
+          .uniqueBy(key)
+          .transformedBy(transform);
+    }
     return new TableSchema(
             new TimeSpec(
                 time.get("field").text(),
@@ -125,7 +133,7 @@ public final class Api {
             List.of(),
             retention.value() == null ? null : Duration.parse(retention.text()))
         .uniqueBy(shown.get("unique").list().stream().map(Json::text).toList())
-        .transformedBy(Transform.of(unstored, derived, shown.get("where").textOrNull()));
+        .transformedBy(transform);
   }
 
   /** A former name gets its latest generation, which is all that a definition shows. */

@@ -39,6 +39,10 @@ public final class Export {
     this.parallel = parallel;
     this.output = output;
     this.schema = api.schema(table, snapshot);
+    if (schema.keyed()) {
+      throw VarveException.badInput(
+          "%s is a dimension table, which has no hours to export. Run: varve sql -f csv 'SELECT * FROM %1$s'".formatted(table));
+    }
   }
 
   /** Exports the rows that a lock will hide, and leaves the lock for their backfill. */

@@ -1,5 +1,7 @@
 package io.varve.client;
 
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.varve.base.VarveException;
 import io.varve.input.NamedFiles;
 import io.varve.input.Provenance;
@@ -48,6 +50,9 @@ public final class Load {
    * @return false if that was nothing, or if the table no longer has rows that were skipped
    */
   public boolean run(List<Path> files, String label) {
+    if (api.schema(table).keyed()) {
+      return upsert(files);
+    }
     List<FileLoad.Loaded> loaded = new ArrayList<>();
     LongAdder added = new LongAdder();
     LongAdder present = new LongAdder();
@@ -113,6 +118,29 @@ public final class Load {
                 ? ""
                 : " To add all of a file's rows once more, give --as with a new name."));
     return false;
+  }
+
+  /**
+   * A dimension table takes rows in their order, so one batch at a time. Loading a file again
+   * doubles nothing, and so needs no record of it.
+   */
+  private boolean upsert(List<Path> files) {
+    var marks = new Marks(api, table, batches);
+    String producer = "load-" + UUID.randomUUID();
+    AtomicInteger seq = new AtomicInteger();
+    LongAdder rows = new LongAdder();
+    try (var progress = new Progress(output, "Loading", FileBatches.size(files))) {
+      for (Path file : files) {
+        batches.read(file, 1, batches.width(), batch -> {
+          var _ = api.postRows(marks.path(producer, seq.getAndIncrement()), batch.body());
+          rows.add(batch.rows());
+          progress.advance(batch.fileBytes(), batch.rows());
+        });
+      }
+    }
+    batches.warnOfGaps(output);
+    output.result("Loaded " + Output.rows(rows.sum()) + " into " + table + ", which keeps the last row of each key");
+    return rows.sum() > 0;
   }
 
   /** A replace may have removed what an earlier run added. Other rows can hide that. */

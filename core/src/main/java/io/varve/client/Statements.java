@@ -17,7 +17,7 @@ record Statements(List<String> all, boolean finished) {
           "(\\s++|" + COMMENT + ")|'[^']*+'?|\"[^\"]*+\"?|/\\*.*+|\\w++|.", Pattern.DOTALL);
   private static final Pattern WRITE =
       Pattern.compile(
-          "(?>\\s++|" + COMMENT + ")*+(?:REPLACE|DELETE|UPDATE)\\b",
+          "(?>\\s++|" + COMMENT + ")*+(?:REPLACE|DELETE|UPDATE|MERGE)\\b",
           Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
   private static final Pattern CHANGE =

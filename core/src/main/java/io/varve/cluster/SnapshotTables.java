@@ -41,7 +41,7 @@ public record SnapshotTables(Timeline all, Map<String, NamedSnapshot> snapshots)
   public void check(PlannedQuery part) {
     if (part.source() instanceof Source.Table table && table.snapshot() != null) {
       Objects.requireNonNull(snapshots.get(table.snapshot()))
-          .requireCovers(table.table(), part.timeRange());
+          .requireCovers(all.requireTable(table.name()), table.table(), part.timeRange());
     }
   }
 

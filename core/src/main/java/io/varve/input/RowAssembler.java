@@ -709,7 +709,11 @@ final class RowAssembler {
       claimedBy[stampColumn] = attempt;
       builder.putLong(stampColumn, otherTimes.fromInstant(Instant.ofEpochMilli(stamp)));
     }
-    lastTime = builder.isPut(TIME) ? builder.valuePut(TIME) : RecordReader.NO_TIME;
+    if (layout.table().keyed()) {
+      builder.putLong(TIME, 0);
+    } else {
+      lastTime = builder.isPut(TIME) ? builder.valuePut(TIME) : RecordReader.NO_TIME;
+    }
     droppedLast = transformer != null && !transformer.apply(doubted);
     if (droppedLast) {
       dropped.set(builder.rows());

@@ -27,7 +27,7 @@ public record InputField(
 
   public static InputField of(TableSchema schema, int column) {
     if (column == 0) {
-      return new InputField(schema.time().path(), true);
+      return new InputField(schema.time().path(), !schema.keyed());
     }
     InputField given = Objects.requireNonNullElse(schema.columns().get(column).input(), PLAIN);
     return schema.isInIdentity(column) ? new InputField(given.path(), true, given.field()) : given;

@@ -281,6 +281,28 @@ public record TableSchema(
     return transform != null && transform.where() != null;
   }
 
+  /**
+   * Whether it is a dimension table. That is a unique table without a time, whose {@code unique}
+   * columns are its key, and in which the last row of a key wins.
+   */
+  public boolean keyed() {
+    return time.absent();
+  }
+
+  /** By id, as SQL sees them. A dimension table's time is a gap. */
+  public List<Column> sqlColumns() {
+    if (!keyed()) {
+      return columns;
+    }
+    var gone = new ColumnPast(List.of(), 0, true, null, false);
+    return Stream.concat(Stream.of(Column.TIME.named(Column.gapName(0), gone)), columns.stream().skip(1)).toList();
+  }
+
+  /** Those that {@code SELECT *} gives. */
+  public List<Column> listedColumns() {
+    return Column.withoutGaps(sqlColumns());
+  }
+
   /** Whether it holds each identity once. */
   public boolean hasIdentity() {
     return !unique.isEmpty();

@@ -94,6 +94,15 @@ public record TableView(
     return bucketIndex().between(from, interval.end());
   }
 
+  /**
+   * Whether a job keeps seals out of a bucket. Those of a dimension table would change the input of
+   * any job, so they wait for each.
+   */
+  public boolean holdsSealsOut(long bucket, Timeline timeline) {
+    return inbox().isHeld(bucket)
+        || (schema.keyed() && timeline.lockOver(name, new Interval(bucket, bucket + 1)) != null);
+  }
+
   public @Nullable Bucket bucket(long start) {
     return bucketIndex().find(start);
   }

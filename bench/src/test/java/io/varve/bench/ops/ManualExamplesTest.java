@@ -93,7 +93,7 @@ class ManualExamplesTest {
         "append-and-replace",
         "cli",
         "columns",
-        "ddl",
+        "ddl", "dimensions",
         "events",
         "ingestion",
         "lake",

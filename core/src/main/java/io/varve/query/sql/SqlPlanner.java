@@ -187,7 +187,7 @@ public final class SqlPlanner {
       return new Parsed(statement, query.shape.length() + ENTRY_OVERHEAD);
     }
     throw SqlErrors.invalid(
-        "REPLACE, DELETE and UPDATE run as jobs: send this to POST /v1/sql/task");
+        "REPLACE, DELETE, UPDATE and MERGE run as jobs: send this to POST /v1/sql/task");
   }
 
   /** Plans a REPLACE, a DELETE or an UPDATE, within {@code memory}. */
@@ -207,7 +207,7 @@ public final class SqlPlanner {
         source -> {
           TableSchema schema =
               source instanceof Source.Table(String name) ? tables.apply(name) : null;
-          return schema == null ? null : schema.columns();
+          return schema == null ? null : schema.sqlColumns();
         };
     return planReplace(query, tables, schemas, memory);
   }
@@ -221,10 +221,10 @@ public final class SqlPlanner {
     QueryBinder queries = new QueryBinder(Binding.of(lexed, Coercion.Use.WRITE), schemas);
     return switch (Parser.parse(lexed)) {
       case Statement.Replace replace -> new ReplaceBinder(queries, tables).bind(replace);
-      case Statement.Edit edit -> new EditBinder(queries, tables).bind(edit);
+      case Statement.Edit edit -> new EditBinder(queries, tables, edit).bind();
       default ->
           throw SqlErrors.invalid(
-              "A task must be a REPLACE statement, a DELETE or an UPDATE: send queries to POST /v1/sql");
+              "A task must be a REPLACE statement, a DELETE, an UPDATE or a MERGE: send queries to POST /v1/sql");
     };
   }
 
@@ -337,9 +337,8 @@ public final class SqlPlanner {
   /** Selects some outputs from the rows of an interval that pass a filter. */
   public static PlannedQuery planWithin(
       String outputs, String table, Interval interval, String filter, Timeline timeline) {
-    String sql =
-        "SELECT %s FROM %s WHERE TIMESTAMP_TO_MILLIS(__time) >= ? AND TIMESTAMP_TO_MILLIS(__time) < ? AND (%s)"
-            .formatted(outputs, quoted(table), filter);
+    String time = timeline.requireTable(table).schema().keyed() ? "0" : "TIMESTAMP_TO_MILLIS(__time)";
+    String sql = "SELECT %s FROM %s WHERE %s >= ? AND %3$s < ? AND (%s)".formatted(outputs, quoted(table), time, filter);
     List<Value> ends = List.of(Value.ofLong(interval.start()), Value.ofLong(interval.end()));
     Lexed query = Lexed.of(new SqlQuery(sql, ends, SqlQuery.DEFAULT_ZONE, 0));
     return bind(parse(query).statement, query, new TimelineTables(timeline, _ -> null)).fill(query);

@@ -20,24 +20,27 @@ final class DefinitionText {
 
   /** The keys that clauses give, and WITH does not. */
   private static final Set<String> OF_CLAUSES =
-      Set.of("time", "columns", "segmentGranularity", "clusterBy", "unique");
+      Set.of("time", "columns", "segmentGranularity", "clusterBy", "unique", "key");
 
   private DefinitionText() {}
 
   static TableSchema created(Ddl.CreateTable table, List<Ddl.Field> columns) {
     List<Ddl.Field> times = columns.stream().filter(column -> column.name().equals(TIME)).toList();
-    if (times.size() != 1 || !times.getFirst().type().equals("timestamp")) {
-      throw badInput("A table needs one column named __time, of the type TIMESTAMP");
+    boolean keyed = !table.key().isEmpty();
+    if (keyed && !times.isEmpty()) {
+      throw badInput("A table with a PRIMARY KEY has no __time. For events that must count once, use UNIQUE");
+    }
+    if (!keyed && (times.size() != 1 || !times.getFirst().type().equals("timestamp"))) {
+      throw badInput("A table needs one column named __time, of the type TIMESTAMP, or else a PRIMARY KEY");
     }
     ObjectNode body = Mappers.JSON.createObjectNode();
-    ObjectNode time =
-        body.putObject("time")
-            .put("field", Objects.requireNonNullElse(times.getFirst().field(), TIME))
-            .put("format", "iso");
+    ObjectNode time = body.putObject("time").put("format", "iso");
+    times.forEach(column -> time.put("field", Objects.requireNonNullElse(column.field(), TIME)));
+    table.key().forEach(name -> body.withArrayProperty("key").add(name));
     body.putArray("columns");
     columns.stream().filter(column -> !times.contains(column)).forEach(column -> add(column, body));
     body.put("segmentGranularity", table.granularity());
-    table.clusterBy().forEach(body.putArray("clusterBy")::add);
+    table.clusterBy().forEach(name -> body.withArrayProperty("clusterBy").add(name));
     table.unique().forEach(name -> body.withArrayProperty("unique").add(name));
     table
         .options()

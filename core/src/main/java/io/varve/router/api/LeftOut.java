@@ -64,7 +64,7 @@ final class LeftOut {
     if (shown.maxFuture() != null && !body.has("maxFuture")) {
       lost.add("the 'maxFuture' " + shown.maxFuture());
     }
-    if (!current.clusterBy().isEmpty() && !body.has("clusterBy")) {
+    if (shown.clusterBy() != null && !current.clusterBy().isEmpty() && !body.has("clusterBy")) {
       lost.add("the 'clusterBy' " + current.clusterBy());
     }
     if (!current.projections().isEmpty() && !body.has("projections")) {

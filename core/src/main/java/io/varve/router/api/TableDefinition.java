@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** A table as users write and read it. Whatever a GET shows can be PUT back. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TableDefinition(
-    @Nullable Time time,
-    @Nullable List<Field> columns,
+    @Nullable Time time, @Nullable List<String> key, @Nullable List<Field> columns,
     @Nullable String where,
     @Nullable String segmentGranularity,
     @Nullable List<String> clusterBy,
@@ -94,11 +93,20 @@ public record TableDefinition(
 
   public static TableDefinition of(TableSchema schema) {
     Transform transform = requireNonNullElse(schema.transform(), Transform.NONE);
-    return new TableDefinition(
-        new Time(schema.time().field(), label(schema.time().format()), schema.time().path()),
+    List<Field> fields =
         Stream.concat(schema.liveColumns().stream().skip(1), transform.unstored().stream())
             .map(column -> Field.of(column, schema, transform))
-            .toList(),
+            .toList();
+    String undoFor = schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor());
+    TimeSpec.Format format = schema.time().format();
+    if (schema.keyed()) {
+      Time others = format == TimeSpec.Format.ISO ? null : new Time(null, label(format), null);
+      return new TableDefinition(others, schema.unique(), fields, transform.where(), null, null, null, null, null, undoFor, null, null);
+    }
+    return new TableDefinition(
+        new Time(schema.time().field(), label(format), schema.time().path()),
+        null,
+        fields,
         transform.where(),
         label(schema.segmentGranularity()),
         schema.clusterBy(),
@@ -113,8 +121,7 @@ public record TableDefinition(
                     p.sketches().isEmpty() ? null : p.sketches()))
             .toList(),
         schema.retention() == null ? null : spelled(schema.retention()),
-        schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor()),
-        schema.maxFuture() == null ? null : spelled(schema.maxFuture()),
+        undoFor, schema.maxFuture() == null ? null : spelled(schema.maxFuture()),
         schema.closedBefore() == null
             ? null
             : Instant.ofEpochMilli(schema.closedBefore()).toString());
@@ -131,7 +138,7 @@ public record TableDefinition(
                 Stream.ofNullable(field.expr())
                     .map(sql -> new Transform.Derived(required(field.name(), "name"), sql)))
             .toList();
-    TableSchema schema = plainSchema().transformedBy(Transform.of(unstored, derived, where));
+    TableSchema schema = (key == null ? plainSchema() : keyedSchema(key)).transformedBy(Transform.of(unstored, derived, where));
     TableSchema input = Transform.asInput(schema);
     for (int column = schema.columns().size(); column < input.columns().size(); column++) {
       String name = input.columns().get(column).name();
@@ -141,6 +148,28 @@ public record TableDefinition(
     }
     FieldPaths.check(input);
     return schema;
+  }
+
+  private TableSchema keyedSchema(List<String> given) {
+    Time clock = requireNonNullElse(time, new Time(null, "iso", null));
+    if (Stream.of(clock.field(), clock.path(), segmentGranularity, clusterBy, unique, projections, retention, maxFuture, closedBefore)
+        .anyMatch(Objects::nonNull)) {
+      throw badInput(
+          "A table with a 'key' has no time, so it takes only 'columns', 'where', 'undoFor' and 'time.format'. For events that must count once, see 'unique'");
+    }
+    List<String> names = namesOf(given, "key");
+    if (names.isEmpty()) {
+      throw badInput("'key' must name a column");
+    }
+    return new TableSchema(
+            TimeSpec.none(choice(TimeSpec.Format.values(), clock.format(), "time.format")),
+            Stream.concat(Stream.of(Column.TIME), columnsOf(true).stream()).toList(),
+            Granularity.DAY,
+            names.subList(0, 1),
+            List.of(),
+            null,
+            undoFor == null ? TableSchema.DEFAULT_UNDO_FOR : length(undoFor, "undoFor"))
+        .uniqueBy(names);
   }
 
   private TableSchema plainSchema() {

@@ -219,7 +219,7 @@ final class StreamStatusReader {
         progress.rejected(),
         progress.rejectedFiles().stream().mapToLong(each -> each.file().length()).sum(),
         spec.rejectedBytesBound(),
-        table.schema().hasIdentity() ? progress.repeated() : null,
+        table.schema().hasIdentity() && !table.schema().keyed() ? progress.repeated() : null,
         partitions,
         spec.topic(),
         KafkaSettings.masked(spec.consumer()),

@@ -41,7 +41,7 @@ record Snapshot(
   /** Refuses a scan of times that it has not kept. */
   void requireCovers(TableView table, Interval read) {
     if (named != null) {
-      named.requireCovers(table.name(), read);
+      named.requireCovers(table, table.name(), read);
     }
   }
 

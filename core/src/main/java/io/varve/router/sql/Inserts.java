@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.query.sql.bind.InsertBinder;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi;
@@ -88,26 +89,17 @@ record Inserts(
     TableSchema schema = timeline.requireTable(insert.table()).schema();
     List<String> names = insert.columns();
     if (names.isEmpty()) {
-      return schema.liveColumns();
+      return schema.listedColumns();
     }
     for (String name : names) {
-      if (schema.indexOf(name) < 0 || schema.isDropped(schema.indexOf(name))) {
+      if (schema.listedColumns().stream().noneMatch(column -> column.name().equals(name))) {
         throw SqlErrors.invalid("Column " + name + " not found in " + insert.table());
       }
       if (names.indexOf(name) != names.lastIndexOf(name)) {
         throw SqlErrors.invalid("The INSERT names the column " + name + " twice");
       }
     }
-    for (Column column : schema.liveColumns()) {
-      boolean derived =
-          schema.transform() != null && schema.transform().sqlOf(column.name()) != null;
-      if ((derived || column.equals(Column.TIME)) && !names.contains(column.name())) {
-        throw SqlErrors.invalid(
-            "The INSERT must give the column "
-                + column.name()
-                + (derived ? ", whose 'expr' applies only to events" : ""));
-      }
-    }
+    InsertBinder.requireGiven(schema, names);
     return names.stream().map(name -> schema.columns().get(schema.indexOf(name))).toList();
   }
 
@@ -148,7 +140,7 @@ record Inserts(
             .map(column ->
                 given.contains(column)
                     ? rows.column(given.indexOf(column))
-                    : Vector.ofNulls(column.type(), rows.rows()))
+                    : column.equals(Column.TIME) ? Vector.of(column.type(), new long[rows.rows()]) : Vector.ofNulls(column.type(), rows.rows()))
             .toList();
     var withoutGaps =
         new TableSchema(table.time(), all, table.segmentGranularity(), List.of(), List.of(), null);

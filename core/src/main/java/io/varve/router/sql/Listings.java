@@ -68,7 +68,7 @@ record Listings(Timeline timeline, Index<String, View> views, Grant grant) {
     View view = views.find(name);
     TableView table = timeline.table(name);
     List<Column> columns =
-        view != null ? view.columns() : table != null ? table.schema().liveColumns() : null;
+        view != null ? view.columns() : table != null ? table.schema().listedColumns() : null;
     if (columns == null || !isShown(name)) {
       throw SqlErrors.invalid("Table " + name + " not found");
     }

@@ -81,7 +81,7 @@ final class SystemTables {
     return Stream.of(
             timeline.tables().stream()
                 .map(table ->
-                    new Listed(CATALOG, table.name(), "TABLE", table.schema().liveColumns())),
+                    new Listed(CATALOG, table.name(), "TABLE", table.schema().listedColumns())),
             timeline.views().stream()
                 .map(view -> new Listed(CATALOG, view.name(), "VIEW", view.columns())),
             TABLES.values().stream()

@@ -39,6 +39,9 @@ record ClosingRules(State state) {
   Outcome close(String name, @Nullable Long before) {
     TableView table = state.table(name);
     TableSchema schema = table.schema();
+    if (schema.keyed()) {
+      throw Refusal.invalid("A dimension table has no time to close: keep its rows in a named snapshot");
+    }
     long end = Objects.requireNonNullElse(before, Long.MIN_VALUE);
     if (end > state.wallMillis) {
       throw Refusal.invalid("A table cannot be closed before a time that is yet to come");

@@ -69,7 +69,8 @@ record CompletenessRules(State state) {
               table.name() + "/retention",
               "has dropped rows before " + Instant.ofEpochMilli(retained)));
     }
-    if (table.streams().isEmpty()) {
+    boolean timed = !table.schema().keyed();
+ if (timed && table.streams().isEmpty()) {
       gaps.add(new Gap(table.name() + "/pushed", "has no stream to tell how far it has come"));
     }
     addRejects(table, gaps);
@@ -94,7 +95,7 @@ record CompletenessRules(State state) {
         gaps.add(new Gap(path + "/unread", "was not waited for, since caughtUp is false"));
       }
       Map<Integer, Long> times = sealed.latestEvents(stream);
-      for (int partition = 0; partition < stream.partitions(); partition++) {
+      for (int partition = 0; timed && partition < stream.partitions(); partition++) {
         Long latest = times.get(partition);
         if (latest == null || latest < asked.through()) {
           gaps.add(

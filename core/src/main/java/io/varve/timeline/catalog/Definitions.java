@@ -70,6 +70,9 @@ final class Definitions {
     requireColumns(schema, "columns", columns.stream().map(Column::name).toList());
     requireColumns(schema, "clusterBy", schema.clusterBy());
     requireIdentity(schema);
+    if (schema.keyed() && (!schema.hasIdentity() || schema.retention() != null || !schema.projections().isEmpty())) {
+      throw Refusal.invalid("A dimension table has a key, and neither retention nor projections");
+    }
     schema.projections().forEach(projection -> requireValid(schema, projection));
     if (schema.undoFor().isNegative() || schema.undoFor().compareTo(MAX_RETENTION) > 0) {
       throw Refusal.invalid("undoFor must be from 0 to " + MAX_RETENTION.toDays() + " days");
@@ -124,6 +127,9 @@ final class Definitions {
 
   /** The wanted definition, with its new columns after the old ones, which keep their ids. */
   static TableSchema alter(TableSchema old, TableSchema wanted, Rules rules, long rowsEnd) {
+    if (old.keyed() != wanted.keyed() || (old.keyed() && !old.unique().equals(wanted.unique()))) {
+      throw Refusal.conflict("A table's key cannot be added, removed or changed");
+    }
     if (!old.time().field().equals(wanted.time().field())
         || old.time().format() != wanted.time().format()) {
       throw Refusal.conflict("A table's time field and format cannot change");

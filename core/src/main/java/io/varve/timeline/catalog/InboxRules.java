@@ -108,6 +108,9 @@ record InboxRules(State state, FileRules files) {
   }
 
   static void requireIdentities(TableSchema schema, StoredSegment segment) {
+    if (schema.keyed() && (segment.summary().minTime() != 0 || segment.summary().maxTime() != 0)) {
+      throw Refusal.invalid("The rows of a dimension table have no time");
+    }
     Totals totals = Totals.ofSegments(List.of(segment));
     for (int column : schema.identityColumns()) {
       if (totals.countOf(column) != segment.summary().rows()) {
@@ -153,7 +156,7 @@ record InboxRules(State state, FileRules files) {
           throw Refusal.conflict(
               "Earlier rows of " + Instant.ofEpochMilli(start) + " are set aside");
         }
-        if (table.inbox().isHeld(start) || (changed && hasChanged(table, start, probedAt))) {
+        if (table.holdsSealsOut(start, state.timeline()) || (changed && hasChanged(table, start, probedAt))) {
           return reserve(table, starts, start);
         }
       }
@@ -163,8 +166,9 @@ record InboxRules(State state, FileRules files) {
       // Returned and not thrown, because those cuts must stay ended.
       return Refusal.conflict(OTHER_CUTS).outcome();
     }
-    long lost = show(table, appends, command, closed);
-    if (lost != command.repeated().stream().mapToLong(Long::longValue).sum()) {
+    if (table.schema().keyed()) {
+      new DimensionRules(state, files).show(table, inputs, command);
+    } else if (show(table, appends, command, closed) != command.repeated().stream().mapToLong(Long::longValue).sum()) {
       throw new Refusal(Outcome.Reason.MISMATCH, "The seal drops other rows than it counts");
     }
     for (int i = 0; i < appends.size(); i++) {

@@ -57,6 +57,9 @@ final class JobRules {
     JobSpec spec = command.spec();
     TableView table = state.table(spec.table());
     SnapshotRules.requireReadable(state, spec);
+    if (spec.kind() == JobSpec.Kind.BACKFILL || spec.kind() == JobSpec.Kind.LOAD) {
+      DimensionRules.refuseOutsideRows(table);
+    }
     if (spec.changesRows()) {
       new ClosingRules(state).admit(table, spec.locked());
     }

@@ -105,6 +105,10 @@ final class RejectRules {
       put(swap(name, replay));
       return state.done();
     }
+    if (state.table(name).schema().keyed()) {
+      throw Refusal.invalid(
+          "A dimension table replays no record, since that could overwrite a later row of its key: send the row again, and discard the record");
+    }
     requireRefillsHeeded(book, command);
     var rows = new Command.Batch(null, 0, 0, command.segments(), command.request(), 0);
     Outcome pushed = pushes.push(new Command.Push(command.request(), name, tableId, List.of(rows)));

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.schema.TableSchema;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 record ResetRules(State state) {
   void requireNoRepeats(ResetStream reset, String topicId) {
+ TableSchema schema = state.table(reset.table()).schema();
     if (!state.rules.since(Rules.V6)
         || reset.readAgain()
-        || state.table(reset.table()).schema().hasIdentity()) {
+        || (schema.hasIdentity() && !schema.keyed())) {
       return;
     }
     new TreeMap<>(reset.offsets())

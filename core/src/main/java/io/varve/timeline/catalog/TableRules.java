@@ -97,6 +97,9 @@ final class TableRules {
           "Column %s is named like the time field, which is read into __time only: leave it out, or give it a path"
               .formatted(wanted.time().field()));
     }
+    if (wanted.keyed() && !state.rules.since(Rules.V6)) {
+      throw Refusal.conflict("A table can have a key only once the upgrade is finalized");
+    }
     if (wanted.hasIdentity() && !state.rules.since(Rules.V4)) {
       throw Refusal.conflict("A table can be unique only once the upgrade is finalized");
     }

@@ -18,11 +18,16 @@ record UndoObstacles(State state) {
           ? Optional.of("Another table is named " + past.name() + " now: drop that first")
           : Optional.empty();
     }
-    return retention(state.table(past.name()), revision).or(() -> lock(past.name(), revision));
+    return ofRows(state.table(past.name()), revision).or(() -> lock(past.name(), revision));
+  }
+
+  /** Those that may arise while a unique table's undo waits as a job. */
+  Optional<String> ofRows(TableView table, Revision revision) {
+    return retention(table, revision).or(() -> DimensionRules.whyNoUndo(table, revision.commit()));
   }
 
   /** Retention would drop the rows again at its next step. */
-  Optional<String> retention(TableView table, Revision revision) {
+  private Optional<String> retention(TableView table, Revision revision) {
     Duration retention = table.schema().retention();
     Interval first =
         table.schema().segmentGranularity().bucketOf(revision.change().interval().start());

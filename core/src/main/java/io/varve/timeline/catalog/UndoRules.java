@@ -129,7 +129,7 @@ final class UndoRules {
     Revision revision = Objects.requireNonNull(past.revisionIndex().find(commit));
     requireLatest(past, revision);
     new UndoObstacles(state)
-        .retention(state.table(past.name()), revision)
+        .ofRows(state.table(past.name()), revision)
         .ifPresent(why -> {
           throw Refusal.conflict(why);
         });

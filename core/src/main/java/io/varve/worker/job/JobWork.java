@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.segment.column.RowBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -224,12 +225,15 @@ final class JobWork {
 
   private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
     Timeline tables = scans.tables();
-    PlannedQuery query = plan.rows().resolve(scans.schemas(), scans);
+    ReplacePlan.Rows rows = plan.resolveRows(scans.schemas(), scans);
+ PlannedQuery query = rows.query();
     read.resultNow().check(query);
     retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
-    return PartitionedSource.keysOf(query).isEmpty()
+    JobSource main = PartitionedSource.keysOf(query).isEmpty()
         ? new SqlSource(context, tables, spec, query, () -> cancelled)
         : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
+ RowBatch more = rows.more();
+ return more == null ? main : new ExtendedSource(context, main, more, writers(tables));
   }
 
   /**

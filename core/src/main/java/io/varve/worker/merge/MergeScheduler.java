@@ -115,6 +115,9 @@ public final class MergeScheduler {
           return table == null || table.id() != known.table().id();
         });
     for (TableView table : next.tables()) {
+      if (table.schema().keyed()) {
+        continue; // Each seal merges all of it.
+      }
       TableMerges merges =
           tables.computeIfAbsent(
               table.id(), _ -> new TableMerges(table, context.capacity(), loop.nanos()));

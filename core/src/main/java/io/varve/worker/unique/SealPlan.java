@@ -1,5 +1,6 @@
 package io.varve.worker.unique;
 
+import io.varve.timeline.Timeline;
 import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -190,8 +191,15 @@ final class SealPlan {
   }
 
   /** Whether it must wait for a job that is about to commit. */
-  boolean isHeld() {
-    return buckets.stream().anyMatch(table.inbox()::isHeld);
+  boolean isHeld(Timeline timeline) { return buckets.stream().anyMatch(bucket -> table.holdsSealsOut(bucket, timeline));
+  }
+
+  /**
+   * Whether to try although it is held. A refusal reserves the bucket, so that a queue of jobs
+   * cannot keep a dimension table's seals out for good.
+   */
+  boolean reserves() {
+    return table.schema().keyed() && table.inbox().reserved() == null;
   }
 
   /** For each of its inputs, the oldest cut that it is early for. */

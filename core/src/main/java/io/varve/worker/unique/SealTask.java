@@ -45,7 +45,7 @@ final class SealTask {
    * Slices are small, so that a second's rows are spread over several threads and stores. They
    * mostly wait for stores, so all of an output's are under way at once.
    */
-  private static final int SLICES_AN_OUTPUT = 16;
+  static final int SLICES_AN_OUTPUT = 16;
 
   /** A store that is this slow would soon make rows late. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -206,7 +206,7 @@ final class SealTask {
             context.metrics().rowsSealed().increment((double) Run.rowsOf(checked));
             repeated.forEach(count -> context.metrics().rowsRepeated().increment((double) count));
           } else {
-            condemn(rows);
+            condemn(context, rows);
           }
           return outcome;
         })
@@ -214,7 +214,7 @@ final class SealTask {
           if (VarveException.of(failure).code() != ErrorCode.TOO_LARGE || seal.reopened() != null) {
             return CompletableFuture.failedFuture(failure);
           }
-          condemn(rows);
+          condemn(context, rows);
           return refuseLargestAppend();
         });
   }
@@ -228,7 +228,7 @@ final class SealTask {
   }
 
   /** They may hold rows that an erasure has hidden since. */
-  private void condemn(List<Command.Sifted> unused) {
+  static void condemn(WorkerContext context, List<Command.Sifted> unused) {
     List<String> keys =
         unused.stream()
             .flatMap(rows -> Stream.concat(rows.winners().stream(), rows.spares().stream()))

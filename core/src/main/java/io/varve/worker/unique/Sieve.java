@@ -1,5 +1,6 @@
 package io.varve.worker.unique;
 
+import java.util.function.Function;
 import io.varve.schema.TableSchema;
 import io.varve.segment.IdentitySlices;
 import io.varve.segment.Segment;
@@ -51,6 +52,23 @@ public record Sieve(
 
   /** Gives a verdict for each segment, in order. */
   public CompletableFuture<List<Verdict>> sift(List<Segment> segments, Rivals rivals) {
+    return judged(segments, rows -> judge(rows, rivals));
+  }
+
+  /** The same where a row loses to any later one. */
+  CompletableFuture<List<Verdict>> keepLast(List<Segment> segments) {
+    return judged(segments, rows -> {
+      int last = rows.identities().rows() - 1;
+      RowBatch backwards = rows.identities().take(IntStream.rangeClosed(0, last).map(row -> last - row).toArray());
+      BitSet losers = new BitSet();
+      Identities.of(backwards).repeats().stream().forEach(row -> losers.set(last - row));
+      rows.lose(losers);
+      return CompletableFuture.allOf();
+    });
+  }
+
+  private CompletableFuture<List<Verdict>> judged(
+      List<Segment> segments, Function<IdentitySlices.Rows, CompletableFuture<Void>> judge) {
     Capacity capacity = context.capacity();
     int rows = (int) Math.ceil(sliceRows / capacity.bulk(schema, segments));
     WorkerPool inFlight = new WorkerPool(pool.executor(), slicesAtOnce);
@@ -61,7 +79,7 @@ public record Sieve(
                     all.slices(),
                     slice ->
                         CompletableFuture.completedFuture(slice)
-                            .thenComposeAsync(_ -> judge(all.read(slice), rivals), pool.executor()))
+                            .thenComposeAsync(_ -> judge.apply(all.read(slice)), pool.executor()))
                 .thenApply(_ ->
                     IntStream.range(0, segments.size())
                         .mapToObj(i -> new Verdict(segments.get(i), all.losersOf(i)))

@@ -151,11 +151,12 @@ final class SmallTables implements Schemas, PlanRunner {
   String write(String sql) {
     ReplacePlan plan =
         SqlPlanner.planReplace(SampleSql.query(sql), this::schema, QueryMemory.UNCOUNTED);
-    PlannedQuery rows =
+    ReplacePlan.Rows rows =
         plan.edit() == null
-            ? plan.rows().resolve(this, this)
-            : plan.resolveEdit(this, this).rewrite();
-    return spelled(run(rows, false).join(), tables.get(plan.target()).columns(), 1);
+            ? plan.resolveRows(this, this)
+            : new ReplacePlan.Rows(plan.resolveEdit(this, this).rewrite(), null);
+    RowBatch main = run(rows.query(), false).join();
+    return spelled(rows.more() == null ? main : RowBatch.concat(List.of(main, rows.more())), tables.get(plan.target()).columns(), 1);
   }
 
   RowBatch rowsOf(String table) {

@@ -1,5 +1,7 @@
 package io.varve.query.sql.bind;
 
+import java.util.Collection;
+import io.varve.schema.TableSchema;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.AssignmentCast;
@@ -28,7 +30,21 @@ import org.apache.calcite.sql.SqlNode;
 /** Fits the rows of an INSERT to the columns that take them, as a REPLACE's are fitted. */
 public record InsertBinder(Binding binding, List<Column> targets) {
 
-  /** The rows of a statement that is a VALUES. */
+  /** Refuses a list of columns that lacks one which cannot be left null. */
+ public static void requireGiven(TableSchema schema, Collection<String> names) {
+    for (Column column : schema.listedColumns()) {
+      boolean derived =
+          schema.transform() != null && schema.transform().sqlOf(column.name()) != null;
+      if ((derived || column.equals(Column.TIME)) && !names.contains(column.name())) {
+        throw SqlErrors.invalid(
+            "The INSERT must give the column "
+                + column.name()
+                + (derived ? ", whose 'expr' applies only to events" : ""));
+      }
+    }
+}
+
+/** The rows of a statement that is a VALUES. */
   public RowBatch values() {
     SqlNode list = ((Statement.Query) Parser.parse(binding.statement())).query();
     if (list.getKind() != SqlKind.VALUES) {

@@ -1,5 +1,6 @@
 package io.varve.query.sql.bind;
 
+import io.varve.schema.Column;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -138,7 +139,7 @@ public record QueryBinder(
     return new QueryBinder(binding, schemas, named, true, around, sharing);
   }
 
-  private Relation from(@Nullable SqlNode from) {
+  Relation from(@Nullable SqlNode from) {
     if (from == null) {
       return Relation.of(new Scan(new Source.Nothing(), List.of()), Scope.EMPTY);
     }
@@ -217,13 +218,14 @@ public record QueryBinder(
     }
     Scope columns = table.scope();
     boolean named = columns.names().containsAll(LOOKUP_COLUMNS);
-    if (columns.names().size() < 3) {
+    int first = columns.names().contains(Column.TIME.name()) ? 1 : 0;
+ if (columns.names().size() < first + 2) {
       throw SqlErrors.invalid(
           "The table " + name + " needs a key column and a value column to be a lookup");
     }
-    Expr key = named ? columns.require("k") : columns.exprs().get(1);
-    Expr value = named ? columns.require("v") : columns.exprs().get(2);
-    Expr time = columns.exprs().getFirst();
+    Expr key = named ? columns.require("k") : columns.exprs().get(first);
+    Expr value = named ? columns.require("v") : columns.exprs().get(first + 1);
+    Expr time = Typed.reference(0, Column.TIME);
     Aggregate latest =
         Aggregate.of(Aggregate.Kind.LATEST, value).orderedBy(SortKey.of(time, false));
     Aggregate lastSet =

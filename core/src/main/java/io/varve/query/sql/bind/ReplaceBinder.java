@@ -1,5 +1,7 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.expr.Coercion;
+import java.util.function.ToIntFunction;
 import io.varve.base.Interval;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
@@ -49,35 +51,42 @@ public final class ReplaceBinder {
       throw SqlErrors.invalid("Table " + target + " not found: create it before a REPLACE");
     }
     SqlNode overwrite = statement.overwrite();
+    if (overwrite != null && schema.keyed()) {
+      throw SqlErrors.invalid("A dimension table has no time: write OVERWRITE ALL");
+    }
     Interval interval =
         overwrite == null ? Interval.ALL : interval(overwrite, schema.segmentGranularity());
     BoundQuery query = queries.bind(statement.query());
     if (Operators.belowStages(query.last()) instanceof Scan(Source.Nothing _, _)) {
       throw SqlErrors.unsupported("A REPLACE that reads no table");
     }
-    JobPlan rows = binding.jobPlan(shapedAs(schema.columns(), query));
+    JobPlan rows = binding.jobPlan(shapedAs(schema, query));
     List<String> leftOut =
-        schema.liveColumns().stream()
+        schema.listedColumns().stream()
             .map(Column::name)
             .filter(column -> !query.names().contains(column))
             .toList();
     return new ReplacePlan(target.name(), interval, rows, null, leftOut);
   }
 
-  private BoundQuery shapedAs(List<Column> columns, BoundQuery query) {
+  private BoundQuery shapedAs(TableSchema schema, BoundQuery query) {
+ List<Column> columns = schema.columns();
     List<String> names = columns.stream().map(Column::name).toList();
-    checkNames(query.names(), Column.withoutGaps(columns).stream().map(Column::name).toList());
+    checkNames(query.names(), schema.listedColumns().stream().map(Column::name).toList());
     Relation rows = query.asRelation(List.of());
-    List<Expr> outputs =
-        columns.stream()
-            .map(column ->
-                AssignmentCast.of(
-                    Objects.requireNonNullElse(rows.scope().find(column.name()), Exprs.NULL),
-                    rows::storedAt,
-                    column,
-                    binding.coercion()))
-            .toList();
+    List<Expr> outputs = rowOf(schema, rows.scope()::find, rows::storedAt, binding.coercion());
     return new BoundQuery(rows.giving(outputs), names);
+  }
+
+  /** A value for each of a table's columns, from those that are given by name. */
+  static List<Expr> rowOf(
+      TableSchema schema, Function<String, @Nullable Expr> given, ToIntFunction<Expr> stored, Coercion coercion) {
+    return schema.columns().stream()
+        .map(column ->
+            schema.keyed() && column.equals(Column.TIME)
+                ? new Expr.Literal(Value.ofTimestamp(0))
+                : AssignmentCast.of(Objects.requireNonNullElse(given.apply(column.name()), Exprs.NULL), stored, column, coercion))
+        .toList();
   }
 
   private static void checkNames(List<String> given, List<String> known) {
@@ -91,7 +100,7 @@ public final class ReplaceBinder {
         throw SqlErrors.invalid("The query gives the column " + name + " twice");
       }
     }
-    if (!seen.contains(Column.TIME.name())) {
+    if (known.contains(Column.TIME.name()) && !seen.contains(Column.TIME.name())) {
       throw SqlErrors.invalid("The query of a REPLACE must give the column __time");
     }
   }

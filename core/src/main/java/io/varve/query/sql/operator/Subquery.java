@@ -20,7 +20,14 @@ public record Subquery(
      */
     IN,
     /** The value of the row whose key is the operand. */
-    LOOKUP
+    LOOKUP,
+    /**
+     * The rows have some keys and a number. It is the number of the one row whose keys are the
+     * first operands, and for which the last operand is true. Two such rows are an error.
+     */
+    MATCH,
+    /** In that last operand, the number of the row that is tested. */
+    CANDIDATE
   }
 
   /** Each copy of it counts with all its terms, since copies of copies stand for a vast tree. */

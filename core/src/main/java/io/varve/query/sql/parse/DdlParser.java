@@ -133,9 +133,25 @@ public final class DdlParser {
 
   private Ddl table(String name, Ddl.IfTaken ifTaken) {
     List<Ddl.Field> columns = new ArrayList<>();
+    List<List<String>> keys = new ArrayList<>();
     if (take("(")) {
-      columns.addAll(listOf(this::field));
+      do {
+        if (take("PRIMARY", "KEY")) {
+          keys.add(names());
+        } else {
+          columns.add(field());
+          if (take("PRIMARY", "KEY")) {
+            keys.add(List.of(columns.getLast().name()));
+          }
+        }
+      } while (take(","));
       require(")");
+    }
+    if (take("PRIMARY", "KEY")) {
+      keys.add(names());
+    }
+    if (keys.size() > 1) {
+      throw SqlErrors.invalid("A table has one key: for several columns, write PRIMARY KEY (a, b)");
     }
     String granularity = take("PARTITIONED", "BY") ? name() : null;
     List<String> clusterBy = take("CLUSTERED", "BY") ? names() : List.of();
@@ -150,8 +166,7 @@ public final class DdlParser {
         columns,
         granularity,
         clusterBy,
-        unique,
-        options,
+        unique, keys.isEmpty() ? List.of() : keys.getFirst(), options,
         columns.isEmpty() ? rest() : null);
   }
 

@@ -39,12 +39,12 @@ public final class Parser {
           CASE_INSENSITIVE | DOTALL);
   private static final Pattern QUERY_WORD =
       Pattern.compile("\\b(?:SELECT|AND|OR)\\b", CASE_INSENSITIVE);
-  private static final Pattern EDIT = Pattern.compile("(DELETE|UPDATE)\\b", CASE_INSENSITIVE);
+  private static final Pattern EDIT = Pattern.compile("(DELETE|UPDATE|MERGE)\\b", CASE_INSENSITIVE);
   private static final Pattern WRITE =
-      Pattern.compile(" (REPLACE|DELETE|UPDATE)\\b", CASE_INSENSITIVE);
+      Pattern.compile(" (REPLACE|DELETE|UPDATE|MERGE)\\b", CASE_INSENSITIVE);
   private static final Pattern OTHER_STATEMENT =
       Pattern.compile(
-          "(INSERT|UPSERT|MERGE|CREATE|ALTER|DROP|TRUNCATE|SET|SHOW|DESCRIBE|CALL)\\b",
+          "(INSERT|UPSERT|CREATE|ALTER|DROP|TRUNCATE|SET|SHOW|DESCRIBE|CALL)\\b",
           CASE_INSENSITIVE);
   private static final Pattern QUOTED_NAME = Pattern.compile("\"[^\"]*+\"");
   private static final Pattern WORD = Pattern.compile("[A-Za-z_]++");
@@ -82,7 +82,7 @@ public final class Parser {
       return replace();
     }
     if (EDIT.matcher(text).lookingAt()) {
-      return new Statement.Edit(part(0, text.length(), SqlParser::parseStmt));
+      return new EditParser(this, text).edit();
     }
     Matcher explain = EXPLAIN.matcher(text);
     int start = explain.lookingAt() ? explain.end() : 0;
@@ -134,21 +134,26 @@ public final class Parser {
     }
   }
 
-  private interface Rule {
+  interface Rule {
     SqlNode parse(SqlParser parser) throws SqlParseException;
   }
 
   private SqlNode part(int start, int end, Rule rule) {
+    return part("", start, end, rule);
+  }
+
+  /** Parses a part of the text after some words that make it a whole. */
+  SqlNode part(String opening, int start, int end, Rule rule) {
     if (text.substring(start, end).isBlank()) {
-      throw syntax(start, "expected a query");
+      throw syntax(start, opening.isEmpty() ? "expected a query" : "something is missing here");
     }
-    var respelled = new Respelled(text.substring(start, end));
+    var respelled = new Respelled(opening + text.substring(start, end));
     try {
       SqlNode tree = rule.parse(SqlParser.create(respelled.text(), CONFIG));
       ForeignWords.refuse(tree, respelled.text());
       return tree;
     } catch (SqlParseException e) {
-      throw describe(e, respelled, start, end);
+      throw describe(e, respelled, start - opening.length(), end);
     } catch (StackOverflowError e) {
       throw SqlErrors.pastLimit("nesting of expressions", ExprSize.MAX_DEPTH);
     }
@@ -164,7 +169,7 @@ public final class Parser {
       return syntax(end, "the statement ends too soon");
     }
     int offset =
-        start + part.originOf(position == null ? 0 : Math.max(0, position.getColumnNum() - 1));
+        Math.max(0, start + part.originOf(position == null ? 0 : Math.max(0, position.getColumnNum() - 1)));
     boolean unexpected = message.startsWith("Encountered") || message.startsWith("Incorrect");
     return syntax(
         offset,
@@ -187,7 +192,7 @@ public final class Parser {
         : "";
   }
 
-  private VarveException syntax(int shapeOffset, String problem) {
+  VarveException syntax(int shapeOffset, String problem) {
     int offset = new Lexer(lexed.query).originalOffset(shapeOffset);
     return SqlErrors.syntax(lexed.query.sql(), offset, problem);
   }

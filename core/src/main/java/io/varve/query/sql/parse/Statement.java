@@ -1,5 +1,6 @@
 package io.varve.query.sql.parse;
 
+import java.util.List;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,19 @@ public sealed interface Statement {
   /** {@code overwrite} is null for OVERWRITE ALL. */
   record Replace(SqlNode target, @Nullable SqlNode overwrite, SqlNode query) implements Statement {}
 
-  /** A DELETE or an UPDATE. */
-  record Edit(SqlNode statement) implements Statement {}
+  /**
+   * A MERGE, or a DELETE or an UPDATE as one with a single action.
+   *
+   * @param target a table's name, perhaps with AS and an alias
+   * @param source what its rows are matched with, as in FROM
+   * @param condition what makes a match
+   */
+  record Edit(SqlNode target, @Nullable SqlNode source, @Nullable SqlNode condition, List<Action> actions) implements Statement {}
+
+  /** A WHEN clause. An INSERT without columns gives them all. */
+  record Action(Rows rows, @Nullable SqlNode condition, Verb verb, List<SqlNode> columns, List<SqlNode> values) {
+    public enum Rows { MATCHED, ONLY_IN_SOURCE, ONLY_IN_TARGET }
+
+    public enum Verb { UPDATE, DELETE, INSERT, NOTHING }
+  }
 }

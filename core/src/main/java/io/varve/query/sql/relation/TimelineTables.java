@@ -53,7 +53,7 @@ public record TimelineTables(Timeline timeline, Schemas others, Index<String, Vi
   public @Nullable List<Column> columns(Source source) {
     if (source instanceof Source.Table(String name)) {
       TableSchema schema = schema(name);
-      return schema == null ? null : schema.columns();
+      return schema == null ? null : schema.sqlColumns();
     }
     return others.columns(source);
   }

@@ -1,5 +1,6 @@
 package io.varve.query.sql.run;
 
+import io.varve.segment.column.RowBatch;
 import io.varve.base.Interval;
 import io.varve.query.sql.operator.Operator;
 import io.varve.query.sql.operator.Operators;
@@ -38,6 +39,14 @@ public record ReplacePlan(
   /** Its stages, unless it is {@link #compound}. */
   public PlannedQuery query() {
     return rows.query();
+  }
+
+  /** A REPLACE's rows: those of a query, which may be of any size, and perhaps some more. */
+  public record Rows(PlannedQuery query, @Nullable RowBatch more) {}
+
+  /** For a REPLACE. This runs its parts, and waits for them. */
+  public Rows resolveRows(Schemas schemas, PlanRunner runner) {
+    return compound() ? rows.executor(schemas, runner).streamed(rows.plan()) : new Rows(query(), null);
   }
 
   /** For a DELETE or an UPDATE. This runs any subqueries, and waits for them. */
