@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -32,9 +33,9 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
 
   /**
    * Finds the header of a text that has any rows, and takes only a byte-order mark from the stream.
-   * The time field is the first of the field names.
+   * The time field is the first of the field names. In a {@code keyed} table, any stands for it.
    */
-  static @Nullable CsvHeader peek(BufferedInputStream text, List<String> fieldNames)
+  static @Nullable CsvHeader peek(BufferedInputStream text, List<String> fieldNames, boolean keyed)
       throws IOException {
     text.mark(SEARCH_BYTES);
     byte[] bytes = text.readNBytes(SEARCH_BYTES);
@@ -46,20 +47,20 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
       throw BatchReader.badLine(1, "the text is not UTF-8: save it as UTF-8");
     }
     if (bytes.length < SEARCH_BYTES) {
-      return start.isBlank() ? null : find(start, fieldNames);
+      return start.isBlank() ? null : find(start, fieldNames, keyed);
     }
     // The last line may be cut inside a name.
     int end = Math.max(start.lastIndexOf('\n'), start.lastIndexOf('\r'));
     if (end < 0) {
       throw BatchReader.badLine(1, "a header must end within " + (SEARCH_BYTES >> 10) + " KiB");
     }
-    return find(start.substring(0, end), fieldNames);
+    return find(start.substring(0, end), fieldNames, keyed);
   }
 
-  private static CsvHeader find(String start, List<String> fieldNames) {
+  private static CsvHeader find(String start, List<String> fieldNames, boolean keyed) {
     CsvHeader best = null;
     for (char separator : SEPARATORS) {
-      CsvHeader header = find(start, separator, fieldNames);
+      CsvHeader header = find(start, separator, fieldNames, keyed);
       if (header != null && (best == null || header.known(fieldNames) > best.known(fieldNames))) {
         best = header;
       }
@@ -67,27 +68,25 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
     if (best == null) {
       throw BatchReader.badLine(
           1,
-          "CSV must start with a header that names the time field "
-              + BadValue.quote(fieldNames.getFirst())
+          "CSV must start with a header that names " + (keyed ? "the table's columns" : "the time field " + BadValue.quote(fieldNames.getFirst()))
               + ", but it starts with "
               + BadValue.quote(start.strip().lines().findFirst().orElse("")));
     }
     return best;
   }
 
-  private static @Nullable CsvHeader find(String start, char separator, List<String> fieldNames) {
+  private static @Nullable CsvHeader find(String start, char separator, List<String> fieldNames, boolean keyed) {
     List<CsvRecord> above = new ArrayList<>();
     try {
       for (CsvRecord row : dialect(separator).ofCsvRecord(start)) {
         int[] columns = ColumnNames.match(row.getFields(), fieldNames);
-        if (Arrays.stream(columns).anyMatch(column -> column == 0)) {
-          above.forEach(title -> requireTitle(title, separator, columns));
+        int timeCell = keyed ? firstKnown(columns) : IntList.of(columns).indexOf(0);
+        if (timeCell >= 0) { above.forEach(title -> requireTitle(title, separator, columns, timeCell));
           return new CsvHeader(
               separator,
               isPadded(row.getFields()),
               row.getStartingLineNumber(),
-              row.getFields(),
-              IntList.of(columns).indexOf(0));
+              row.getFields(), timeCell);
         }
         above.add(row);
         if (above.size() > MAX_TITLE_ROWS) {
@@ -98,6 +97,10 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
       // Quotes are misplaced under the wrong separator.
     }
     return null;
+  }
+
+  private static int firstKnown(int[] columns) {
+    return IntStream.range(0, columns.length).filter(cell -> columns[cell] != ColumnNames.UNKNOWN).findFirst().orElse(-1);
   }
 
   /** A separator at the end of a line has no space after it. */
@@ -152,8 +155,8 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
   }
 
   /** Skipping a row that might hold data would lose it silently, whichever its separator. */
-  private static void requireTitle(CsvRecord row, char separator, int[] columns) {
-    boolean data = mayHoldData(row.getFields(), columns);
+  private static void requireTitle(CsvRecord row, char separator, int[] columns, int time) {
+    boolean data = mayHoldData(row.getFields(), columns, time);
     String line = String.join(String.valueOf(separator), row.getFields());
     for (char other : SEPARATORS) {
       List<String> cells = List.of(line.split(Pattern.quote(String.valueOf(other)), -1));
@@ -161,7 +164,7 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
       data |=
           other != separator
               && cells.stream().anyMatch(CsvHeader::isValue)
-              && mayHoldData(cells, columns);
+              && mayHoldData(cells, columns, time);
     }
     if (data) {
       throw BatchReader.badLine(
@@ -174,12 +177,12 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
    * A title is mostly empty, and has no number or time at its start or in the time's place. A date
    * on a line of its own is one too.
    */
-  private static boolean mayHoldData(List<String> cells, int[] columns) {
+  private static boolean mayHoldData(List<String> cells, int[] columns, int time) {
     List<String> filled = cells.stream().filter(cell -> !cell.isBlank()).toList();
     if (filled.isEmpty() || (cells.size() == 1 && columns.length > 1)) {
       return false;
     }
-    int time = IntList.of(columns).indexOf(0);
+    
     return (filled.size() > 1 && filled.size() * 2 > columns.length)
         || isValue(filled.getFirst())
         || (time < cells.size() && isValue(cells.get(time)));
