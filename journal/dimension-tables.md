@@ -19,9 +19,11 @@ Within a batch the order is that of the lines, because segments are sorted stabl
 
 **What it costs.**
 
-- A seal reads and writes the whole table, however few rows changed.
+- A seal reads and writes the whole table, however few rows changed. On a machine at a load of 120, one row was acknowledged after 0.17 to 0.22 s in a table of one row, and after 0.42 to 0.88 s in a table of a million. A `MERGE` of a million rows took 5 s there.
 - A seal changes the input of any job, so seals wait for locks. A carry would have let the job's row win over a later append, which is right for events and wrong here.
 - An undo keeps "the entries after the cut", and after a seal that is the whole table. With a unique table's carry it would have kept new keys and silently lost new values. So it is refused.
+
+The first run on a cluster found that no CSV could be read, since its header was found by the time field.
 
 **A deadlock that we found by reading.** A seal that is refused reserves its bucket, so that jobs cannot starve it. A job whose worker died keeps an idle lock, and would have waited for that reservation, which waited for the lock. A job that has a lock now goes on.
 
