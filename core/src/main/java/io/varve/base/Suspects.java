@@ -1,5 +1,7 @@
 package io.varve.base;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -76,9 +78,9 @@ public final class Suspects {
     return watch(() -> new Suspect(names.get().collect(Collectors.joining(" ")), 0, true));
   }
 
-  /** For items that this thread takes one by one, and that are too many to measure each. */
-  public <T> Cursor<T> follow(Function<T, String> names) {
-    return add(new Cursor<>(names));
+  /** For numbered items that this thread takes one by one, and that are too many to measure each. */
+  public Cursor follow(IntFunction<String> names) {
+    return add(new Cursor(names));
   }
 
   private <W extends Watched> W add(W watched) {
@@ -235,30 +237,31 @@ public final class Suspects {
   }
 
   /** An item is measured from the first sample that finds it. */
-  public final class Cursor<T> implements Watched, AutoCloseable {
+  public final class Cursor implements Watched, AutoCloseable {
+    private static final int NO_ITEM = -1;
+
     private final long thread = Thread.currentThread().threadId();
-    private final Function<T, String> names;
-    private final AtomicReference<@Nullable T> current = new AtomicReference<>();
-    private @Nullable T sampled;
+    private final IntFunction<String> names;
+    private final AtomicInteger current = new AtomicInteger(NO_ITEM);
+    private int sampled = NO_ITEM;
     private Mark start = new Mark(thread, 0);
 
-    private Cursor(Function<T, String> names) {
+    private Cursor(IntFunction<String> names) {
       this.names = names;
     }
 
-    public void moveTo(T item) {
+    public void moveTo(int item) {
       current.setRelease(item);
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality") // An equal item is another.
     public @Nullable Suspect sample() {
-      T item = current.get();
+      int item = current.get();
       if (item != sampled) {
         sampled = item;
         start = new Mark(thread, THREADS.getThreadAllocatedBytes(thread));
       }
-      return item != null && start.since() >= suspiciousBytes
+      return item != NO_ITEM && start.since() >= suspiciousBytes
           ? new Suspect(names.apply(item), 0)
           : null;
     }

@@ -82,9 +82,9 @@ final class JsonRowReader {
         : addAlone(bytes, offset, length);
   }
 
-  /** Looks ahead at up to {@link ShapeScanner#MAX_RECORDS}, for {@link #addScanned}. */
-  void scan(byte[][] records) {
-    int count = records.length;
+  /** Looks ahead at some records, for {@link #addScanned}. */
+  void scan(RecordValues records) {
+    int count = records.count();
     scanned = false;
     if (count < MIN_SCANNED) {
       return;
@@ -127,7 +127,7 @@ final class JsonRowReader {
   private boolean addPlain(byte[] bytes, int offset, int length) {
     keys.startRecord();
     JsonShape shape =
-        wantsShape && length <= ShapeScanner.MAX_RECORD_BYTES
+        wantsShape && length <= RecordValues.MAX_BYTES
             ? new JsonShape(bytes, offset, length)
             : null;
     wantsShape = false;

@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 public final class RecordReader {
   public static final long NO_TIME = Long.MIN_VALUE;
 
-  public static final int MAX_SCANNED = ShapeScanner.MAX_RECORDS;
-
   /** Buffers grow to several times the longest record, and every task has its own. */
   private static final int LONG_RECORD_BYTES = 32 << 10;
 
@@ -63,7 +61,7 @@ public final class RecordReader {
   }
 
   /** Looks ahead at the next records, which is quicker than reading them one by one. */
-  public void scan(byte[][] records) {
+  public void scan(RecordValues records) {
     json.scan(records);
   }
 

@@ -14,17 +14,12 @@ import java.util.stream.Stream;
  * <p>A scan changes no row, and any record may still be read in the plain way instead.
  */
 final class ShapeScanner {
-  /** So many fit the processor's first cache, and a word has a bit for each. */
-  static final int MAX_RECORDS = Long.SIZE;
-
-  static final int MAX_RECORD_BYTES = 2 << 10;
+  static final int MAX_RECORDS = RecordValues.MAX_COUNT;
 
   /** The position of a record of another shape. Only zeros lie there, which no lead has. */
   private static final int LOST = 0;
 
-  /** No step reads further ahead than this. */
-  private static final int MARGIN = 4 * Long.BYTES;
-
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int LEAD_BYTES = 2 * Long.BYTES;
   private static final long[] TENS = {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
@@ -110,9 +105,13 @@ final class ShapeScanner {
   private final long[] codes = new long[MAX_RECORDS];
 
   /** The records, with a zero after each, at which every step stops. */
-  private byte[] bytes = new byte[2 * MARGIN];
+  private byte[] bytes = {};
 
   private int count;
+
+  /** Keeps the compiler from leaving out loads that only fill the processor's cache. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   /** A bit for each record that has the shape. */
   private long alike;
@@ -152,9 +151,14 @@ final class ShapeScanner {
   }
 
   /** Says how many of these have the shape. */
-  int scan(byte[][] records) {
-    count = records.length;
-    copy(records);
+  int scan(RecordValues records) {
+    count = records.count();
+    bytes = records.bytes();
+    prefetch();
+    for (int record = 0; record < count; record++) {
+      positions[record] = records.start(record);
+      ends[record] = records.end(record);
+    }
     texts.makeRoom(count * textFields);
     Arrays.fill(textLengths, 0);
     mended = 0;
@@ -180,21 +184,13 @@ final class ShapeScanner {
     return Long.bitCount(alike);
   }
 
-  private void copy(byte[][] records) {
-    int at = MARGIN;
-    for (int nth = 0; nth < count; nth++) {
-      int length = records[nth].length > MAX_RECORD_BYTES ? 0 : records[nth].length;
-      positions[nth] = at;
-      ends[nth] = at + length;
-      at += length + 1;
+  /** The processor fetches memory fastest in its order, which the fields' passes do not keep. */
+  private void prefetch() {
+    int sum = 0;
+    for (int at = 0; at < bytes.length; at += CACHE_LINE_BYTES) {
+      sum += bytes[at];
     }
-    if (at + MARGIN > bytes.length) {
-      bytes = new byte[(at + MARGIN) / 2 * 3];
-    }
-    for (int nth = 0; nth < count; nth++) {
-      System.arraycopy(records[nth], 0, bytes, positions[nth], ends[nth] - positions[nth]);
-      bytes[ends[nth]] = 0;
-    }
+    touched += sum;
   }
 
   private void pass(List<Part> lead) {

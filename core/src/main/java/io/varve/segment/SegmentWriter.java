@@ -70,6 +70,11 @@ public final class SegmentWriter {
     return write(schema, List.of(rows), false, HeapBudget.unlimited());
   }
 
+  /** The same for the rows of several blocks, which need not be joined first. */
+  public static EncodedSegment writeWithoutRollups(TableSchema schema, List<? extends Block> rows) {
+    return write(schema, rows, false, HeapBudget.unlimited());
+  }
+
   /**
    * Writes several blocks as one segment, or as more if that would take over {@code heapBytes}.
    * Blocks that are each in order are merged, which is quicker than a sort.

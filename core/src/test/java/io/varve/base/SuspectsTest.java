@@ -26,8 +26,8 @@ final class SuspectsTest {
 
   @Test
   void anItemIsSuspectOnlyByWhatItTookItself() {
-    try (Suspects.Cursor<String> cursor = suspects.follow(item -> item)) {
-      for (String item : List.of("a", "b")) {
+    try (Suspects.Cursor cursor = suspects.follow(List.of("a", "b")::get)) {
+      for (int item = 0; item < 2; item++) {
         cursor.moveTo(item);
         assertThat(suspects.sample()).isEmpty();
         assertThat(allocateAndSample()).isEmpty();

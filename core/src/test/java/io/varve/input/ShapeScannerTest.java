@@ -174,12 +174,16 @@ class ShapeScannerTest {
 
     /** {@code odds} are those of each sort of trouble. */
     void readChunk(String usual, String rare, int count, double odds) {
-      for (int from = 0; from < count; from += RecordReader.MAX_SCANNED) {
+      RecordValues values = new RecordValues();
+      for (int from = 0; from < count; from += RecordValues.MAX_COUNT) {
         byte[][] records =
             Stream.generate(() -> record(random.nextDouble() < odds ? rare : usual, odds))
-                .limit(Math.min(RecordReader.MAX_SCANNED, count - from))
+                .limit(Math.min(RecordValues.MAX_COUNT, count - from))
                 .toArray(byte[][]::new);
-        scanning.scan(records);
+        for (byte[] record : records) {
+          values.add(record, 0, record.length > RecordValues.MAX_BYTES ? 0 : record.length);
+        }
+        scanning.scan(values.drain());
         for (int nth = 0; nth < records.length; nth++) {
           // A record that is blamed is passed over, and one with a schema is not taken as scanned.
           if (random.nextDouble() >= odds) {

@@ -6,7 +6,7 @@ import java.io.InputStream;
 
 /** A batch's inflated bytes, seen through a small window. */
 final class BatchInput {
-  private static final int WINDOW_BYTES = 32 << 10;
+  static final int WINDOW_BYTES = 32 << 10;
   private static final int MAX_VARINT_SHIFT = 63;
 
   private final byte[] window = new byte[WINDOW_BYTES];
@@ -59,6 +59,19 @@ final class BatchInput {
     return bytes;
   }
 
+  /** Passes at most {@link #WINDOW_BYTES}, and tells where they lie in {@link #window}. */
+  int take(int length) throws IOException {
+    while (end - at < length) {
+      slide();
+    }
+    at += length;
+    return at - length;
+  }
+
+  byte[] window() {
+    return window;
+  }
+
   void skip(long length) throws IOException {
     if (length < 0) {
       throw new IOException("a record's lengths disagree");
@@ -66,18 +79,22 @@ final class BatchInput {
     long left = length;
     while (left > end - at) {
       left -= end - at;
+      at = end;
       slide();
     }
     at += (int) left;
   }
 
+  /** Keeps what has not been passed, and reads more behind it. */
   private void slide() throws IOException {
-    int count = source.read(window, 0, window.length);
+    System.arraycopy(window, at, window, 0, end - at);
+    windowStart += at;
+    end -= at;
+    at = 0;
+    int count = source.read(window, end, window.length - end);
     if (count <= 0) {
       throw new EOFException("it ends inside a record");
     }
-    windowStart += end;
-    at = 0;
-    end = count;
+    end += count;
   }
 }

@@ -1,5 +1,8 @@
 package io.varve.writer.kafka;
 
+import static io.varve.writer.kafka.BatchInput.WINDOW_BYTES;
+import io.varve.input.RecordValues;
+import io.varve.writer.source.PackedRecords;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
 import io.varve.input.KafkaSettings;
@@ -113,6 +116,11 @@ final class FetchedLog implements AutoCloseable {
   private long lastTimestamp;
   private byte @Nullable [] lastValue;
 
+  /** In place of that, the records among which it was packed, and its index there. */
+  private PackedRecords.@Nullable Builder lastAmong;
+
+  private int lastIndex;
+
   /** Takes the value's place between harvests, so that a long one is not held. */
   private int lastPrint = Trace.NO_PRINT;
 
@@ -139,6 +147,10 @@ final class FetchedLog implements AutoCloseable {
   LogPosition position() {
     if (lastOffset == NOTHING) {
       return from;
+    }
+    if (lastAmong != null) {
+      lastValue = lastAmong.get(lastIndex).value();
+      lastAmong = null;
     }
     if (lastValue != null) {
       lastPrint = Trace.printOf(lastTimestamp, lastValue);
@@ -309,8 +321,10 @@ final class FetchedLog implements AutoCloseable {
   private void passUnreadable(RecordBatch opened, String refusal, Harvest harvest) {
     String reason = "offsets %d to %d are in %s".formatted(next, opened.lastOffset(), refusal);
     int size = opened.sizeInBytes();
-    harvest.add(
-        SourceRecord.unreadable(partition, opened.lastOffset(), batchEpoch, size, reason), size);
+    harvest
+        .builder()
+        .add(SourceRecord.unreadable(partition, opened.lastOffset(), batchEpoch, size, reason));
+    harvest.count(size);
     pass(next, opened.nextOffset(), 0, null);
   }
 
@@ -386,14 +400,20 @@ final class FetchedLog implements AutoCloseable {
     }
     input.skip(Math.max(0, input.readVarLong()));
     int size = Math.toIntExact(input.readVarLong());
-    byte[] value = size < 0 ? NO_VALUE : input.read(keptOf(size));
-    if (size < 0) {
-      harvest.passTombstone(length);
+    long rest = end - input.position();
+    if (0 <= size && size <= Math.min(rest, RecordValues.MAX_BYTES) && rest <= WINDOW_BYTES) {
+      int at = input.take((int) rest);
+      PackedRecords.Builder into = harvest.builder();
+      into.add(partition, offset, batchEpoch, batchEpochStart, timestamp, input.window(), at, size);
+      pass(offset, offset + 1, timestamp, null);
+      lastAmong = into;
+      lastIndex = into.size() - 1;
     } else {
-      take(offset, timestamp, value, size, length, harvest);
+      byte[] value = size < 0 ? NO_VALUE : input.read(keptOf(size));
+      input.skip(end - input.position());
+      take(offset, timestamp, value, size, harvest);
     }
-    input.skip(end - input.position());
-    pass(offset, offset + 1, timestamp, value);
+    harvest.count(length);
   }
 
   private void readOldRecord(Record record, Harvest harvest) {
@@ -404,28 +424,25 @@ final class FetchedLog implements AutoCloseable {
     byte[] value = record.hasValue() ? new byte[keptOf(record.valueSize())] : NO_VALUE;
     if (record.hasValue()) {
       record.value().get(value);
-      take(
-          record.offset(),
-          record.timestamp(),
-          value,
-          record.valueSize(),
-          record.sizeInBytes(),
-          harvest);
-    } else {
-      harvest.passTombstone(record.sizeInBytes());
     }
-    pass(record.offset(), record.offset() + 1, record.timestamp(), value);
+    take(record.offset(), record.timestamp(), value, record.valueSize(), harvest);
+    harvest.count(record.sizeInBytes());
   }
 
   private static int keptOf(int size) {
     return size > BatchReader.MAX_ROW_BYTES ? RejectedRecord.MAX_KEPT_BYTES : size;
   }
 
-  private void take(long offset, long timestamp, byte[] value, int size, int length, Harvest into) {
-    into.add(
-        new SourceRecord(
-            partition, offset, batchEpoch, batchEpochStart, timestamp, value, size, null, null),
-        length);
+  /** A record with no value, whose size is negative, tells a compacted topic to forget a key. */
+  private void take(long offset, long timestamp, byte[] value, int size, Harvest harvest) {
+    if (size >= 0) {
+      harvest
+          .builder()
+          .add(
+              new SourceRecord(
+                  partition, offset, batchEpoch, batchEpochStart, timestamp, value, size, null, null));
+    }
+    pass(offset, offset + 1, timestamp, value);
   }
 
   /** Moves past the offsets from {@code first} until {@code end}, unless they lie behind. */
@@ -438,6 +455,7 @@ final class FetchedLog implements AutoCloseable {
       lastTimestamp = timestamp;
       latestMillis = Math.max(latestMillis, timestamp);
       lastValue = value;
+      lastAmong = null;
       lastPrint = Trace.NO_PRINT;
     }
   }

@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.writer.source.PackedRecords;
 import io.varve.input.BatchReader;
 import io.varve.writer.kafka.ReadMemory.Stage;
 import io.varve.writer.source.RecordSource;
@@ -22,7 +23,7 @@ final class Harvest {
 
   private final ReadMemory.Account memory;
   private final int breadth;
-  private final List<SourceRecord> records = new ArrayList<>();
+  private final PackedRecords.Builder records = new PackedRecords.Builder();
   private long bytes;
   private long admitted;
   private int ofEarlierPartitions;
@@ -64,14 +65,13 @@ final class Harvest {
     return !starved;
   }
 
-  /** {@code inflatedBytes} includes what was passed over, so that a chunk's time is bounded too. */
-  void add(SourceRecord record, int inflatedBytes) {
-    records.add(record);
-    bytes += inflatedBytes;
+  /** Where a record goes once it is admitted. */
+  PackedRecords.Builder builder() {
+    return records;
   }
 
-  /** A record with no value tells a compacted topic to forget a key. It is no row, and no error. */
-  void passTombstone(int inflatedBytes) {
+  /** It includes what was passed over, so that a chunk's time is bounded too. */
+  void count(int inflatedBytes) {
     bytes += inflatedBytes;
   }
 
@@ -87,6 +87,6 @@ final class Harvest {
   }
 
   List<SourceRecord> records() {
-    return records;
+    return records.build();
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import io.varve.writer.source.PackedRecords;
 import io.varve.base.Clock;
 import io.varve.base.Suspects;
 import io.varve.cluster.ErasedRows;
@@ -87,13 +88,14 @@ final class ChunkDecoder {
     while (readers.size() < count) {
       readers.add(new RecordReader(schema, nearKeys));
     }
+    PackedRecords packed = PackedRecords.of(records);
     List<CompletableFuture<Optional<Slice>>> parsing = new ArrayList<>();
     for (int nth = 0; nth < count; nth++) {
       RecordReader reader = readers.get(nth);
       reader.setWindow(
           TimeWindow.retained(schema, nowMillis).upToMaxFuture(schema, clock.wallMillis()));
-      List<SourceRecord> own =
-          records.subList(records.size() * nth / count, records.size() * (nth + 1) / count);
+      PackedRecords own =
+          packed.subList(records.size() * nth / count, records.size() * (nth + 1) / count);
       parsing.add(
           CompletableFuture.supplyAsync(
               () -> parse(own, reader), nth == count - 1 ? Runnable::run : helpers));
@@ -164,25 +166,24 @@ final class ChunkDecoder {
         .orElse(null);
   }
 
-  private Optional<Slice> parse(List<SourceRecord> records, RecordReader reader) {
-    try (Suspects.Cursor<SourceRecord> cursor = suspects.follow()) {
+  private Optional<Slice> parse(PackedRecords records, RecordReader reader) {
+    try (Suspects.Cursor cursor = suspects.follow(records)) {
       return parse(records, reader, cursor);
     }
   }
 
   private Optional<Slice> parse(
-      List<SourceRecord> records, RecordReader reader, Suspects.Cursor<SourceRecord> cursor) {
+      PackedRecords records, RecordReader reader, Suspects.Cursor cursor) {
     long room = SPARE_BYTES + (long) CELL_BYTES * schema.columns().size() * records.size();
     int measured = 0;
     List<RejectedRecord> rejects = new ArrayList<>();
     LatestEvents latest = new LatestEvents();
+    boolean trusted = !suspects.blamesAny();
 
     for (int nth = 0; nth < records.size(); nth++) {
-      int scanned = nth % RecordReader.MAX_SCANNED;
-      if (scanned == 0) {
-        scan(records, nth, reader);
+      if (nth == 0 || records.placeOf(nth) == 0) {
+        reader.scan(records.valuesAround(nth));
       }
-      SourceRecord record = records.get(nth);
       while (reader.madeBytes() > room && measured < records.size()) {
         room += (long) GROWTH * records.get(measured++).value().length;
       }
@@ -190,51 +191,46 @@ final class ChunkDecoder {
         var _ = reader.finish();
         return Optional.empty();
       }
-      cursor.moveTo(record);
-      String blame = suspects.blameOf(record);
-      String problem = blame != null ? blame : addRow(record, scanned, reader);
+      cursor.moveTo(nth);
+      reader.setStamp(records.timestamp(nth));
+      String problem = trusted ? null : suspects.blameOf(records.get(nth));
+      if (problem == null && !reader.addScanned(records.placeOf(nth))) {
+        problem = addRow(records.get(nth), reader);
+      }
       if (problem == null) {
-        latest.add(record.partition(), reader.lastTime());
+        latest.add(records.partition(nth), reader.lastTime());
       } else {
-        byte[] kept =
-            record.size() > BatchReader.MAX_ROW_BYTES
-                    && record.value().length > RejectedRecord.MAX_KEPT_BYTES
-                ? Arrays.copyOf(record.value(), RejectedRecord.MAX_KEPT_BYTES)
-                : record.value();
-        rejects.add(
-            new RejectedRecord(
-                record.partition(),
-                record.offset(),
-                problem,
-                kept,
-                record.size(),
-                0,
-                stamped && record.timestamp() >= 0 ? record.timestamp() : null));
+        rejects.add(reject(records.get(nth), problem));
       }
     }
     return Optional.of(new Slice(reader.finish(), rejects, reader.filtered(), latest));
   }
 
-  private static void scan(List<SourceRecord> records, int from, RecordReader reader) {
-    byte[][] values = new byte[Math.min(RecordReader.MAX_SCANNED, records.size() - from)][];
-    for (int nth = 0; nth < values.length; nth++) {
-      values[nth] = records.get(from + nth).value();
-    }
-    reader.scan(values);
-  }
-
   /** Returns null, or why the record is not a row. */
-  private static @Nullable String addRow(SourceRecord record, int scanned, RecordReader reader) {
+  private static @Nullable String addRow(SourceRecord record, RecordReader reader) {
     if (record.problem() != null) {
       return record.problem();
     }
-    reader.setStamp(record.timestamp());
     if (record.size() > BatchReader.MAX_ROW_BYTES) {
       return BatchReader.ROW_TOO_LONG;
     }
-    return record.schema() == null && reader.addScanned(scanned)
-        ? null
-        : reader.add(
-            record.value(), record.schema(), record.offset() ^ ((long) record.partition() << 48));
+    return reader.add(
+        record.value(), record.schema(), record.offset() ^ ((long) record.partition() << 48));
+  }
+
+  private RejectedRecord reject(SourceRecord record, String problem) {
+    byte[] kept =
+        record.size() > BatchReader.MAX_ROW_BYTES
+                && record.value().length > RejectedRecord.MAX_KEPT_BYTES
+            ? Arrays.copyOf(record.value(), RejectedRecord.MAX_KEPT_BYTES)
+            : record.value();
+    return new RejectedRecord(
+        record.partition(),
+        record.offset(),
+        problem,
+        kept,
+        record.size(),
+        0,
+        stamped && record.timestamp() >= 0 ? record.timestamp() : null);
   }
 }

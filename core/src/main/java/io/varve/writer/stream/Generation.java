@@ -140,11 +140,10 @@ final class Generation {
    * @param groups between how many groups of slots a backlog's large buckets are divided
    */
   Uploaded upload(WriterEnv env, TableSchema schema, List<Long> origins, int groups) {
-    // One bucket's copy at a time: in a wide table, even that of one row is large.
     List<EncodedSegment> segments = new ArrayList<>();
     for (List<Block> runs : byBucket(batches).values()) {
       // Stores have these rows in memory until a merge replaces them.
-      segments.add(SegmentWriter.writeWithoutRollups(schema, RowBatch.concat(runs)));
+      segments.add(SegmentWriter.writeWithoutRollups(schema, runs));
     }
     int sealed = segments.size();
     byBucket(backlog)

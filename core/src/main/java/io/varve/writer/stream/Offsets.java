@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import io.varve.writer.source.PackedRecords;
 import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.timeline.command.Command.Advance;
 import io.varve.timeline.command.LogPosition;
@@ -65,7 +66,7 @@ final class Offsets {
 
   /** Returns how many offsets that passes. */
   synchronized long advance(Records published) {
-    count(published.records());
+    count(PackedRecords.of(published.records()));
     long passed = 0;
     for (Map.Entry<Integer, LogPosition> step : published.next().entrySet()) {
       Partition partition = partition(step.getKey());
@@ -76,11 +77,11 @@ final class Offsets {
     return passed;
   }
 
-  private void count(List<SourceRecord> records) {
+  private void count(PackedRecords records) {
     int runStart = 0;
     for (int i = 1; i <= records.size(); i++) {
-      int number = records.get(runStart).partition();
-      if (i == records.size() || records.get(i).partition() != number) {
+      int number = records.partition(runStart);
+      if (i == records.size() || records.partition(i) != number) {
         partition(number).records += i - runStart;
         runStart = i;
       }

@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import java.util.List;
 import io.varve.base.Digests;
 import io.varve.base.Suspects;
 import io.varve.writer.source.RecordSource.SourceRecord;
@@ -7,8 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One stream's records among a writer's {@link Suspects}. */
 record SuspectRecords(Suspects suspects, long table, String stream) {
-  Suspects.Cursor<SourceRecord> follow() {
-    return suspects.follow(this::nameOf);
+  /** Its items are indexes in the list. */
+  Suspects.Cursor follow(List<SourceRecord> records) {
+    return suspects.follow(index -> nameOf(records.get(index)));
+  }
+
+  boolean blamesAny() {
+    return suspects.blamesAny();
   }
 
   /** Why a record must not be decoded, or null. */

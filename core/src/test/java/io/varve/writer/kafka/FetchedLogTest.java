@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import java.util.zip.CRC32C;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -81,6 +82,26 @@ class FetchedLogTest {
       assertThat(first.records()).extracting(SourceRecord::size).containsExactly(3, 5 << 20);
       assertThat(first.records().getLast().value()).hasSize(RejectedRecord.MAX_KEPT_BYTES);
       assertThat(readAll(fetched)).extracting(SourceRecord::size).containsExactly(4);
+    }
+  }
+
+  /** Otherwise its row would be added again at each try. */
+  @ParameterizedTest
+  @CsvSource({"10", "3010"})
+  void aRecordThatClaimsMoreBytesThanItsBatchHasIsNotTaken(int size) {
+    ByteBuffer bytes = batch(CURRENT, Compression.NONE, size).buffer();
+    int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    bytes.put(header, (byte) (bytes.get(header) + 2));
+    int checked = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.slice(checked, bytes.limit() - checked));
+    bytes.putInt(DefaultRecordBatch.CRC_OFFSET, (int) checksum.getValue());
+
+    try (FetchedLog fetched = open(MemoryRecords.readableRecords(bytes), 0, List.of())) {
+      Harvest harvest = new Harvest(ReadMemory.unlimited());
+      assertThatThrownBy(() -> fetched.readInto(harvest)).hasMessageContaining("inside a record");
+      assertThat(fetched.position().offset()).isZero();
+      assertThat(harvest.records()).isEmpty();
     }
   }
 

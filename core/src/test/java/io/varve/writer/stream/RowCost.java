@@ -92,7 +92,7 @@ final class RowCost {
         }
         for (List<Block> runs : hours.values()) {
           written +=
-              SegmentWriter.writeWithoutRollups(schema, RowBatch.concat(runs)).summary().rows();
+              SegmentWriter.writeWithoutRollups(schema, runs).summary().rows();
         }
         note(3, round);
       }
