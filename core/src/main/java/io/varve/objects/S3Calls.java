@@ -1,5 +1,6 @@
 package io.varve.objects;
 
+import java.util.function.Supplier;
 import io.varve.base.Clock;
 import io.varve.objects.S3Deadlines.Unproven;
 import java.io.ByteArrayInputStream;
@@ -103,6 +104,7 @@ final class S3Calls {
   private final String bucket;
   private final S3Deadlines deadlines;
   private final S3Backoff backoff;
+  private final UploadPace pace = new UploadPace();
 
   /** For the lake. */
   S3Calls(S3Location location, AwsCredentialsProvider credentials, S3Deadlines deadlines) {
@@ -169,7 +171,7 @@ final class S3Calls {
   PutObjectResponse put(String key, byte[] contents, Consumer<PutObjectRequest.Builder> options)
       throws Failure {
     var request = PutObjectRequest.builder().bucket(bucket).key(key);
-    return send(
+    return upload(
         contents.length,
         limit -> {
           options.accept(request);
@@ -354,7 +356,7 @@ final class S3Calls {
   String uploadPart(String key, String upload, int number, byte[] contents) throws Failure {
     var request =
         UploadPartRequest.builder().bucket(bucket).key(key).uploadId(upload).partNumber(number);
-    return send(
+    return upload(
         contents.length,
         limit -> {
           var reply = s3.uploadPart(request.overrideConfiguration(limit).build(), bodyOf(contents));
@@ -430,11 +432,20 @@ final class S3Calls {
         () -> new ByteArrayInputStream(contents), contents.length, "application/octet-stream");
   }
 
-  /** The SDK throws more than its own exceptions, such as an {@code UncheckedIOException}. */
   private <T> T send(long bytes, Function<AwsRequestOverrideConfiguration, T> request)
       throws Failure {
+    return call(() -> deadlines.send(bytes, request));
+  }
+
+  private <T> T upload(long bytes, Function<AwsRequestOverrideConfiguration, T> request)
+      throws Failure {
+    return call(() -> deadlines.upload(bytes, pace, request));
+  }
+
+  /** The SDK throws more than its own exceptions, such as an {@code UncheckedIOException}. */
+  private <T> T call(Supplier<T> tries) throws Failure {
     try {
-      return backoff.send(() -> deadlines.send(bytes, request));
+      return backoff.send(tries);
     } catch (RuntimeException reason) {
       throw new Failure(reason);
     }

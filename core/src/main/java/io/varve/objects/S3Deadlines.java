@@ -1,5 +1,7 @@
 package io.varve.objects;
 
+import java.util.List;
+import java.util.Collections;
 import io.varve.base.Clock;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -22,6 +24,8 @@ record S3Deadlines(Duration slack, long slowestBytesASecond) {
   /** They add up to 30 s. SeaweedFS holds writes for 15 s after it starts. */
   private static final int TRIES = 4;
 
+  private static final int FAR_SLOWER = 4;
+
   /** Thrown for a reply that looks like a success, and does not show one. */
   static final class Unproven extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -38,8 +42,26 @@ record S3Deadlines(Duration slack, long slowestBytesASecond) {
 
   /** Makes a request, which must pass on the configuration that it is given. */
   <T> T send(long bytes, Function<AwsRequestOverrideConfiguration, T> request) {
+    return send(bytes, limitOf(1, bytes), request);
+  }
+
+  /** The same, but the first try is given up once it is far slower than the uploads before it. */
+  <T> T upload(long bytes, UploadPace pace, Function<AwsRequestOverrideConfiguration, T> request) {
+    Duration first = limitOf(1, bytes);
+    Duration likely = pace.timeFor(bytes);
+    if (likely != null) {
+      first = Collections.min(List.of(first, slack.plus(likely.multipliedBy(FAR_SLOWER))));
+    }
+    long start = Clock.SYSTEM.nanos();
+    T reply = send(bytes, first, request);
+    pace.note(bytes, Clock.SYSTEM.nanos() - start);
+    return reply;
+  }
+
+  private <T> T send(
+      long bytes, Duration first, Function<AwsRequestOverrideConfiguration, T> request) {
     for (int tries = 1; ; tries++) {
-      Duration limit = limitOf(tries, bytes);
+      Duration limit = tries == 1 ? first : limitOf(tries, bytes);
       long start = Clock.SYSTEM.nanos();
       try {
         return request.apply(

@@ -1,5 +1,7 @@
 package io.varve.objects;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +37,39 @@ final class S3DeadlinesTest {
     var distant = new S3Deadlines(Duration.ofHours(1), 1);
     assertThatThrownBy(() -> distant.send(0, _ -> answerAt(2)))
         .isInstanceOf(IllegalStateException.class);
+  }
+
+  /** K19 */
+  @Test
+  void anUploadIsFirstGivenUpByThePaceOfThoseBeforeIt() {
+    int bytes = 4 << 20;
+    UploadPace pace = new UploadPace();
+    assertThat(limitsOf(bytes, new UploadPace())).containsExactly(18L, 20L);
+
+    pace.note(bytes, Duration.ofMillis(250).toNanos());
+    pace.note(10, Duration.ofSeconds(1).toNanos());
+    assertThat(limitsOf(bytes, pace)).containsExactly(3L, 20L);
+
+    pace.note(bytes, Duration.ofSeconds(2).toNanos());
+    assertThat(limitsOf(bytes, pace)).containsExactly(10L, 20L);
+
+    pace.note(bytes, Duration.ofMinutes(1).toNanos());
+    assertThat(limitsOf(bytes, pace)).containsExactly(18L, 20L);
+  }
+
+  /** The seconds that each try gets, if the first times out. */
+  private static List<Long> limitsOf(int bytes, UploadPace pace) {
+    List<Long> limits = new ArrayList<>();
+    return S3Deadlines.USUAL.upload(
+        bytes,
+        pace,
+        limit -> {
+          limits.add(limit.apiCallTimeout().orElseThrow().toSeconds());
+          if (limits.size() == 1) {
+            throw ApiCallTimeoutException.create(1);
+          }
+          return limits;
+        });
   }
 
   private String abortOnce(Duration limit) {
