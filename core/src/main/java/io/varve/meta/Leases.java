@@ -53,6 +53,10 @@ final class Leases {
     excused.remove(session);
   }
 
+  synchronized boolean isInTouch(long session) {
+    return inTouch.contains(session);
+  }
+
   synchronized Contact contactWith(long session, long nanos) {
     Long heard = heardNanos.get(session);
     if (heard == null || !inTouch.contains(session)) {

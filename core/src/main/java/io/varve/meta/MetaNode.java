@@ -139,14 +139,13 @@ public final class MetaNode implements RoleNode {
   }
 
   private void listenForPulses(NodeContext node, Feed feed, Leases leases, Timekeeper time) {
-    // Nodes of 0.5.0 send none, and may run until the upgrade is finalized.
     Supplier<List<Node>> open =
-        () ->
-            feed.commit() >= 0 && feed.imageOfLeader().protocol() >= 6
-                ? feed.imageOfLeader().timeline().nodes()
-                : List.of();
+        () -> feed.commit() >= 0 ? feed.imageOfLeader().timeline().nodes() : List.of();
+    var old = new OldWriters(open, time::hasHeard, node.rpc(), commands);
     var watch =
-        new PulseWatch(others(node), replicas::call, open, leases::leaseOf, time::close, commands);
+        new PulseWatch(
+            others(node), replicas::call, old::andNewerNodes, leases::leaseOf, time::close, commands);
+    commands.execute(() -> old.pingFor(watch::heard));
     RpcServer server = node.rpcServer();
     server.serve(MetaApi.PULSE, id -> CompletableFuture.completedFuture(watch.heard(id)));
     server.serve(PulseWatch.COUNTS, _ -> CompletableFuture.completedFuture(watch.counts()));

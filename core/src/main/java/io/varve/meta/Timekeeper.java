@@ -81,6 +81,11 @@ final class Timekeeper {
     }
   }
 
+  /** Whether this replica leads, and has had a session's heartbeat in this reign. */
+  boolean hasHeard(long session) {
+    return checkedIn != null && leases.isInTouch(session);
+  }
+
   /** Ends a silent node's session, if this replica leads. */
   void close(Node node) {
     if (log.reign() == null || !closing.add(node.session())) {

@@ -115,23 +115,46 @@ class TimekeeperTest {
     assertThat(openAfter(0)).containsExactly(store);
   }
 
-  @Test
-  @KnownBug(id = "N2560", failsWith = "outlived the elections")
-  void theyEndThatOfAKilledWriterBeforeAnUpgradeIsFinalized() {
-    start(
+  /** N2560. Both sessions are of nodes that send no pulses. */
+  @ParameterizedTest
+  @CsvSource({"true, false, 2", "false, true, 2", "false, false, 1"})
+  void theyEndThatOfAKilledWriterBeforeAnUpgradeIsFinalized(
+      boolean answers, boolean beats, int left) {
+    Rpc rpc =
         new Rpc() {
           @Override
           public <Q, R> CompletableFuture<R> call(
               String address, Method<Q, R> method, Q request, Duration timeout) {
-            return CompletableFuture.failedFuture(
-                new VarveException(ErrorCode.UNAVAILABLE, "Connection refused"));
+            return answers
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(
+                    new VarveException(ErrorCode.UNAVAILABLE, "Connection refused"));
           }
-        });
+        };
+    Timekeeper time = start(rpc);
+    var old =
+        new OldWriters(
+            () -> leader.feed.image().timeline().nodes(), time::hasHeard, rpc, leader.loop);
+    var watch =
+        new PulseWatch(
+            List.of(), rpc::call, old::andNewerNodes, leases::leaseOf, time::close, leader.loop);
+    watch.start();
+    old.pingFor(watch::heard);
+    if (beats) {
+      keepBeating(writer);
+    }
 
-    winElections(4);
-    assertThat(openAfter(0)).containsExactly(writer, store);
     winElections(1);
-    assertThat(openAfter(0)).as("sessions that outlived the elections").containsExactly(store);
+    assertThat(openAfter(0)).containsExactly(writer, store);
+    winElections(4);
+    assertThat(openAfter(0)).contains(store).hasSize(left);
+  }
+
+  private void keepBeating(long session) {
+    if (leader.reign != null) {
+      leases.heard(session, leader.loop.nanos());
+    }
+    leader.loop.schedule(Duration.ofMillis(500), () -> keepBeating(session));
   }
 
   @Test
