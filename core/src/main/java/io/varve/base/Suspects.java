@@ -1,7 +1,5 @@
 package io.varve.base;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntFunction;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -12,9 +10,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,7 +76,9 @@ public final class Suspects {
     return watch(() -> new Suspect(names.get().collect(Collectors.joining(" ")), 0, true));
   }
 
-  /** For numbered items that this thread takes one by one, and that are too many to measure each. */
+  /**
+   * For numbered items that this thread takes one by one, and that are too many to measure each.
+   */
   public Cursor follow(IntFunction<String> names) {
     return add(new Cursor(names));
   }

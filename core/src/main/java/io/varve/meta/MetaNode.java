@@ -144,7 +144,12 @@ public final class MetaNode implements RoleNode {
     var old = new OldWriters(open, time::hasHeard, node.rpc(), commands);
     var watch =
         new PulseWatch(
-            others(node), replicas::call, old::andNewerNodes, leases::leaseOf, time::close, commands);
+            others(node),
+            replicas::call,
+            old::andNewerNodes,
+            leases::leaseOf,
+            time::close,
+            commands);
     commands.execute(() -> old.pingFor(watch::heard));
     RpcServer server = node.rpcServer();
     server.serve(MetaApi.PULSE, id -> CompletableFuture.completedFuture(watch.heard(id)));

@@ -1,6 +1,5 @@
 package io.varve.objects;
 
-import java.util.function.Supplier;
 import io.varve.base.Clock;
 import io.varve.objects.S3Deadlines.Unproven;
 import java.io.ByteArrayInputStream;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;

@@ -1,10 +1,10 @@
 package io.varve.objects;
 
-import java.util.List;
-import java.util.Collections;
 import io.varve.base.Clock;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Function;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;

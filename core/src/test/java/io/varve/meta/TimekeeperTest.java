@@ -8,7 +8,6 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.link.Pulses;
-import io.varve.known.KnownBug;
 import io.varve.meta.log.Log;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.NumberedKey;

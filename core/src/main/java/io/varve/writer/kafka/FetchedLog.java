@@ -1,14 +1,15 @@
 package io.varve.writer.kafka;
 
 import static io.varve.writer.kafka.BatchInput.WINDOW_BYTES;
-import io.varve.input.RecordValues;
-import io.varve.writer.source.PackedRecords;
+
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
 import io.varve.input.KafkaSettings;
+import io.varve.input.RecordValues;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.LogPosition.Trace;
 import io.varve.writer.kafka.ReadMemory.Stage;
+import io.varve.writer.source.PackedRecords;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.io.IOException;
 import java.io.InputStream;
@@ -440,7 +441,15 @@ final class FetchedLog implements AutoCloseable {
           .builder()
           .add(
               new SourceRecord(
-                  partition, offset, batchEpoch, batchEpochStart, timestamp, value, size, null, null));
+                  partition,
+                  offset,
+                  batchEpoch,
+                  batchEpochStart,
+                  timestamp,
+                  value,
+                  size,
+                  null,
+                  null));
     }
     pass(offset, offset + 1, timestamp, value);
   }

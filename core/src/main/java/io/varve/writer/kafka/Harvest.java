@@ -1,11 +1,10 @@
 package io.varve.writer.kafka;
 
-import io.varve.writer.source.PackedRecords;
 import io.varve.input.BatchReader;
 import io.varve.writer.kafka.ReadMemory.Stage;
+import io.varve.writer.source.PackedRecords;
 import io.varve.writer.source.RecordSource;
 import io.varve.writer.source.RecordSource.SourceRecord;
-import java.util.ArrayList;
 import java.util.List;
 
 /**

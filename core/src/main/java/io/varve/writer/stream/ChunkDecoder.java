@@ -1,6 +1,5 @@
 package io.varve.writer.stream;
 
-import io.varve.writer.source.PackedRecords;
 import io.varve.base.Clock;
 import io.varve.base.Suspects;
 import io.varve.cluster.ErasedRows;
@@ -13,6 +12,7 @@ import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
 import io.varve.writer.live.BucketedRows;
+import io.varve.writer.source.PackedRecords;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.util.ArrayList;
 import java.util.Arrays;

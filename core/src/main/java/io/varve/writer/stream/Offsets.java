@@ -1,12 +1,11 @@
 package io.varve.writer.stream;
 
-import io.varve.writer.source.PackedRecords;
 import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.timeline.command.Command.Advance;
 import io.varve.timeline.command.LogPosition;
+import io.varve.writer.source.PackedRecords;
 import io.varve.writer.source.RecordSource;
 import io.varve.writer.source.RecordSource.Records;
-import io.varve.writer.source.RecordSource.SourceRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

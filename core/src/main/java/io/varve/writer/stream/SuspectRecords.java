@@ -1,9 +1,9 @@
 package io.varve.writer.stream;
 
-import java.util.List;
 import io.varve.base.Digests;
 import io.varve.base.Suspects;
 import io.varve.writer.source.RecordSource.SourceRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's records among a writer's {@link Suspects}. */

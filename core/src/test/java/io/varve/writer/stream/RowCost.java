@@ -14,7 +14,6 @@ import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.SegmentWriter;
 import io.varve.segment.column.Block;
-import io.varve.segment.column.RowBatch;
 import io.varve.writer.kafka.Replies;
 import io.varve.writer.live.BucketedRows;
 import java.lang.management.ManagementFactory;
@@ -91,8 +90,7 @@ final class RowCost {
           }
         }
         for (List<Block> runs : hours.values()) {
-          written +=
-              SegmentWriter.writeWithoutRollups(schema, runs).summary().rows();
+          written += SegmentWriter.writeWithoutRollups(schema, runs).summary().rows();
         }
         note(3, round);
       }
