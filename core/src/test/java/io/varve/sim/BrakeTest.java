@@ -7,7 +7,6 @@ import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.StoreApi;
-import io.varve.known.KnownBug;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import java.util.ArrayList;
@@ -151,7 +150,6 @@ final class BrakeTest {
   }
 
   @Test
-  @KnownBug(id = "N2563", failsWith = "the p99 as it returns")
   void soDoesOneThatSkipsItsWarmUp() {
     restartAStore(false);
   }
