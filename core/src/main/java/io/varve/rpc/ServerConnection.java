@@ -1,5 +1,6 @@
 package io.varve.rpc;
 
+import io.netty.channel.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -73,20 +74,18 @@ final class ServerConnection extends FrameHandler {
     Consumer<Greeting> onGreeting =
         theirs -> {
           timer.cancel(false);
-          if (theirs.bulk()) {
-            moveToBulkLoop(() -> answer(theirs));
-          } else {
-            answer(theirs);
-          }
+          EventLoop loop = theirs.bulk() ? transport.bulkLoop(channel) : transport.seat(channel);
+          moveTo(loop, () -> answer(theirs));
         };
     channel.pipeline().addLast(Greeting.reader(onGreeting), this);
   }
 
-  private void moveToBulkLoop(Runnable next) {
-    channel
-        .deregister()
-        .addListener(
-            _ -> transport.bulkLoop(channel).register(channel).addListener(_ -> next.run()));
+  private void moveTo(EventLoop loop, Runnable next) {
+    if (loop.inEventLoop()) {
+      next.run();
+    } else {
+      channel.deregister().addListener(_ -> loop.register(channel).addListener(_ -> next.run()));
+    }
   }
 
   private void answer(Greeting theirs) {

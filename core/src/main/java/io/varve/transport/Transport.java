@@ -1,5 +1,10 @@
 package io.varve.transport;
 
+import java.util.Objects;
+import java.util.Map;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -57,6 +62,10 @@ public final class Transport implements AutoCloseable {
   private final EventLoopGroup bulkGroup;
   private final List<EventLoop> quick;
   private final List<EventLoop> bulk;
+
+  /** The quick loops with their peers' connections, the last to get one at the end. */
+  private final SequencedMap<EventLoop, Integer> seated = new LinkedHashMap<>();
+
   private final ZoneMeter zone;
   private final Protocols protocols;
 
@@ -76,6 +85,7 @@ public final class Transport implements AutoCloseable {
     bulkGroup = group(new DefaultThreadFactory("io-bulk", true), Math.ceilDiv(threads, 3));
     quick = loopsOf(quickGroup);
     bulk = loopsOf(bulkGroup);
+    quick.forEach(loop -> seated.put(loop, 0));
   }
 
   public Protocols protocols() {
@@ -94,6 +104,21 @@ public final class Transport implements AutoCloseable {
       }
     }
     return quick.get(Math.floorMod(key.hashCode(), quick.size()));
+  }
+
+  /**
+   * The quick loop that should serve a peer's connection until it closes. One such connection may
+   * carry a third of a router's queries, so no two share a loop while another has none.
+   */
+  public synchronized EventLoop seat(Channel peer) {
+    EventLoop loop = Collections.min(seated.entrySet(), Map.Entry.comparingByValue()).getKey();
+    seated.putLast(loop, Objects.requireNonNull(seated.get(loop)) + 1);
+    var _ = peer.closeFuture().addListener(_ -> unseat(loop));
+    return loop;
+  }
+
+  private synchronized void unseat(EventLoop loop) {
+    seated.merge(loop, -1, Integer::sum);
   }
 
   public EventLoop bulkLoop(Object key) {

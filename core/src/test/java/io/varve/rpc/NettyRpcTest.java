@@ -1,5 +1,7 @@
 package io.varve.rpc;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -94,6 +96,28 @@ final class NettyRpcTest {
 
     assertThat(call.join()).containsExactly(4);
     assertThat(heard).containsExactly((byte) 1, (byte) 2, (byte) 3);
+  }
+
+  @Test
+  void aPeersConnectionsGetAThreadEachWhateverConnectsBetweenThem() {
+    try (var wide = new Transport(2)) {
+      var store = new NettyRpcServer(wide, "127.0.0.1", 0, null);
+      Set<Thread> threads = ConcurrentHashMap.newKeySet();
+      store.serve(
+          ECHO,
+          note -> {
+            threads.add(Thread.currentThread());
+            return CompletableFuture.completedFuture(note);
+          });
+      store.serve(COPY, CompletableFuture::completedFuture);
+
+      for (int key = 0; key < 2; key++) {
+        CompletableFuture.supplyAsync(() -> echo(rpc, store), ours.quickLoop(key)).join().join();
+        rpc.call(address(store), COPY, new byte[1], LONG).join();
+      }
+
+      assertThat(threads).hasSize(2);
+    }
   }
 
   @Test

@@ -111,6 +111,11 @@ final class Line {
       return scanClass;
     }
 
+    /** Whether other scans wait for a place in its line. */
+    boolean isFollowed() {
+      return waiting > 0;
+    }
+
     /** A place that is free while nobody waits is not charged to any flow. */
     void join() {
       if (state == State.NEW) {

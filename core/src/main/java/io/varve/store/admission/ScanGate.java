@@ -126,6 +126,15 @@ public final class ScanGate {
     return line(ScanClass.MEDIUM).isFloodedBy(flow) ? ScanClass.MEDIUM : ScanClass.SHORT;
   }
 
+  /** Whether the I/O threads that are behind, and the run queue, want under half of the cores. */
+  boolean hasSpareCores() {
+    int wanted = queue.demand();
+    for (Entrance entrance : entrances.values()) {
+      wanted += entrance.line.waiting() > 0 ? 1 : 0;
+    }
+    return wanted < queue.cores() / 2;
+  }
+
   Line line(ScanClass scanClass) {
     return lines.get(scanClass.ordinal());
   }

@@ -83,13 +83,21 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
     return admitted.thenComposeAsync(
         _ -> {
           CompletableFuture<T> begun =
-              claim.scanClass() == ScanClass.SHORT
+              claim.scanClass() == ScanClass.SHORT && !isQuickerElsewhere()
                   ? home.tryStart(
                       flow.shape(), this, () -> work == null ? step.get() : work.step(step))
                   : null;
           return begun != null ? begun : start(step);
         },
         home);
+  }
+
+  /**
+   * Whether its I/O thread is behind while other cores are free, as when few connections bring most
+   * of the scans. Once those cores are taken too, changing threads would only add to the work.
+   */
+  private boolean isQuickerElsewhere() {
+    return home.hasLoop() && claim.isFollowed() && gate.hasSpareCores();
   }
 
   /** Runs a step once the scan has a place for fetching so many files, which it then keeps. */

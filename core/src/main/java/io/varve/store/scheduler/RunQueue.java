@@ -58,7 +58,7 @@ public final class RunQueue {
   private final int maxSuspended;
   private final FairQueue<Job> queue = new FairQueue<>(SLICE.toNanos());
   private volatile int waiting;
-  private int busyCores;
+  private volatile int busyCores;
 
   /** The threads that have been woken, and have yet to look for work. */
   private int waking;
@@ -123,6 +123,11 @@ public final class RunQueue {
   /** How many tasks of scans wait for a core. */
   public int waiting() {
     return waiting;
+  }
+
+  /** How many tasks of scans have a core or wait for one. It takes no lock, so it is only a hint. */
+  public int demand() {
+    return busyCores + waiting;
   }
 
   private int coresForScans() {

@@ -26,8 +26,7 @@ final class ShortScansTest implements Clock {
 
   private final AtomicLong now = new AtomicLong();
   private final EventLoop loop = new DefaultEventLoop();
-  private final ScanGate gate =
-      new ScanGate(this, new RunQueue(this, Thread.ofPlatform()::start, 1, 0));
+  private ScanGate gate = gateWith(1);
   private final List<Integer> begun = new CopyOnWriteArrayList<>();
 
   @AfterEach
@@ -51,12 +50,26 @@ final class ShortScansTest implements Clock {
   }
 
   @Test
+  void butSpreadsOverCoresThatAreFree() {
+    gate = gateWith(16);
+    assertThat(onLoop(() -> scan(1, 1, 1)).join()).isTrue();
+
+    var backlog = onLoop(() -> IntStream.range(0, 1_000).mapToObj(_ -> scan(1, 1, 1)).toList());
+
+    assertThat(backlog.stream().map(CompletableFuture::join)).contains(true, false);
+  }
+
+  @Test
   void aScanThatCannotBeSlicedMovesOnAndSoDoOnlyThoseOfItsShape() {
     assertThat(onLoop(() -> scan(1, 1, 100)).join()).isFalse();
     assertThat(onLoop(() -> scan(1, 2, 100)).join()).isFalse();
     assertThat(onLoop(() -> scan(2, 3, 1)).join()).isTrue();
 
     assertThat(begun).containsExactly(1, 1, 2, 3);
+  }
+
+  private ScanGate gateWith(int cores) {
+    return new ScanGate(this, new RunQueue(this, Thread.ofPlatform()::start, cores, 0));
   }
 
   private <T> T onLoop(Supplier<T> work) {
