@@ -125,7 +125,9 @@ public final class RunQueue {
     return waiting;
   }
 
-  /** How many tasks of scans have a core or wait for one. It takes no lock, so it is only a hint. */
+  /**
+   * How many tasks of scans have a core or wait for one. It takes no lock, so it is only a hint.
+   */
   public int demand() {
     return busyCores + waiting;
   }
