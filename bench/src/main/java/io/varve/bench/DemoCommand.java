@@ -1,5 +1,6 @@
 package io.varve.bench;
 
+import io.varve.bench.workload.Bursts;
 import io.varve.base.Interval;
 import io.varve.bench.check.Backfill;
 import io.varve.bench.check.Ledger;
@@ -70,9 +71,7 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    long hour = Grain.HOUR.floor(Instant.now().toEpochMilli());
-    var layout = new Layout(hour, 24, 2_000, 0, eventRate, PARTITIONS, 5);
-    var events = new Events(Workloads.CLICKS.create(), layout, seed);
+    
     out()
         .println(
             "Starting Kafka, and a cluster of 3 metadata replicas, 2 writers, 2 stores, a router and a worker.");
@@ -81,6 +80,10 @@ final class DemoCommand implements Callable<Integer> {
       String broker = rig.startKafka();
       rig.startCluster(LocalCluster.Shape.DEFAULT);
       out().println("Watch it in a browser: " + rig.addresses("router").getFirst());
+      long now = Instant.now().toEpochMilli();
+      long hour = Grain.HOUR.floor(now);
+      var layout = new Layout(hour, 24, 2_000, 0, eventRate, PARTITIONS, 5, 0, Bursts.NONE, false, Duration.ofMillis(now - hour));
+      var events = new Events(Workloads.CLICKS.create(), layout, seed);
       var target = new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"));
       target.loadHistory();
       var plan = new Load.Plan(target, broker, PARTITIONS, REPLACE_EVERY, true, seed, () -> 0);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 record CsvHeader(char separator, boolean padded, long line, List<String> cells, int timeCell) {
 
-  private static final char[] SEPARATORS = {',', ';', '\t', '|'};
+  static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int SEARCH_BYTES = 64 << 10;
   private static final int MAX_TITLE_ROWS = 10;
   private static final Pattern NUMBER_OR_TIME =

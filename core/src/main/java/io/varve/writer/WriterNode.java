@@ -1,5 +1,6 @@
 package io.varve.writer;
 
+import io.varve.writer.kafka.TopicSampler;
 import io.micrometer.core.instrument.Gauge;
 import io.varve.base.Budget;
 import io.varve.base.Pools;
@@ -137,6 +138,7 @@ public final class WriterNode implements RoleNode {
         .serve(
             WriterApi.LAGS, _ -> CompletableFuture.completedFuture(new WriterApi.Lags(List.of())));
     node.rpcServer().serve(WriterApi.ENDS, topics::ends);
+ node.rpcServer().serve(WriterApi.SAMPLE, spec -> TopicSampler.linesOf(node.streamKeys().open(spec)).thenApply(WriterApi.TopicSample::new));
     meta.stepAsideIfCutOff(() -> tasks.strugglingStream().map(topics::topicOf));
     meta.session().subscribe(tasks::onSession);
     meta.feed().subscribe(tasks::onTimeline);

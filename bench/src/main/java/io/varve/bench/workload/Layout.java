@@ -14,6 +14,7 @@ import java.time.Duration;
  *     last rows of history
  * @param repeats whether only the first hour of history has numbered events. The nth hour after it
  *     then has the same rows, with ids that are n higher
+ * @param clockStart how far into its hour the event clock starts
  */
 public record Layout(
     long currentHour,
@@ -24,9 +25,7 @@ public record Layout(
     int lanes,
     int probesPerLane,
     int filledMinutes,
-    Bursts bursts,
-    boolean repeats) {
-  public static final long HOUR = Grain.HOUR.millis();
+    Bursts bursts, boolean repeats, Duration clockStart) { public static final long HOUR = Grain.HOUR.millis();
 
   /** Events stop here, if a last replace keeps a run going. An index is an int. */
   private static final int MAX_EVENTS = Integer.MAX_VALUE - (1 << 24);
@@ -51,6 +50,11 @@ public record Layout(
                 + 60.0 * filledMinutes * eventsPerSecond
             < Integer.MAX_VALUE,
         "history must be under 2^31 rows");
+  }
+
+  /** With a clock that starts at the same minute in every run. */
+  public Layout(long currentHour, int historyHours, int rowsPerHour, int denseRows, int eventsPerSecond, int lanes, int probesPerLane, int filledMinutes, Bursts bursts, boolean repeats) {
+    this(currentHour, historyHours, rowsPerHour, denseRows, eventsPerSecond, lanes, probesPerLane, filledMinutes, bursts, repeats, CLOCK_START);
   }
 
   /** With no minutes filled, and no bursts. */
@@ -100,7 +104,7 @@ public record Layout(
 
   /** What the event clock shows this long after the first live event. */
   public long clock(long nanos) {
-    return currentHour + CLOCK_START.toMillis() + nanos / 1_000_000;
+    return currentHour + clockStart.toMillis() + nanos / 1_000_000;
   }
 
   /** How many events, history included, are due this long after the first live event. */
@@ -142,7 +146,5 @@ public record Layout(
         lanes / tables,
         probesPerLane,
         filledMinutes,
-        bursts,
-        repeats);
-  }
+        bursts, repeats, clockStart); }
 }

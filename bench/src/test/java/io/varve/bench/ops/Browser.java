@@ -1,5 +1,6 @@
 package io.varve.bench.ops;
 
+import java.nio.file.Path;
 import io.varve.bench.rig.Processes;
 import java.net.URI;
 import java.time.Duration;
@@ -79,6 +80,11 @@ final class Browser implements AutoCloseable {
     await(selector, "");
     WebElement field = driver.findElement(By.cssSelector(selector));
     field.sendKeys(Keys.chord(Keys.CONTROL, "a"), text);
+  }
+
+  void choose(String selector, Path file) {
+    await(selector, "");
+    driver.findElement(By.cssSelector(selector)).sendKeys(file.toString());
   }
 
   /** The text and the tip of each element that matches. */

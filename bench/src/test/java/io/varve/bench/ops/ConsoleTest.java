@@ -1,5 +1,6 @@
 package io.varve.bench.ops;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,8 @@ class ConsoleTest {
   private static final long HOUR = 3_600_000;
   private static final long START = 480_000 * HOUR;
   private static final String MARKUP = "<img src=x onerror=alert(1)><b id=injected>";
+  private static final String ALL_FITS =
+      "[document.documentElement, ...document.querySelectorAll('.scroll')].every(e => e.scrollWidth <= e.clientWidth)";
   private static final String TABLE =
       """
       {"time": {"field": "ts", "format": "millis"},
@@ -52,10 +56,11 @@ class ConsoleTest {
   private static LocalCluster cluster;
   private static VarveClient admin;
   private static String readToken;
+ private static String adminToken;
   private static Producer<String, String> producer;
 
   @BeforeAll
-  static void startAndSignIn() {
+  static void startAndSignIn() throws IOException {
     browser = new Browser();
     kafka = KafkaBroker.start(dir.resolve("kafka"));
     producer =
@@ -79,7 +84,8 @@ class ConsoleTest {
         "--secrets=" + secrets,
         "--port=" + Processes.freePorts(shape.ports()));
     JsonNode tokens = Mappers.JSON.readTree(secrets.resolve("tokens.json"));
-    admin = cluster.client().withToken(tokens.at("/admin/0").asString());
+    adminToken = tokens.at("/admin/0").asString();
+ admin = cluster.client().withToken(adminToken);
     readToken = tokens.at("/read/0").asString();
 
     browser.open(admin.base());
@@ -89,6 +95,90 @@ class ConsoleTest {
     browser.await("#login[open] #refusal", "not valid");
     signIn(readToken);
     browser.await("main", "no tables yet");
+    goFromTheEmptyClusterToAChart();
+  }
+
+  /** Only the first test could find the cluster empty, so this comes before them all. */
+  private static void goFromTheEmptyClusterToAChart() throws IOException {
+    Path file = dir.resolve("first sales.csv.gz");
+    try (var zipped = new GZIPOutputStream(Files.newOutputStream(file))) {
+      zipped.write(
+          LongStream.range(0, 9_000)
+              .mapToObj(n -> "%d;0%d;\"%s\r\n\";%d.50".formatted(START / 1000 + n, n, MARKUP, n))
+              .collect(joining("\r\n", "\uFEFFsold_at;zip;note;price\r\n", "\r\n"))
+              .getBytes(UTF_8));
+    }
+    browser.click("#first-table");
+    browser.choose("#new-file", file);
+    browser.await("#definition", "admin's token");
+
+    useToken(adminToken);
+    browser.choose("#new-file", file);
+    browser.await("#preview tr", "2024-10-04T00:00:01Z01" + MARKUP);
+    browser.click("#create");
+    browser.await("#columns", "first_sales: __time, zip string, note string, price decimal(18,6)");
+    browser.click("#run");
+    browser.await("#chart svg", "");
+    assertThat(browser.texts("#result td.number")).containsExactly("1800", "3600", "3600");
+    admin.send("DELETE", "/v1/tables/first_sales", "").orThrow();
+    useToken(readToken);
+  }
+
+  private static void useToken(String token) {
+    browser.evaluate("sessionStorage.setItem('varve-token', '%s')".formatted(token));
+    browser.reload();
+  }
+
+  @Test
+  void aTopicBecomesATableButNotOneThatExists() {
+    admin.putTable("taken", TABLE);
+    kafka.createTopic("sampled", 2);
+    useToken(adminToken);
+    try {
+      show("new");
+      browser.type("#brokers", kafka.address());
+      browser.type("#topic", "sampled");
+      browser.click("#sample");
+      browser.await("#definition", "no records yet");
+      LongStream.range(0, 300).forEach(n -> produce("sampled", row(START + n, "a", n).replace(",", ",\n")));
+      producer.flush();
+      browser.click("#sample");
+      browser.await("#preview", "2024-10-04T00:00:00.299Z");
+
+      browser.type("#new-name", "taken");
+      browser.click("#create");
+      browser.await("#outcome", "exists already");
+      browser.type("#new-name", "sampled");
+      browser.click("#create");
+      browser.await("#columns", "sampled: __time");
+      Processes.await("all rows", PATIENCE, () -> admin.rows("SELECT COUNT(*) AS n FROM sampled").at("/0/n").asLong() == 300);
+    } finally {
+      useToken(readToken);
+    }
+  }
+
+  @Test
+  void costsCountMoreQueriesThanTheLogKeepsAndFitAPhone() {
+    admin.putTable("costly", TABLE);
+    admin.append("costly", row(START, "a", 1));
+    IntStream.range(0, 2_500).parallel().forEach(n -> admin.rows("SELECT SUM(n) AS \"" + MARKUP + "\" FROM costly WHERE n < " + n));
+    browser.setWidth(390);
+    show("costs");
+    browser.await("#tables tr", "2.5K");
+    browser.await("#shapes code", MARKUP + "\" FROM costly WHERE n < ?");
+    browser.await("#slowest", "stores ");
+    assertThat(browser.evaluate(ALL_FITS)).isEqualTo("true");
+    JsonNode times = admin.rows("SELECT SUM(duration_ms) AS d, SUM(planning_ms) AS p, SUM(stores_ms) AS s FROM sys.query_costs WHERE datasource = 'costly'").get(0);
+    assertThat(times.path("s").asDouble()).isPositive().isLessThan(times.path("d").asDouble() - times.path("p").asDouble());
+    assertThat(admin.exactMetrics().keySet()).anyMatch(name -> name.startsWith("varve_query_cost_stores_seconds"));
+
+    task("UPDATE costly SET n = 1 / (n - 1)", false);
+    for (int width : List.of(390, 1280)) {
+      browser.setWidth(width);
+      show("jobs/costly");
+      browser.await("#jobs .error", "zero");
+      assertThat(browser.evaluate(ALL_FITS)).isEqualTo("true");
+    }
   }
 
   @AfterAll

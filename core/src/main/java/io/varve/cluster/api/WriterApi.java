@@ -1,5 +1,6 @@
 package io.varve.cluster.api;
 
+import io.varve.timeline.StreamSpec;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.buffer.ByteBuf;
 import io.varve.base.Since;
@@ -51,6 +52,14 @@ public final class WriterApi {
   /** Asks Kafka where a stream's topic ends, whatever state the stream is in. */
   public static final Method<MetaApi.StreamName, TopicEnds> ENDS =
       new Method<>("writer.ends", Codec.of(MetaApi.StreamName.class), Codec.of(TopicEnds.class));
+
+  /** Reads a few of a topic's latest records, as lines. The settings' secrets are sealed. */
+  @Since(6)
+  public static final Method<StreamSpec, TopicSample> SAMPLE =
+      new Method<>("writer.sample", Codec.of(StreamSpec.class), Codec.of(TopicSample.class));
+
+  @Since(6)
+  public record TopicSample(String lines) {}
 
   /** Tells how far a task has read. {@code NOT_FOUND} for a task that does not run there. */
   public static final Method<Long, TaskProgress> PROGRESS =

@@ -1,5 +1,6 @@
 package io.varve.router.api;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Futures;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
@@ -78,6 +79,9 @@ record TableRoutes(CatalogLink catalog) {
     Function<Timeline, Command> change =
         timeline -> {
           TableView current = timeline.table(name);
+          if (current != null && "*".equals(request.header("If-None-Match"))) {
+            throw new VarveException(ErrorCode.CONFLICT, "Table " + name + " exists already");
+          }
           refuseNewSlips.accept(current == null ? null : current.schema());
           if (current != null) {
             LeftOut.refuse(current.schema(), schema, request.json(JsonNode.class));

@@ -1,5 +1,7 @@
 package io.varve.router.ingest;
 
+import io.varve.timeline.Node;
+import io.varve.cluster.RoleCalls;
 import io.varve.base.Clock;
 import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.link.MetaClient;
@@ -59,6 +61,8 @@ public final class IngestRoutes {
     routes.add("GET", STREAMS, Access.READ, streams::list);
     routes.add("GET", STREAM, Access.READ, streams::get);
     routes.add("PUT", STREAM, Access.ADMIN, streams::put);
+ var samples = new TopicSamples(node.streamKeys(), new RoleCalls(Node.WRITER, meta.feed(), node.rpc()));
+ routes.add("POST", "/console/topic-sample", Access.ADMIN, samples::take);
     routes.addWithoutBody("DELETE", STREAM, Access.ADMIN, streams::delete);
     RejectedActions rejected = new RejectedActions(meta, node.rpc(), observe);
     routes.addWithoutBody(

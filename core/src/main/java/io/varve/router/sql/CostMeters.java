@@ -16,7 +16,7 @@ final class CostMeters {
 
   private record Pair(String tenant, String tables) {}
 
-  private record Meters(Counter queries, Counter seconds, Counter rows) {}
+  private record Meters(Counter queries, Counter seconds, Counter planning, Counter stores, Counter rows) {}
 
   private final MeterRegistry registry;
   private final Map<Pair, Meters> meters = new ConcurrentHashMap<>();
@@ -32,7 +32,9 @@ final class CostMeters {
       own = meters.computeIfAbsent(new Pair(key.tenant(), tables), this::register);
     }
     own.queries.increment((double) cost.queries());
-    own.seconds.increment((double) cost.nanos() / NANOS_IN_SECOND);
+    own.seconds.increment((double) cost.time().total() / NANOS_IN_SECOND);
+ own.planning.increment((double) cost.time().planning() / NANOS_IN_SECOND);
+ own.stores.increment((double) cost.time().stores() / NANOS_IN_SECOND);
     own.rows.increment((double) cost.rowsRead());
   }
 
@@ -41,6 +43,8 @@ final class CostMeters {
     return new Meters(
         registry.counter("varve.query.cost.queries", tags),
         registry.counter("varve.query.cost.seconds", tags),
+ registry.counter("varve.query.cost.planning.seconds", tags),
+ registry.counter("varve.query.cost.stores.seconds", tags),
         registry.counter("varve.query.cost.rows", tags));
   }
 }

@@ -6,6 +6,7 @@ import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Texts;
 import io.varve.query.sql.parse.Lexed;
+import io.varve.router.sql.QueryLog.Time;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,15 +48,12 @@ final class QueryCosts {
   record Key(String tenant, String tables, @Nullable Shape shape) {}
 
   /** Refusals for overload count as failures too. */
-  record Cost(long queries, long failed, long refused, long nanos, long maxNanos, long rowsRead) {
-    static Cost of(QueryLog.Outcome query) {
+  record Cost(long queries, long failed, long refused, Time time, Time slowest, long rowsRead, long fetched) { static Cost of(QueryLog.Outcome query, Time time) {
       return new Cost(
           1,
           query.failure() == null ? 0 : 1,
           query.failure() == ErrorCode.OVERLOADED ? 1 : 0,
-          query.nanos(),
-          query.nanos(),
-          query.rowsRead());
+          time, time, query.rowsRead(), query.fetched());
     }
 
     Cost plus(Cost other) {
@@ -63,9 +61,7 @@ final class QueryCosts {
           queries + other.queries,
           failed + other.failed,
           refused + other.refused,
-          nanos + other.nanos,
-          Math.max(maxNanos, other.maxNanos),
-          rowsRead + other.rowsRead);
+          time.plus(other.time), slowest.total() >= other.slowest.total() ? slowest : other.slowest, rowsRead + other.rowsRead, fetched + other.fetched);
     }
   }
 
@@ -93,7 +89,7 @@ final class QueryCosts {
         return;
       }
       List<Map.Entry<Key, Cost>> all = new ArrayList<>(costs.entrySet());
-      all.sort(comparingLong(entry -> -entry.getValue().nanos));
+      all.sort(comparingLong(entry -> -entry.getValue().time.total()));
       costs = new HashMap<>();
       shapes = 0;
       for (Map.Entry<Key, Cost> entry : all) {

@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
@@ -64,7 +66,22 @@ final class QueryLog {
       long rowsRead,
       boolean stale,
       boolean partial,
-      boolean lagging) {}
+      boolean lagging,
+      long fetched) {}
+
+  /**
+   * Where a query's time went. The rest was the router's work on the stores' replies.
+   *
+   * @param planning until it first asked the stores
+   * @param stores while it waited for any of them, or for its turn there
+   */
+  record Time(long total, long planning, long stores) {
+    Time plus(Time other) {
+      return new Time(total + other.total, planning + other.planning, stores + other.stores);
+    }
+
+    
+  }
 
   /** One query. */
   static final class Entry {
@@ -85,12 +102,43 @@ final class QueryLog {
     /** For a tenant, a view that its statement names. It is shown in the place of all tables. */
     private volatile @Nullable String view;
 
+    private final Clock clock;
+    private long planningNanos = -1;
+    private long storesNanos;
+    private long askedAtNanos;
+    private int scans;
+
     private Entry(Caller caller, String tenant, String sql, Clock clock) {
-      this.caller = caller;
+      this.clock = clock;
+this.caller = caller;
       this.tenant = tenant;
       this.sql = Texts.abbreviate(sql, MAX_SQL_CHARS);
       this.startMillis = clock.wallMillis();
       this.startNanos = clock.nanos();
+    }
+
+    /** Counts the time until a scan ends as the stores'. Scans side by side count once. */
+    <T> CompletableFuture<T> asking(Supplier<CompletableFuture<T>> scan) {
+      synchronized (this) {
+        if (scans++ == 0) {
+          askedAtNanos = clock.nanos() - startNanos;
+          planningNanos = planningNanos < 0 ? askedAtNanos : planningNanos;
+        }
+      }
+      return scan.get().whenComplete((_, _) -> answered());
+    }
+
+    private synchronized void answered() {
+      if (--scans == 0 && outcome == null) {
+        storesNanos += clock.nanos() - startNanos - askedAtNanos;
+      }
+    }
+
+    /** For a query that has taken so long. */
+    synchronized Time timeOf(long total) {
+      long planning = planningNanos < 0 ? total : Math.min(total, planningNanos);
+      long stores = storesNanos + (scans > 0 ? total - askedAtNanos : 0);
+      return new Time(total, planning, Math.clamp(stores, 0, total - planning));
     }
 
     private void forget() {
@@ -209,7 +257,7 @@ final class QueryLog {
             result.rowsRead(),
             result.stale(),
             result.partial(),
-            result.lagging()));
+            result.lagging(), result.fetched()));
   }
 
   void failed(Entry entry, SqlQuery query, VarveException failure) {
@@ -217,7 +265,7 @@ final class QueryLog {
     end(
         entry,
         query,
-        new Outcome(nanosOf(entry), failure.code(), message, 0, 0, 0, false, false, false));
+        new Outcome(nanosOf(entry), failure.code(), message, 0, 0, 0, false, false, false, 0));
   }
 
   /** For whatever else may quote erased rows. */
@@ -267,7 +315,7 @@ final class QueryLog {
     if (entry.outcome == null) {
       boolean parsed = outcome.failure != ErrorCode.SQL_SYNTAX;
       var key = new QueryCosts.Key(entry.tenant, entry.tables, parsed ? entry.shape : null);
-      var cost = QueryCosts.Cost.of(outcome);
+      var cost = QueryCosts.Cost.of(outcome, entry.timeOf(outcome.nanos));
       costs.add(key, cost);
       meters.add(key, cost);
     }

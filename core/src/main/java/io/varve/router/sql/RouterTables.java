@@ -56,9 +56,14 @@ final class RouterTables {
           .number("queries", it -> it.cost().queries())
           .number("failed", it -> it.cost().failed())
           .number("refused", it -> it.cost().refused())
-          .with("duration_ms", ColumnType.DOUBLE, it -> millis(it.cost().nanos()))
-          .with("max_duration_ms", ColumnType.DOUBLE, it -> millis(it.cost().maxNanos()))
-          .number("rows_read", it -> it.showsAll ? it.cost().rowsRead() : null);
+          .with("duration_ms", ColumnType.DOUBLE, it -> millis(it.cost().time().total()))
+          .with("max_duration_ms", ColumnType.DOUBLE, it -> millis(it.cost().slowest().total()))
+          .number("rows_read", it -> it.showsAll ? it.cost().rowsRead() : null)
+          .number("files_fetched", it -> it.showsAll ? it.cost().fetched() : null)
+          .with("planning_ms", ColumnType.DOUBLE, it -> millis(it.cost().time().planning()))
+          .with("stores_ms", ColumnType.DOUBLE, it -> millis(it.cost().time().stores()))
+          .with("slowest_planning_ms", ColumnType.DOUBLE, it -> millis(it.cost().slowest().planning()))
+          .with("slowest_stores_ms", ColumnType.DOUBLE, it -> millis(it.cost().slowest().stores()));
 
   static final SystemTable<?> COSTS = OF_COSTS;
 

@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import java.util.function.Supplier;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
@@ -307,7 +308,7 @@ final class SqlService {
             share,
             execution.limits(),
             table -> systemRows(table, snapshot.timeline(), execution),
-            part -> reading(part, execution));
+            part -> reading(part, execution), execution::asking);
     return CompletableFuture.completedFuture(execution.query)
         .thenApplyAsync(
             lexed -> {
@@ -384,6 +385,10 @@ final class SqlService {
       }
     }
 
+    CompletableFuture<Answer> asking(Supplier<CompletableFuture<Answer>> scan) {
+      return entry == null ? scan.get() : entry.asking(scan);
+    }
+
     Duration left() {
       return Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()));
     }
@@ -438,7 +443,7 @@ final class SqlService {
         execution.entry.reads(table);
         execution.entry.caller.onTable().accept(table);
       }
-      CompletableFuture<Answer> answer = runner.run(execution.options, this::scanAt);
+      CompletableFuture<Answer> answer = execution.asking(() -> runner.run(execution.options, this::scanAt));
       return plan.stages().size() == 1 && !plan.explain()
           ? answer.thenApply(this::finish)
           : answer

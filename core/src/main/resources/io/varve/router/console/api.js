@@ -33,7 +33,7 @@ function exactDigits(_key, value, context) {
 }
 
 async function send(path, options) {
-  const headers = { "Content-Type": "application/json" };
+  const headers = { "Content-Type": "application/json", ...options.headers };
   if (hasToken()) headers.Authorization = `Bearer ${sessionStorage.getItem(TOKEN)}`;
   // Without "omit", a 401 would open the browser's own password prompt.
   const response = await fetch(path, { ...options, headers, credentials: "omit", cache: "no-store" });
@@ -49,6 +49,19 @@ const poll = (path, ...signals) =>
 export const getForFrame = async (path) => (await poll(path)).json();
 
 export const get = async (path) => (await poll(path, view.signal)).json();
+
+/** A page's own query, whose rows are objects. */
+export async function ask(text) {
+  const signal = AbortSignal.any([AbortSignal.timeout(POLL_TIMEOUT_MILLIS), view.signal]);
+  return (await send("/v1/sql", { method: "POST", body: JSON.stringify({ query: text }), signal })).json();
+}
+
+export const post = async (path, body) => (await send(path, { method: "POST", body: JSON.stringify(body) })).json();
+
+export const put = (path, body, headers) => send(path, { method: "PUT", body: JSON.stringify(body), headers });
+
+export const upload = (path, file, type) =>
+  send(path, { method: "POST", body: file, headers: { "Content-Type": type } });
 
 /** For sums, whose every digit counts. */
 export const getExact = async (path) => JSON.parse(await (await poll(path, view.signal)).text(), exactDigits);

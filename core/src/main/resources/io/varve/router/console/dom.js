@@ -47,12 +47,15 @@ export const card = (title, aside, ...body) =>
 
 export const figure = (value, name) => html("div", { class: "figure" }, html("b", {}, value), name);
 
-/** Each column is [heading, the cell for a row, an optional class]. */
-export function grid(columns, rows) {
+export const nullable = (value) => (value === null ? html("em", { class: "dim" }, "null") : String(value));
+
+/** Each column is [heading, the cell for a row, an optional class]. A "stacked" one wraps where it would not fit. */
+export function grid(columns, rows, kind) {
   const headings = columns.map(([heading, , style]) => html("th", { class: style }, heading));
-  const cells = (row) => columns.map(([, cell, style]) => html("td", { class: style }, cell(row)));
+  const cells = (row) =>
+    columns.map(([heading, cell, style]) => html("td", { class: style, "data-heading": heading }, cell(row)));
   const body = rows.map((row) => html("tr", {}, cells(row)));
-  const table = html("table", {}, html("thead", {}, html("tr", {}, headings)), html("tbody", {}, body));
+  const table = html("table", { class: kind }, html("thead", {}, html("tr", {}, headings)), html("tbody", {}, body));
   return html("div", { class: "scroll" }, table);
 }
 

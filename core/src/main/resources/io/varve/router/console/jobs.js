@@ -86,7 +86,7 @@ export function jobsPage(lookAgain) {
     oldest = jobs.at(-1)?.id;
     newer.disabled = ends.length === 0;
     older.disabled = found.length <= PAGE;
-    refill(body, jobs, () => (jobs.length > 0 ? grid(COLUMNS, jobs) : note("There is no such job.")));
+    refill(body, jobs, () => (jobs.length > 0 ? grid(COLUMNS, jobs, "stacked wide") : note("There is no such job.")));
   }
 
   return { element: card("Jobs", controls, body), refresh };

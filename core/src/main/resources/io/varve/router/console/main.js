@@ -3,6 +3,8 @@
 // If it has doubt(unsure), it also hears whether commits are known to go through.
 
 import { ApiError, getForFrame, hasToken, leaveView, setToken } from "./api.js";
+import { costsPage } from "./costs.js";
+import { createPage } from "./create.js";
 import { fill, html, note, pill, refill, watchTips } from "./dom.js";
 import { address, exact } from "./format.js";
 import { jobsPage } from "./jobs.js";
@@ -13,7 +15,9 @@ import { timelinePage } from "./timeline.js";
 
 const STATUS_EVERY_MILLIS = 2000;
 const PAGE_EVERY_MILLIS = 1000;
-const NO_TABLE = { element: note("There are no tables yet. Create one with PUT /v1/tables/NAME."), refresh() {} };
+const FIRST_STEP = html("a", { href: "#new", id: "first-table" }, "Make one from a file or a Kafka topic.");
+const NO_TABLE = { element: note(["There are no tables yet. ", FIRST_STEP]), refresh() {} };
+const OF_TENANTS = ["sql", "costs"];
 
 const UNKNOWN_TABLE = { element: note("The table in this address does not exist."), refresh() {} };
 
@@ -28,8 +32,15 @@ function newPages() {
     ["sql", sqlPage()],
     ["streams", streamsPage()],
     ["jobs", jobsPage(() => lookAgain())],
+    ["costs", costsPage(() => lookAgain())],
     ["nodes", nodesPage()],
+    ["new", createPage(learnOfTable)],
   ]);
+}
+
+/** A list that was asked for earlier may still come, but the next one has it. */
+function learnOfTable(table) {
+  cluster.tables = [...new Set([...(cluster.tables ?? []), table])].sort();
 }
 
 /** What was read with one set of rights must not show under another. */
@@ -112,7 +123,8 @@ function showHealth() {
 function route() {
   const [asked, spelled] = location.hash.slice(1).split("/");
   const table = cluster.tables?.find((each) => encodeURIComponent(each) === spelled);
-  const name = cluster.tenant ? "sql" : pages.has(asked) ? asked : "timeline";
+  const offered = cluster.tenant ? OF_TENANTS : [...pages.keys()];
+  const name = offered.includes(asked) ? asked : offered[0];
   const tables = cluster.tables ?? [];
   // Another table must not stand in for the one that a link names.
   cluster.table = (spelled ? table : [cluster.table, tables[0]].find((each) => tables.includes(each))) ?? null;
@@ -120,7 +132,7 @@ function route() {
   if (tablePicker.value !== cluster.table) tablePicker.value = cluster.table;
   for (const link of document.querySelectorAll("nav a")) {
     const [page] = link.hash.slice(1).split("/");
-    link.hidden = cluster.tenant && page !== name;
+    link.hidden = !offered.includes(page);
     link.ariaCurrent = page === name ? "page" : null;
     link.hash = address(page, cluster.table);
   }
@@ -128,7 +140,7 @@ function route() {
   return name;
 }
 
-/** A tenant's token gets none, and then has only the page to which its row filters apply. */
+/** A tenant's token gets none, and then has only the pages to which its row filters apply. */
 async function getStatus() {
   try {
     return await getForFrame("/v1/status");

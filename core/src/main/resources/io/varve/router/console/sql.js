@@ -2,18 +2,23 @@
 
 import { get, query } from "./api.js";
 import { drawChart, isNumeric } from "./chart.js";
-import { card, fill, grid, html, note, pill } from "./dom.js";
+import { card, fill, grid, html, note, nullable, pill } from "./dom.js";
 import { count, exact } from "./format.js";
 
 const MAX_SHOWN_ROWS = 1000;
 const DRAFT = "varve-sql";
 const LIVE = "varve-live";
 
-const example = (table) => `SELECT TIME_FLOOR(__time, 'PT1H') AS "hour", COUNT(*) AS "rows"
+const byHour = (table) => `SELECT TIME_FLOOR(__time, 'PT1H') AS "hour", COUNT(*) AS "rows"
 FROM "${table}"
 GROUP BY 1
 ORDER BY 1 DESC
 LIMIT 168`;
+
+const example = (table, keyed) => (keyed ? `SELECT *\nFROM "${table}"\nLIMIT 100` : byHour(table));
+
+/** So that the editor shows the example for a new table. */
+export const forgetDraft = () => sessionStorage.removeItem(DRAFT);
 
 function marks(result, millis) {
   const missing = Number.isNaN(result.age)
@@ -29,10 +34,9 @@ function marks(result, millis) {
 }
 
 function resultGrid({ columns, rows }) {
-  const cell = (value) => (value === null ? html("em", { class: "dim" }, "null") : String(value));
   const described = columns.map((column) => [
     column.name,
-    (row) => cell(row[column.index]),
+    (row) => nullable(row[column.index]),
     isNumeric(column) && "number",
   ]);
   return [
@@ -83,6 +87,7 @@ export function sqlPage() {
   );
   const columns = html("p", { id: "columns", class: "dim" });
   let described = null;
+  let keyed = false;
   let running = null;
 
   function keepDraft() {
@@ -112,14 +117,16 @@ export function sqlPage() {
   }
 
   async function refresh({ table }) {
-    const text = sessionStorage.getItem(DRAFT) ?? (table ? example(table) : "SELECT * FROM sys.servers");
+    const text = sessionStorage.getItem(DRAFT) ?? (table ? example(table, keyed) : "SELECT * FROM sys.servers");
     if (editor.value !== text) editor.value = text;
     if (table === described) return;
     fill(columns);
     if (table) {
       const definition = await get(`/v1/tables/${encodeURIComponent(table)}`);
       const stored = definition.columns.filter((column) => column.stored !== false);
-      fill(columns, `${table}: __time`, stored.map(({ name, type }) => `, ${name} ${type}`).join(""));
+      keyed = Boolean(definition.key);
+      const listed = [...(keyed ? [] : ["__time"]), ...stored.map(({ name, type }) => `${name} ${type}`)];
+      fill(columns, `${table}: ${listed.join(", ")}`);
     }
     described = table;
   }

@@ -31,11 +31,11 @@ function partitionGrid(partitions) {
   return grid(
     [
       ["Partition", (each) => String(each.partition)],
+      ["Lag", (each) => known(lagOf(each)), "number"],
       ["Writer", (each) => each.writer ?? "none"],
       ["Committed", (each) => exact(each.committed), "number"],
       ["Read", (each) => exact(each.read), "number"],
       ["End", (each) => known(each.end), "number"],
-      ["Lag", (each) => known(lagOf(each)), "number"],
       ["", (each) => each.end !== null && html("progress", { max, value: lagOf(each), class: "lag" })],
     ],
     partitions,
@@ -50,7 +50,7 @@ function rejectGrid(records) {
     ["Reason", (record) => record.reason, "prose"],
     ["Record", (record) => html("code", {}, clipped(record)), "prose"],
   ];
-  return [html("h3", {}, "Latest rejected records"), grid(columns, records)];
+  return [html("h3", {}, "Latest rejected records"), grid(columns, records, "stacked")];
 }
 
 function streamCard(path, name, isUnsure) {
@@ -126,7 +126,7 @@ export function streamsPage() {
 
   function summarize() {
     const rows = streams.map((each) => ({ ...each, unsure, lag: unsure ? "unknown" : lags.get(pathOf(each)) }));
-    refill(all, rows, () => (rows.length > 0 ? grid(SUMMARY, rows) : note("No table has a stream.")));
+    refill(all, rows, () => (rows.length > 0 ? grid(SUMMARY, rows, "stacked") : note("No table has a stream.")));
   }
 
   /** The list is from the router's timeline, which only a commit can change. */
