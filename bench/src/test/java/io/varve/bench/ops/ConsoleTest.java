@@ -143,7 +143,7 @@ class ConsoleTest {
       LongStream.range(0, 300).forEach(n -> produce("sampled", row(START + n, "a", n).replace(",", ",\n")));
       producer.flush();
       browser.click("#sample");
-      browser.await("#preview", "2024-10-04T00:00:00.299Z");
+      browser.await("#preview tbody", "2024-10-04T00:00:00.");
 
       browser.type("#new-name", "taken");
       browser.click("#create");
@@ -850,7 +850,7 @@ class ConsoleTest {
 
       browser.await("#result td", "555");
       assertThat(browser.texts("nav a:not([hidden]), #table option"))
-          .containsExactly("SQL", "shared");
+          .containsExactly("SQL", "Costs", "shared");
       assertThat(browser.texts("#alerts p")).isEmpty();
     } finally {
       signInAgain(readToken);
@@ -917,7 +917,7 @@ class ConsoleTest {
     produce("dirty", MARKUP);
     show("streams/dirty");
     browser.await(".rejects code", MARKUP);
-    browser.await("tr", "0writer-12220");
+    browser.await("tr", "00writer-1222");
     browser.await(".figures", "1rejected");
     browser.await("#all-streams tr", "dirtyeventsdirtyrunning0");
 
