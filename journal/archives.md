@@ -35,6 +35,20 @@ None but the last was built, so the reasons are arguments and not measurements.
 - **Wrong guess:** that an erasure could be refused by its lock's interval, as other corrections are. A final erasure locks the whole table, so that forbade every erasure in such a table. Its filter now decides.
 - A unique table that gets a longer retention would take repeats of archived rows. Its definition now carries `archivedBefore`, which every writer's time window honours.
 
+## Figures
+
+One run on 8 shared cores, with two stores of the `small` profile: 4.38 million rows over 365 days, of 999 advertisers with skewed traffic, and an hourly projection by advertiser.
+A client asked for one advertiser's year by day, 200 at a time, one after another, and checked every answer. Each cell has three such rounds. Everything was cached.
+
+| | Median, ms | p99, ms | Stored, without months |
+| --- | --- | --- | --- |
+| Rows and rollups | 5.5, 5.0, 3.1 | 15.9, 15.2, 5.2 | 59.5 MB of rows |
+| During the 6 s in which 335 days were archived | 5.1, 5.2, 4.0 | 14.5, 9.4, 6.0 | |
+| Just afterwards | 4.8, 4.1, 3.5 | 9.4, 6.2, 5.4 | 5.8 MB of rows, and 15.7 MB of archives |
+| 45 s later, when months were due | 4.8, 4.3, 4.4 | 10.4, 8.9, 8.1 | |
+
+Months gained nothing here. They are for a cold store, where `ArchivesTest` reads fewer than 110 objects for the year, in place of one for each day. An archive's size follows its groups, so the saving grows with the rows in each.
+
 ## Checks
 
 The whole-cluster simulation has no retention, and its ledger counts rows by id, which an archive lacks. So `ArchivesTest` is a seeded model of its own, with the real catalog, workers and stores in virtual time.
@@ -44,6 +58,7 @@ It has no network faults. `YearOfRollupsTest` does the same as a user, with a re
 ## Left open
 
 - An erasure whose filter uses only an archive's dimensions could rewrite it. Today it is refused, and the day can only be given up whole.
-- A repeat that a writer of a unique table accepted just before its day was archived, and commits just after, counts twice. It must be as late as the retention, to within that commit's delay.
+- In a unique table, pushes to an archived day are refused, and a day waits for loads and for streams' allocations. One gap stays: a stream reads a repeat just inside the retention, in its day's last moments, and the day is archived before the
+  task has allocated for it. That repeat counts twice. A refusal would stall the stream, so the cure is to have the task read those records again.
 - A month repeats its days' layers, apart from those finer than 15 minutes, so it doubles their space.
 - A day that cannot be rolled up shows only in the worker's log, and as rows that stay.

@@ -97,6 +97,7 @@ final class ArchivesTest {
     assertThat(table().buckets().getFirst().start()).isGreaterThanOrEqualTo(daysAgo(30) * HOUR);
     CHARTS.forEach(this::assertRight);
     OF_ROWS.forEach(sql -> assertThat(ask(sql)).as(sql).isEqualTo(REFUSED));
+    assertRight("SELECT * FROM t LIMIT 0");
     rig.reads.clear();
     assertRight(CHART);
     assertThat(Set.copyOf(rig.reads)).as("months stand for most days").hasSizeLessThan(110);

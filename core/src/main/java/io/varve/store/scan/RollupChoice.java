@@ -59,7 +59,10 @@ final class RollupChoice {
           choice::startingIn,
           choice::read);
     }
-    choice.requireArchivesRead(window);
+    // Tools ask for no rows to learn a table's columns.
+    if (select.select().limit() != 0) {
+      choice.requireArchivesRead(window);
+    }
     return choice.reads;
   }
 

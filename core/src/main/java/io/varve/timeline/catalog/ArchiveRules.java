@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.JobSpec;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Archives;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -108,7 +111,7 @@ final class ArchiveRules {
             .noneMatch(file -> objects.contains(file.file().key()));
   }
 
-  /** Whether no correction of a day is under way, and no rows wait to be compared with its own. */
+  /** Whether no correction of a day is under way, and nothing else needs its rows. */
   private boolean isLeftAlone(TableView table, Interval day) {
     return state.timeline().lockOver(table.name(), day) == null
         && table.arrivals().stream().noneMatch(arrival -> arrival.interval().overlaps(day))
@@ -117,9 +120,35 @@ final class ArchiveRules {
                 !job.finished()
                     && job.spec().table().equals(table.name())
                     && job.spec().locked().overlaps(day))
-        && table.inbox().appends().stream()
+        && !(table.schema().hasIdentity() && mayGetRepeats(table, day));
+  }
+
+  /** Whether rows of a day may be on their way, which must be compared with those that it has. */
+  private boolean mayGetRepeats(TableView table, Interval day) {
+    return table.inbox().appends().stream()
             .flatMap(append -> append.entries().stream())
-            .noneMatch(entry -> day.contains(entry.stored().summary().minTime()));
+            .anyMatch(entry -> day.contains(entry.stored().summary().minTime()))
+        || table.tasks().stream()
+            .anyMatch(task ->
+                task.notice() != null
+                    || Objects.requireNonNull(state.taskBooks.find(task.id())).allocations().stream()
+                        .anyMatch(each -> day.contains(each.bucket())))
+        || state.jobs.stream()
+            .anyMatch(job ->
+                !job.finished()
+                    && job.spec().kind() == JobSpec.Kind.LOAD
+                    && job.spec().table().equals(table.name()));
+  }
+
+  /** Refuses a unique table's batch that was read before one of its days was archived. */
+  static void requireComparable(TableView table, StoredSegment segment) {
+    long time = segment.summary().minTime();
+    if (table.rollups().over(time).stream().anyMatch(StoredRollup::isArchive)) {
+      throw new Refusal(
+          Outcome.Reason.EXPIRED,
+          "Retention dropped the rows of %s during the append: send it again"
+              .formatted(Rollups.spanOf(time, Rollups.DAY)));
+    }
   }
 
   /** Takes from archives the layers whose retention has passed. */

@@ -73,6 +73,7 @@ record InboxRules(State state, FileRules files) {
         > MAX_SEGMENT_COLUMNS) {
       throw Refusal.invalid("The batch has too many buckets for its width: split it by time");
     }
+    batch.segments().forEach(each -> ArchiveRules.requireComparable(state.table(table), each));
     long ticket = Receipt.ticketOf(table, batch.producer(), batch.seq(), batch.sending());
     if (batch.segments().isEmpty()) {
       state.receipts = state.receipts.with(ticket, 0, state.done());

@@ -7,6 +7,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.schema.Projection;
+import io.varve.timeline.StoredRollup;
+import io.varve.timeline.Rollups;
+import io.varve.timeline.Archives;
 import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
 import io.varve.schema.Granularity;
@@ -49,6 +53,41 @@ final class InboxRulesTest {
   void makeTheTableUnique() {
     world.done(new Command.DropTable(world.request(), TABLE));
     define(null, Duration.ofMinutes(5));
+  }
+
+  @Test
+  void aDayIsNotArchivedUnderAStreamsRowsAndThenTakesNoBatch() {
+    push("p", 0, ids(0, 5));
+    long now = world.follower.commit();
+    var rows = new Command.Sifted(H, List.of(world.upload(H, ids(0, 5))), List.of());
+    world.done(new Command.Seal(world.request(), TABLE, now, now, List.of(0L), List.of(rows)));
+    world.wall += 3 * Rollups.DAY;
+    Projection counts =
+        new Projection(Granularity.DAY, List.of(), List.of()).keptFor(Duration.ofDays(9));
+    TableSchema old = world.table().schema();
+    var schema =
+        new TableSchema(
+            old.time(), old.columns(), Granularity.HOUR, old.clusterBy(), List.of(counts), Duration.ofDays(1));
+    world.done(new Command.PutTable(world.request(), TABLE, schema.uniqueBy(old.unique())));
+    startStream(1);
+    new FakeWriter(world, 0).read(H, 3);
+    rollUpTheDay(new Archives(schema).shapes().getFirst(), 5);
+    world.pass(Duration.ofSeconds(2));
+    assertThat(world.table().rollups().archivesIn(Interval.ALL)).isEmpty();
+
+    world.done(new Command.DeleteStream(world.request(), TABLE, World.STREAM));
+    world.pass(Duration.ofSeconds(2));
+    assertThat(world.table().rollups().archivesIn(Interval.ALL)).hasSize(1);
+    world.refuses(world.pushOf("p", 1, H, ids(0, 1)), Reason.EXPIRED);
+  }
+
+  private void rollUpTheDay(StoredRollup.Shape shape, long rows) {
+    Interval day = Granularity.DAY.bucketOf(H);
+    long cut = world.done(new Command.BeginRollup(world.request(), TABLE, world.worker, day, 0));
+    var summary = new SegmentSummary(1, 0, 0, -1, 1, 0, new long[] {1, 1}, new long[] {0, rows});
+    var layer = new StoredRollup.Layer(shape, List.of(new StoredSegment(newFile(), summary)));
+    world.done(new Command.StageRollup(world.request(), cut, List.of(layer)));
+    world.done(new Command.CommitRollup(world.request(), TABLE, cut, List.of(shape)));
   }
 
   @Test
