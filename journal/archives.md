@@ -53,6 +53,7 @@ Months gained nothing here. They are for a cold store, where `ArchivesTest` read
 
 The whole-cluster simulation has no retention, and its ledger counts rows by id, which an archive lacks. So `ArchivesTest` is a seeded model of its own, with the real catalog, workers and stores in virtual time.
 It mixes late rows, deletes, compactions, changed retentions, undos, drops, renames and lost workers, deletes each condemned file at once, and compares every answer with a scan of all acknowledged rows.
+Of ten rules that were patched out by hand, the seeds missed that a day must wait for rows beside its rollup, so that has a test of its own.
 It has no network faults. `YearOfRollupsTest` does the same as a user, with a real backup and restore.
 
 ## Left open

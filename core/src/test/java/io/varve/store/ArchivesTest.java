@@ -132,6 +132,18 @@ final class ArchivesTest {
   }
 
   @Test
+  void rowsBesideARollupHoldItsDayUntilItHasThem() {
+    fill(7);
+    pass(30);
+    rig.append(20, daysAgo(7) + 3);
+    define(1, BY_KEY, BY_TEXT, PASSING);
+    pass(15);
+
+    assertThat(archives()).hasSize(6);
+    CHARTS.forEach(this::assertRight);
+  }
+
+  @Test
   void nothingElseOfADayStaysInStorage() {
     define(null, BY_KEY.keptFor(null), PASSING);
     rig.append(9_000, daysAgo(5), daysAgo(5) + 1);
