@@ -34,6 +34,7 @@ None but the last was built, so the reasons are arguments and not measurements.
 - A drop ended all rollups, so its undo would have brought back a table without its past.
 - **Wrong guess:** that an erasure could be refused by its lock's interval, as other corrections are. A final erasure locks the whole table, so that forbade every erasure in such a table. Its filter now decides.
 - A unique table that gets a longer retention would take repeats of archived rows. Its definition now carries `archivedBefore`, which every writer's time window honours.
+  Rows that were on their way are refused at their commit. Waiting for streams' allocations was tried first, and left a gap between reading and allocating. A task would repeat a refused commit for ever, so the next tick replaces it.
 
 ## Figures
 
@@ -53,13 +54,11 @@ Months gained nothing here. They are for a cold store, where `ArchivesTest` read
 
 The whole-cluster simulation has no retention, and its ledger counts rows by id, which an archive lacks. So `ArchivesTest` is a seeded model of its own, with the real catalog, workers and stores in virtual time.
 It mixes late rows, deletes, compactions, changed retentions, undos, drops, renames and lost workers, deletes each condemned file at once, and compares every answer with a scan of all acknowledged rows.
-Of ten rules that were patched out by hand, the seeds missed that a day must wait for rows beside its rollup, so that has a test of its own.
+Of nine rules that were patched out by hand, the seeds missed that a day must wait for rows beside its rollup, so that has a test of its own.
 It has no network faults. `YearOfRollupsTest` does the same as a user, with a real backup and restore.
 
 ## Left open
 
 - An erasure whose filter uses only an archive's dimensions could rewrite it. Today it is refused, and the day can only be given up whole.
-- In a unique table, pushes to an archived day are refused, and a day waits for loads and for streams' allocations. One gap stays: a stream reads a repeat just inside the retention, in its day's last moments, and the day is archived before the
-  task has allocated for it. That repeat counts twice. A refusal would stall the stream, so the cure is to have the task read those records again.
 - A month repeats its days' layers, apart from those finer than 15 minutes, so it doubles their space.
 - A day that cannot be rolled up shows only in the worker's log, and as rows that stay.

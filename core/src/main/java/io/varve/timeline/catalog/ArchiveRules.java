@@ -128,11 +128,6 @@ final class ArchiveRules {
     return table.inbox().appends().stream()
             .flatMap(append -> append.entries().stream())
             .anyMatch(entry -> day.contains(entry.stored().summary().minTime()))
-        || table.tasks().stream()
-            .anyMatch(task ->
-                task.notice() != null
-                    || Objects.requireNonNull(state.taskBooks.find(task.id())).allocations().stream()
-                        .anyMatch(each -> day.contains(each.bucket())))
         || state.jobs.stream()
             .anyMatch(job ->
                 !job.finished()
@@ -140,10 +135,22 @@ final class ArchiveRules {
                     && job.spec().table().equals(table.name()));
   }
 
-  /** Refuses a unique table's batch that was read before one of its days was archived. */
+  /** Whether a task has rows that {@link #requireComparable} refuses. Its heir would reject them. */
+  boolean blocksATask(TableView table) {
+    return table.schema().hasIdentity()
+        && table.tasks().stream()
+            .flatMap(task -> Objects.requireNonNull(state.taskBooks.find(task.id())).allocations().stream())
+            .anyMatch(each -> isArchived(table, each.bucket()));
+  }
+
+  private static boolean isArchived(TableView table, long time) {
+    return table.rollups().over(time).stream().anyMatch(StoredRollup::isArchive);
+  }
+
+  /** Refuses rows of a unique table that were read before their day was archived. */
   static void requireComparable(TableView table, StoredSegment segment) {
     long time = segment.summary().minTime();
-    if (table.rollups().over(time).stream().anyMatch(StoredRollup::isArchive)) {
+    if (isArchived(table, time)) {
       throw new Refusal(
           Outcome.Reason.EXPIRED,
           "Retention dropped the rows of %s during the append: send it again"

@@ -73,7 +73,6 @@ record InboxRules(State state, FileRules files) {
         > MAX_SEGMENT_COLUMNS) {
       throw Refusal.invalid("The batch has too many buckets for its width: split it by time");
     }
-    batch.segments().forEach(each -> ArchiveRules.requireComparable(state.table(table), each));
     long ticket = Receipt.ticketOf(table, batch.producer(), batch.seq(), batch.sending());
     if (batch.segments().isEmpty()) {
       state.receipts = state.receipts.with(ticket, 0, state.done());
@@ -101,6 +100,7 @@ record InboxRules(State state, FileRules files) {
     for (StoredSegment segment : segments) {
       var _ = buckets.bucketOf(segment);
       requireIdentities(table.schema(), segment);
+      ArchiveRules.requireComparable(table, segment);
       entries.add(take(segment, 0));
     }
     Inbox inbox =

@@ -235,6 +235,9 @@ final class TableRules {
    */
   boolean applyRetention(TableView table) {
     ArchiveRules archives = new ArchiveRules(state);
+    if (archives.blocksATask(table)) {
+      streams.replaceTasks(table.name());
+    }
     archives.expire(table);
     Duration retention = table.schema().retention();
     if (retention == null) {

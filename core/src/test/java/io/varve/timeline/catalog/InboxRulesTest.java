@@ -56,7 +56,7 @@ final class InboxRulesTest {
   }
 
   @Test
-  void aDayIsNotArchivedUnderAStreamsRowsAndThenTakesNoBatch() {
+  void anArchivedDayTakesNoRowsThatWereReadBeforeAndTheirTaskGivesWay() {
     push("p", 0, ids(0, 5));
     long now = world.follower.commit();
     var rows = new Command.Sifted(H, List.of(world.upload(H, ids(0, 5))), List.of());
@@ -70,15 +70,17 @@ final class InboxRulesTest {
             old.time(), old.columns(), Granularity.HOUR, old.clusterBy(), List.of(counts), Duration.ofDays(1));
     world.done(new Command.PutTable(world.request(), TABLE, schema.uniqueBy(old.unique())));
     startStream(1);
-    new FakeWriter(world, 0).read(H, 3);
+    long task = world.taskOf(0).id();
+    FakeWriter writer = new FakeWriter(world, 0);
+    writer.read(H, 3);
     rollUpTheDay(new Archives(schema).shapes().getFirst(), 5);
-    world.pass(Duration.ofSeconds(2));
-    assertThat(world.table().rollups().archivesIn(Interval.ALL)).isEmpty();
-
-    world.done(new Command.DeleteStream(world.request(), TABLE, World.STREAM));
-    world.pass(Duration.ofSeconds(2));
+    world.submit(new Command.Tick());
     assertThat(world.table().rollups().archivesIn(Interval.ALL)).hasSize(1);
+
     world.refuses(world.pushOf("p", 1, H, ids(0, 1)), Reason.EXPIRED);
+    world.refuses(writer.prepare(), Reason.EXPIRED);
+    world.submit(new Command.Tick());
+    assertThat(world.taskOf(0).id()).isGreaterThan(task);
   }
 
   private void rollUpTheDay(StoredRollup.Shape shape, long rows) {
