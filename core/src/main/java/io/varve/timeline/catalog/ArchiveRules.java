@@ -1,17 +1,17 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.StoredSegment;
-import io.varve.timeline.JobSpec;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Archives;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Reopening;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredRollup.Layer;
 import io.varve.timeline.StoredRollup.Shape;
+import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -135,11 +135,14 @@ final class ArchiveRules {
                     && job.spec().table().equals(table.name()));
   }
 
-  /** Whether a task has rows that {@link #requireComparable} refuses. Its heir would reject them. */
+  /**
+   * Whether a task has rows that {@link #requireComparable} refuses. Its heir would reject them.
+   */
   boolean blocksATask(TableView table) {
     return table.schema().hasIdentity()
         && table.tasks().stream()
-            .flatMap(task -> Objects.requireNonNull(state.taskBooks.find(task.id())).allocations().stream())
+            .flatMap(task ->
+                Objects.requireNonNull(state.taskBooks.find(task.id())).allocations().stream())
             .anyMatch(each -> isArchived(table, each.bucket()));
   }
 

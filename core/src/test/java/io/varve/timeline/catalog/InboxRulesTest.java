@@ -7,16 +7,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.schema.Projection;
-import io.varve.timeline.StoredRollup;
-import io.varve.timeline.Rollups;
-import io.varve.timeline.Archives;
 import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
 import io.varve.schema.Granularity;
+import io.varve.schema.Projection;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SegmentSummary;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Completeness;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Inbox;
@@ -25,6 +23,8 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.RejectFile;
+import io.varve.timeline.Rollups;
+import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.Timeline;
@@ -67,7 +67,12 @@ final class InboxRulesTest {
     TableSchema old = world.table().schema();
     var schema =
         new TableSchema(
-            old.time(), old.columns(), Granularity.HOUR, old.clusterBy(), List.of(counts), Duration.ofDays(1));
+            old.time(),
+            old.columns(),
+            Granularity.HOUR,
+            old.clusterBy(),
+            List.of(counts),
+            Duration.ofDays(1));
     world.done(new Command.PutTable(world.request(), TABLE, schema.uniqueBy(old.unique())));
     startStream(1);
     long task = world.taskOf(0).id();
