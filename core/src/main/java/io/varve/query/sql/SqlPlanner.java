@@ -1,5 +1,6 @@
 package io.varve.query.sql;
 
+import java.util.Collection;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Interval;
@@ -349,5 +350,10 @@ public final class SqlPlanner {
 
   private static String quoted(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** See {@link InsertBinder#requireGiven}. */
+  public static void requireGiven(TableSchema table, Collection<String> names) {
+    InsertBinder.requireGiven(table, names);
   }
 }
