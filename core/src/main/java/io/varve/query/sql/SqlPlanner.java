@@ -1,6 +1,5 @@
 package io.varve.query.sql;
 
-import java.util.Collection;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Interval;
@@ -43,6 +42,7 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.View;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

@@ -20,14 +20,13 @@ final class EditParser {
   private static final String SELECT = "SELECT * FROM ";
 
   private final Parser parser;
-  
 
   /** The tokens outside parentheses and CASE, and then an empty one. */
   private final List<Token> outer = new ArrayList<>();
 
   EditParser(Parser parser, String text) {
     this.parser = parser;
-    
+
     int parentheses = 0;
     int cases = 0;
     for (Token token : Token.of(text)) {
