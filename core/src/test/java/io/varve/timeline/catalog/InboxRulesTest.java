@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
 import io.varve.schema.Granularity;
+import io.varve.schema.Projection;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SegmentSummary;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Completeness;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Inbox;
@@ -21,6 +23,8 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.RejectFile;
+import io.varve.timeline.Rollups;
+import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.Timeline;
@@ -49,6 +53,48 @@ final class InboxRulesTest {
   void makeTheTableUnique() {
     world.done(new Command.DropTable(world.request(), TABLE));
     define(null, Duration.ofMinutes(5));
+  }
+
+  @Test
+  void anArchivedDayTakesNoRowsThatWereReadBeforeAndTheirTaskGivesWay() {
+    push("p", 0, ids(0, 5));
+    long now = world.follower.commit();
+    var rows = new Command.Sifted(H, List.of(world.upload(H, ids(0, 5))), List.of());
+    world.done(new Command.Seal(world.request(), TABLE, now, now, List.of(0L), List.of(rows)));
+    world.wall += 3 * Rollups.DAY;
+    Projection counts =
+        new Projection(Granularity.DAY, List.of(), List.of()).keptFor(Duration.ofDays(9));
+    TableSchema old = world.table().schema();
+    var schema =
+        new TableSchema(
+            old.time(),
+            old.columns(),
+            Granularity.HOUR,
+            old.clusterBy(),
+            List.of(counts),
+            Duration.ofDays(1));
+    world.done(new Command.PutTable(world.request(), TABLE, schema.uniqueBy(old.unique())));
+    startStream(1);
+    long task = world.taskOf(0).id();
+    FakeWriter writer = new FakeWriter(world, 0);
+    writer.read(H, 3);
+    rollUpTheDay(new Archives(schema).shapes().getFirst(), 5);
+    world.submit(new Command.Tick());
+    assertThat(world.table().rollups().archivesIn(Interval.ALL)).hasSize(1);
+
+    world.refuses(world.pushOf("p", 1, H, ids(0, 1)), Reason.EXPIRED);
+    world.refuses(writer.prepare(), Reason.EXPIRED);
+    world.submit(new Command.Tick());
+    assertThat(world.taskOf(0).id()).isGreaterThan(task);
+  }
+
+  private void rollUpTheDay(StoredRollup.Shape shape, long rows) {
+    Interval day = Granularity.DAY.bucketOf(H);
+    long cut = world.done(new Command.BeginRollup(world.request(), TABLE, world.worker, day, 0));
+    var summary = new SegmentSummary(1, 0, 0, -1, 1, 0, new long[] {1, 1}, new long[] {0, rows});
+    var layer = new StoredRollup.Layer(shape, List.of(new StoredSegment(newFile(), summary)));
+    world.done(new Command.StageRollup(world.request(), cut, List.of(layer)));
+    world.done(new Command.CommitRollup(world.request(), TABLE, cut, List.of(shape)));
   }
 
   @Test
