@@ -1,6 +1,5 @@
 package io.varve.bench;
 
-import io.varve.bench.workload.Bursts;
 import io.varve.base.Interval;
 import io.varve.bench.check.Backfill;
 import io.varve.bench.check.Ledger;
@@ -12,6 +11,7 @@ import io.varve.bench.load.VarveTarget;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.Rig;
+import io.varve.bench.workload.Bursts;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Grain;
 import io.varve.bench.workload.Layout;
@@ -71,7 +71,7 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    
+
     out()
         .println(
             "Starting Kafka, and a cluster of 3 metadata replicas, 2 writers, 2 stores, a router and a worker.");
@@ -82,7 +82,19 @@ final class DemoCommand implements Callable<Integer> {
       out().println("Watch it in a browser: " + rig.addresses("router").getFirst());
       long now = Instant.now().toEpochMilli();
       long hour = Grain.HOUR.floor(now);
-      var layout = new Layout(hour, 24, 2_000, 0, eventRate, PARTITIONS, 5, 0, Bursts.NONE, false, Duration.ofMillis(now - hour));
+      var layout =
+          new Layout(
+              hour,
+              24,
+              2_000,
+              0,
+              eventRate,
+              PARTITIONS,
+              5,
+              0,
+              Bursts.NONE,
+              false,
+              Duration.ofMillis(now - hour));
       var events = new Events(Workloads.CLICKS.create(), layout, seed);
       var target = new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"));
       target.loadHistory();

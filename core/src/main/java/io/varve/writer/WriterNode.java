@@ -1,6 +1,5 @@
 package io.varve.writer;
 
-import io.varve.writer.kafka.TopicSampler;
 import io.micrometer.core.instrument.Gauge;
 import io.varve.base.Budget;
 import io.varve.base.Pools;
@@ -21,6 +20,7 @@ import io.varve.rpc.Empty;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.kafka.KafkaSource;
 import io.varve.writer.kafka.ReadMemory;
+import io.varve.writer.kafka.TopicSampler;
 import io.varve.writer.push.Appender;
 import io.varve.writer.push.ScatteredPushForwarder;
 import io.varve.writer.stream.RejectService;
@@ -138,7 +138,12 @@ public final class WriterNode implements RoleNode {
         .serve(
             WriterApi.LAGS, _ -> CompletableFuture.completedFuture(new WriterApi.Lags(List.of())));
     node.rpcServer().serve(WriterApi.ENDS, topics::ends);
- node.rpcServer().serve(WriterApi.SAMPLE, spec -> TopicSampler.linesOf(node.streamKeys().open(spec)).thenApply(WriterApi.TopicSample::new));
+    node.rpcServer()
+        .serve(
+            WriterApi.SAMPLE,
+            spec ->
+                TopicSampler.linesOf(node.streamKeys().open(spec))
+                    .thenApply(WriterApi.TopicSample::new));
     meta.stepAsideIfCutOff(() -> tasks.strugglingStream().map(topics::topicOf));
     meta.session().subscribe(tasks::onSession);
     meta.feed().subscribe(tasks::onTimeline);

@@ -25,7 +25,10 @@ public record Layout(
     int lanes,
     int probesPerLane,
     int filledMinutes,
-    Bursts bursts, boolean repeats, Duration clockStart) { public static final long HOUR = Grain.HOUR.millis();
+    Bursts bursts,
+    boolean repeats,
+    Duration clockStart) {
+  public static final long HOUR = Grain.HOUR.millis();
 
   /** Events stop here, if a last replace keeps a run going. An index is an int. */
   private static final int MAX_EVENTS = Integer.MAX_VALUE - (1 << 24);
@@ -53,8 +56,29 @@ public record Layout(
   }
 
   /** With a clock that starts at the same minute in every run. */
-  public Layout(long currentHour, int historyHours, int rowsPerHour, int denseRows, int eventsPerSecond, int lanes, int probesPerLane, int filledMinutes, Bursts bursts, boolean repeats) {
-    this(currentHour, historyHours, rowsPerHour, denseRows, eventsPerSecond, lanes, probesPerLane, filledMinutes, bursts, repeats, CLOCK_START);
+  public Layout(
+      long currentHour,
+      int historyHours,
+      int rowsPerHour,
+      int denseRows,
+      int eventsPerSecond,
+      int lanes,
+      int probesPerLane,
+      int filledMinutes,
+      Bursts bursts,
+      boolean repeats) {
+    this(
+        currentHour,
+        historyHours,
+        rowsPerHour,
+        denseRows,
+        eventsPerSecond,
+        lanes,
+        probesPerLane,
+        filledMinutes,
+        bursts,
+        repeats,
+        CLOCK_START);
   }
 
   /** With no minutes filled, and no bursts. */
@@ -146,5 +170,8 @@ public record Layout(
         lanes / tables,
         probesPerLane,
         filledMinutes,
-        bursts, repeats, clockStart); }
+        bursts,
+        repeats,
+        clockStart);
+  }
 }

@@ -1,8 +1,8 @@
 package io.varve.bench.ops;
 
-import java.nio.file.Path;
 import io.varve.bench.rig.Processes;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

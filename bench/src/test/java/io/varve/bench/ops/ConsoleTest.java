@@ -1,6 +1,5 @@
 package io.varve.bench.ops;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,12 +16,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.GZIPOutputStream;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -56,7 +56,7 @@ class ConsoleTest {
   private static LocalCluster cluster;
   private static VarveClient admin;
   private static String readToken;
- private static String adminToken;
+  private static String adminToken;
   private static Producer<String, String> producer;
 
   @BeforeAll
@@ -85,7 +85,7 @@ class ConsoleTest {
         "--port=" + Processes.freePorts(shape.ports()));
     JsonNode tokens = Mappers.JSON.readTree(secrets.resolve("tokens.json"));
     adminToken = tokens.at("/admin/0").asString();
- admin = cluster.client().withToken(adminToken);
+    admin = cluster.client().withToken(adminToken);
     readToken = tokens.at("/read/0").asString();
 
     browser.open(admin.base());
@@ -140,7 +140,8 @@ class ConsoleTest {
       browser.type("#topic", "sampled");
       browser.click("#sample");
       browser.await("#definition", "no records yet");
-      LongStream.range(0, 300).forEach(n -> produce("sampled", row(START + n, "a", n).replace(",", ",\n")));
+      LongStream.range(0, 300)
+          .forEach(n -> produce("sampled", row(START + n, "a", n).replace(",", ",\n")));
       producer.flush();
       browser.click("#sample");
       browser.await("#preview tbody", "2024-10-04T00:00:00.");
@@ -151,7 +152,10 @@ class ConsoleTest {
       browser.type("#new-name", "sampled");
       browser.click("#create");
       browser.await("#columns", "sampled: __time");
-      Processes.await("all rows", PATIENCE, () -> admin.rows("SELECT COUNT(*) AS n FROM sampled").at("/0/n").asLong() == 300);
+      Processes.await(
+          "all rows",
+          PATIENCE,
+          () -> admin.rows("SELECT COUNT(*) AS n FROM sampled").at("/0/n").asLong() == 300);
     } finally {
       useToken(readToken);
     }
@@ -161,16 +165,25 @@ class ConsoleTest {
   void costsCountMoreQueriesThanTheLogKeepsAndFitAPhone() {
     admin.putTable("costly", TABLE);
     admin.append("costly", row(START, "a", 1));
-    IntStream.range(0, 2_500).parallel().forEach(n -> admin.rows("SELECT SUM(n) AS \"" + MARKUP + "\" FROM costly WHERE n < " + n));
+    IntStream.range(0, 2_500)
+        .parallel()
+        .forEach(n -> admin.rows("SELECT SUM(n) AS \"" + MARKUP + "\" FROM costly WHERE n < " + n));
     browser.setWidth(390);
     show("costs");
     browser.await("#tables tr", "2.5K");
     browser.await("#shapes code", MARKUP + "\" FROM costly WHERE n < ?");
     browser.await("#slowest", "stores ");
     assertThat(browser.evaluate(ALL_FITS)).isEqualTo("true");
-    JsonNode times = admin.rows("SELECT SUM(duration_ms) AS d, SUM(planning_ms) AS p, SUM(stores_ms) AS s FROM sys.query_costs WHERE datasource = 'costly'").get(0);
-    assertThat(times.path("s").asDouble()).isPositive().isLessThan(times.path("d").asDouble() - times.path("p").asDouble());
-    assertThat(admin.exactMetrics().keySet()).anyMatch(name -> name.startsWith("varve_query_cost_stores_seconds"));
+    JsonNode times =
+        admin
+            .rows(
+                "SELECT SUM(duration_ms) AS d, SUM(planning_ms) AS p, SUM(stores_ms) AS s FROM sys.query_costs WHERE datasource = 'costly'")
+            .get(0);
+    assertThat(times.path("s").asDouble())
+        .isPositive()
+        .isLessThan(times.path("d").asDouble() - times.path("p").asDouble());
+    assertThat(admin.exactMetrics().keySet())
+        .anyMatch(name -> name.startsWith("varve_query_cost_stores_seconds"));
 
     task("UPDATE costly SET n = 1 / (n - 1)", false);
     for (int width : List.of(390, 1280)) {

@@ -1,6 +1,5 @@
 package io.varve.cluster.api;
 
-import io.varve.timeline.StreamSpec;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.buffer.ByteBuf;
 import io.varve.base.Since;
@@ -14,6 +13,7 @@ import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
 import io.varve.timeline.Receipt;
+import io.varve.timeline.StreamSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,7 @@ public final class ApiRoutes {
 
   public static void install(
       NodeContext node, MetaClient meta, QueryRunner queries, UnreadRecords unread) {
- SampleRoutes.install(node.routes());
+    SampleRoutes.install(node.routes());
     var catalog = new CatalogLink(meta, meta.feed(), queries);
     new TableRoutes(catalog).addTo(node.routes());
     new TimelineRoutes(catalog, node.identity()).addTo(node.routes());

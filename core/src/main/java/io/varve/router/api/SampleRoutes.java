@@ -1,30 +1,31 @@
 package io.varve.router.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.base.VarveException;
 import io.varve.http.Access;
-import java.util.ArrayList;
-import io.varve.input.BatchReader;
-import io.varve.schema.Column;
-import io.varve.schema.ColumnType;
-import java.util.concurrent.CompletableFuture;
-import io.varve.schema.Decimal;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
+import io.varve.input.BatchReader;
 import io.varve.input.InputFormat;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.varve.input.Provenance;
 import io.varve.input.SampleFields;
-import io.varve.schema.TableSchema;
 import io.varve.input.TimeWindow;
-import io.varve.base.VarveException;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import io.varve.schema.TableSchema;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the console what a sample's fields are, and what rows a definition would make of it. */
 final class SampleRoutes {
@@ -32,7 +33,8 @@ final class SampleRoutes {
   private static final int ROWS_SHOWN = 20;
 
   /** {@code type} is the sample's content type. */
-  record Sample(@Nullable String text, @Nullable String type, @Nullable TableDefinition definition) {
+  record Sample(
+      @Nullable String text, @Nullable String type, @Nullable TableDefinition definition) {
     String checkedText() {
       if (text == null || text.length() > MAX_SAMPLE_CHARS) {
         throw VarveException.badInput("'text' must have up to " + MAX_SAMPLE_CHARS + " characters");
@@ -51,14 +53,22 @@ final class SampleRoutes {
 
   /** However many consoles are open, they take one thread from queries. */
   static void install(HttpRoutes routes) {
-    Executor oneAtATime = Executors.newSingleThreadExecutor(Thread.ofVirtual().name("samples").factory());
-    Map.<String, Function<Sample, Object>>of("fields", sample -> SampleFields.of(sample.checkedText(), sample.format()), "preview", SampleRoutes::preview)
+    Executor oneAtATime =
+        Executors.newSingleThreadExecutor(Thread.ofVirtual().name("samples").factory());
+    Map.<String, Function<Sample, Object>>of(
+            "fields",
+            sample -> SampleFields.of(sample.checkedText(), sample.format()),
+            "preview",
+            SampleRoutes::preview)
         .forEach((name, answer) ->
             routes.add(
                 "POST",
                 "/console/" + name,
                 Access.ADMIN,
-                request -> CompletableFuture.supplyAsync(() -> HttpResponse.json(answer.apply(request.json(Sample.class))), oneAtATime)));
+                request ->
+                    CompletableFuture.supplyAsync(
+                        () -> HttpResponse.json(answer.apply(request.json(Sample.class))),
+                        oneAtATime)));
   }
 
   /** The rows come from the reader that an append uses, and are let go a few thousand at a time. */
@@ -80,7 +90,12 @@ final class SampleRoutes {
             piece -> {
               count.add(piece.rows());
               IntStream.range(0, Math.min(piece.rows(), ROWS_SHOWN - rows.size()))
-                  .forEach(row -> rows.add(shown.stream().map(column -> spelled(piece.value(schema.indexOf(column.name()), row), column)).toList()));
+                  .forEach(row ->
+                      rows.add(
+                          shown.stream()
+                              .map(column ->
+                                  spelled(piece.value(schema.indexOf(column.name()), row), column))
+                              .toList()));
             });
     return new Preview(shown.stream().map(Column::name).toList(), rows, count.sum());
   }
@@ -90,7 +105,8 @@ final class SampleRoutes {
     return switch (value) {
       case null -> null;
       case Long units when decimal != null -> decimal.valueOf(units).toPlainString();
-      case Long millis when column.type() == ColumnType.TIMESTAMP -> Instant.ofEpochMilli(millis).toString();
+      case Long millis when column.type() == ColumnType.TIMESTAMP ->
+          Instant.ofEpochMilli(millis).toString();
       default -> value.toString();
     };
   }

@@ -1,14 +1,14 @@
 package io.varve.router.ingest;
 
-import io.varve.timeline.Node;
-import io.varve.cluster.RoleCalls;
 import io.varve.base.Clock;
+import io.varve.cluster.RoleCalls;
 import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.link.MetaClient;
 import io.varve.cluster.node.NodeContext;
 import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
+import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -61,8 +61,9 @@ public final class IngestRoutes {
     routes.add("GET", STREAMS, Access.READ, streams::list);
     routes.add("GET", STREAM, Access.READ, streams::get);
     routes.add("PUT", STREAM, Access.ADMIN, streams::put);
- var samples = new TopicSamples(node.streamKeys(), new RoleCalls(Node.WRITER, meta.feed(), node.rpc()));
- routes.add("POST", "/console/topic-sample", Access.ADMIN, samples::take);
+    var samples =
+        new TopicSamples(node.streamKeys(), new RoleCalls(Node.WRITER, meta.feed(), node.rpc()));
+    routes.add("POST", "/console/topic-sample", Access.ADMIN, samples::take);
     routes.addWithoutBody("DELETE", STREAM, Access.ADMIN, streams::delete);
     RejectedActions rejected = new RejectedActions(meta, node.rpc(), observe);
     routes.addWithoutBody(

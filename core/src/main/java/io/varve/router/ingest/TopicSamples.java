@@ -1,17 +1,21 @@
 package io.varve.router.ingest;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.RoleCalls;
+import io.varve.cluster.api.WriterApi;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.timeline.Node;
-import io.varve.cluster.RoleCalls;
-import io.varve.cluster.node.StreamKeys;
 import io.varve.timeline.StreamSpec;
-import io.varve.base.VarveException;
-import io.varve.cluster.api.WriterApi;
-/** Has a writer sample the topic that the body of a stream's PUT names, since only writers reach Kafka. */
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Has a writer sample the topic that the body of a stream's PUT names, since only writers reach
+ * Kafka.
+ */
 record TopicSamples(StreamKeys keys, RoleCalls writers) {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -24,7 +28,8 @@ record TopicSamples(StreamKeys keys, RoleCalls writers) {
         writers.candidates().stream()
             .filter(node -> node.protocol() >= 6)
             .findFirst()
-            .orElseThrow(() -> new VarveException(ErrorCode.UNAVAILABLE, "No writer of this release is running"));
+            .orElseThrow(() ->
+                new VarveException(ErrorCode.UNAVAILABLE, "No writer of this release is running"));
     return writers.call(writer, WriterApi.SAMPLE, spec, TIMEOUT).thenApply(HttpResponse::json);
   }
 }

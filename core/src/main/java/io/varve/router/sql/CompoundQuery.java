@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import java.util.function.Supplier;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.sql.SqlPlanner;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Runs a query that has several parts, all on one snapshot unless they name another. It waits, so
@@ -38,10 +38,12 @@ final class CompoundQuery implements PlanRunner {
   private final Limits limits;
   private final Function<Source, RowBatch> systemTables;
   private final Consumer<PlannedQuery> onRead;
- private final Timing timing;
+  private final Timing timing;
 
- /** Starts a scan, and notes how long it takes. */
- interface Timing { CompletableFuture<Answer> of(Supplier<CompletableFuture<Answer>> scan); }
+  /** Starts a scan, and notes how long it takes. */
+  interface Timing {
+    CompletableFuture<Answer> of(Supplier<CompletableFuture<Answer>> scan);
+  }
 
   /** Each system table is read once, so that all parts see the same rows. */
   private final Map<Source, RowBatch> systemRows = new HashMap<>();
@@ -55,9 +57,10 @@ final class CompoundQuery implements PlanRunner {
       TenantCores.Share cores,
       Limits limits,
       Function<Source, RowBatch> systemTables,
-      Consumer<PlannedQuery> onRead, Timing timing) {
- this.timing = timing;
- this.onRead = onRead;
+      Consumer<PlannedQuery> onRead,
+      Timing timing) {
+    this.timing = timing;
+    this.onRead = onRead;
     this.systemTables = systemTables;
     this.tables = tables;
     snapshot = tables.own();
@@ -118,7 +121,8 @@ final class CompoundQuery implements PlanRunner {
   private CompletableFuture<RowBatch> scan(TableView table, PlannedQuery plan, boolean live) {
     long sent = System.nanoTime();
     CompletableFuture<Answer> answer =
-        timing.of(() -> tables.holding((Source.Table) plan.source()).run(SqlService.scanOf(plan), live));
+        timing.of(
+            () -> tables.holding((Source.Table) plan.source()).run(SqlService.scanOf(plan), live));
     Function<Answer, RowBatch> rest =
         first -> {
           parts.add(new Explanation.Part(plan, table.schema(), first, sent, System.nanoTime()));

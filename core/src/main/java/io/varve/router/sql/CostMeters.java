@@ -16,7 +16,8 @@ final class CostMeters {
 
   private record Pair(String tenant, String tables) {}
 
-  private record Meters(Counter queries, Counter seconds, Counter planning, Counter stores, Counter rows) {}
+  private record Meters(
+      Counter queries, Counter seconds, Counter planning, Counter stores, Counter rows) {}
 
   private final MeterRegistry registry;
   private final Map<Pair, Meters> meters = new ConcurrentHashMap<>();
@@ -33,8 +34,8 @@ final class CostMeters {
     }
     own.queries.increment((double) cost.queries());
     own.seconds.increment((double) cost.time().total() / NANOS_IN_SECOND);
- own.planning.increment((double) cost.time().planning() / NANOS_IN_SECOND);
- own.stores.increment((double) cost.time().stores() / NANOS_IN_SECOND);
+    own.planning.increment((double) cost.time().planning() / NANOS_IN_SECOND);
+    own.stores.increment((double) cost.time().stores() / NANOS_IN_SECOND);
     own.rows.increment((double) cost.rowsRead());
   }
 
@@ -43,8 +44,8 @@ final class CostMeters {
     return new Meters(
         registry.counter("varve.query.cost.queries", tags),
         registry.counter("varve.query.cost.seconds", tags),
- registry.counter("varve.query.cost.planning.seconds", tags),
- registry.counter("varve.query.cost.stores.seconds", tags),
+        registry.counter("varve.query.cost.planning.seconds", tags),
+        registry.counter("varve.query.cost.stores.seconds", tags),
         registry.counter("varve.query.cost.rows", tags));
   }
 }

@@ -48,12 +48,23 @@ final class QueryCosts {
   record Key(String tenant, String tables, @Nullable Shape shape) {}
 
   /** Refusals for overload count as failures too. */
-  record Cost(long queries, long failed, long refused, Time time, Time slowest, long rowsRead, long fetched) { static Cost of(QueryLog.Outcome query, Time time) {
+  record Cost(
+      long queries,
+      long failed,
+      long refused,
+      Time time,
+      Time slowest,
+      long rowsRead,
+      long fetched) {
+    static Cost of(QueryLog.Outcome query, Time time) {
       return new Cost(
           1,
           query.failure() == null ? 0 : 1,
           query.failure() == ErrorCode.OVERLOADED ? 1 : 0,
-          time, time, query.rowsRead(), query.fetched());
+          time,
+          time,
+          query.rowsRead(),
+          query.fetched());
     }
 
     Cost plus(Cost other) {
@@ -61,7 +72,10 @@ final class QueryCosts {
           queries + other.queries,
           failed + other.failed,
           refused + other.refused,
-          time.plus(other.time), slowest.total() >= other.slowest.total() ? slowest : other.slowest, rowsRead + other.rowsRead, fetched + other.fetched);
+          time.plus(other.time),
+          slowest.total() >= other.slowest.total() ? slowest : other.slowest,
+          rowsRead + other.rowsRead,
+          fetched + other.fetched);
     }
   }
 

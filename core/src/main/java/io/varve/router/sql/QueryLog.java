@@ -1,7 +1,5 @@
 package io.varve.router.sql;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
@@ -17,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,8 +79,6 @@ final class QueryLog {
     Time plus(Time other) {
       return new Time(total + other.total, planning + other.planning, stores + other.stores);
     }
-
-    
   }
 
   /** One query. */
@@ -110,7 +108,7 @@ final class QueryLog {
 
     private Entry(Caller caller, String tenant, String sql, Clock clock) {
       this.clock = clock;
-this.caller = caller;
+      this.caller = caller;
       this.tenant = tenant;
       this.sql = Texts.abbreviate(sql, MAX_SQL_CHARS);
       this.startMillis = clock.wallMillis();
@@ -257,7 +255,8 @@ this.caller = caller;
             result.rowsRead(),
             result.stale(),
             result.partial(),
-            result.lagging(), result.fetched()));
+            result.lagging(),
+            result.fetched()));
   }
 
   void failed(Entry entry, SqlQuery query, VarveException failure) {

@@ -62,7 +62,10 @@ final class RouterTables {
           .number("files_fetched", it -> it.showsAll ? it.cost().fetched() : null)
           .with("planning_ms", ColumnType.DOUBLE, it -> millis(it.cost().time().planning()))
           .with("stores_ms", ColumnType.DOUBLE, it -> millis(it.cost().time().stores()))
-          .with("slowest_planning_ms", ColumnType.DOUBLE, it -> millis(it.cost().slowest().planning()))
+          .with(
+              "slowest_planning_ms",
+              ColumnType.DOUBLE,
+              it -> millis(it.cost().slowest().planning()))
           .with("slowest_stores_ms", ColumnType.DOUBLE, it -> millis(it.cost().slowest().stores()));
 
   static final SystemTable<?> COSTS = OF_COSTS;

@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import java.util.function.Supplier;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
@@ -35,6 +34,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -308,7 +308,8 @@ final class SqlService {
             share,
             execution.limits(),
             table -> systemRows(table, snapshot.timeline(), execution),
-            part -> reading(part, execution), execution::asking);
+            part -> reading(part, execution),
+            execution::asking);
     return CompletableFuture.completedFuture(execution.query)
         .thenApplyAsync(
             lexed -> {
@@ -443,7 +444,8 @@ final class SqlService {
         execution.entry.reads(table);
         execution.entry.caller.onTable().accept(table);
       }
-      CompletableFuture<Answer> answer = execution.asking(() -> runner.run(execution.options, this::scanAt));
+      CompletableFuture<Answer> answer =
+          execution.asking(() -> runner.run(execution.options, this::scanAt));
       return plan.stages().size() == 1 && !plan.explain()
           ? answer.thenApply(this::finish)
           : answer

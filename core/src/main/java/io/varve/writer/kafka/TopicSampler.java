@@ -1,20 +1,22 @@
 package io.varve.writer.kafka;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.varve.timeline.command.LogPosition;
-import io.varve.timeline.command.Command.OffsetRange;
-import io.varve.base.Pools;
-import java.util.SortedMap;
-import io.varve.timeline.StreamSpec;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.base.Pools;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.command.Command.OffsetRange;
+import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.Records;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import io.varve.writer.source.RecordSource.Topic;
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
-/** Reads some of the latest records of a topic of JSON, for a user who is about to define its table. */
+/**
+ * Reads some of the latest records of a topic of JSON, for a user who is about to define its table.
+ */
 public final class TopicSampler {
   private static final int RECORDS = 100;
   private static final int PARTITIONS = 4;
@@ -31,19 +33,28 @@ public final class TopicSampler {
   }
 
   private static String read(StreamSpec spec) {
-    try (var source = new KafkaSource(Pools.fixed("kafka-sample", 1), spec, HOLD, new ReadMemory(MEMORY_BYTES))) {
+    try (var source =
+        new KafkaSource(Pools.fixed("kafka-sample", 1), spec, HOLD, new ReadMemory(MEMORY_BYTES))) {
       Topic topic = source.describe().join();
       SortedMap<Integer, LogPosition> from = new TreeMap<>();
-      for (int partition = 0; partition < topic.ranges().size() && from.size() < PARTITIONS; partition++) {
+      for (int partition = 0;
+          partition < topic.ranges().size() && from.size() < PARTITIONS;
+          partition++) {
         OffsetRange range = topic.ranges().get(partition);
         long end = topic.readableEnd(partition);
         if (range.known() && end > range.earliest()) {
-          from.put(partition, new LogPosition(Math.max(range.earliest(), end - RECORDS / PARTITIONS), LogPosition.NO_EPOCH, null));
+          from.put(
+              partition,
+              new LogPosition(
+                  Math.max(range.earliest(), end - RECORDS / PARTITIONS),
+                  LogPosition.NO_EPOCH,
+                  null));
         }
       }
       StringBuilder lines = new StringBuilder();
       long deadline = System.nanoTime() + PATIENCE.toNanos();
-      while (from.entrySet().stream().anyMatch(at -> at.getValue().offset() < topic.readableEnd(at.getKey()))
+      while (from.entrySet().stream()
+              .anyMatch(at -> at.getValue().offset() < topic.readableEnd(at.getKey()))
           && System.nanoTime() - deadline < 0
           && source.fetch(topic, from).join() instanceof Records read) {
         from.putAll(read.next());

@@ -77,7 +77,8 @@ class QueryLogTest {
     assertThat(log.costs.visibleTo("")).hasSizeLessThanOrEqualTo(QueryCosts.SHAPES_A_PERIOD + 2);
     assertThat(queriesOf("a")).isEqualTo(flood);
     assertThat(queriesOf("b")).isEqualTo(flood / 20 - 1);
-    assertThat(log.costs.visibleTo("b").stream().max(comparingLong(row -> row.cost().time().total())))
+    assertThat(
+            log.costs.visibleTo("b").stream().max(comparingLong(row -> row.cost().time().total())))
         .hasValueSatisfying(row -> assertThat(row.key().shape()).isNotNull());
     assertThat(metrics.counter("varve.query.cost.queries", "tenant", "a", "table", "t").count())
         .isEqualTo(flood);
