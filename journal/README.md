@@ -15,6 +15,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Admission: credits at the router, one fair queue at the store](admission.md)
 - [Admission by pace and slack](pace-and-slack.md)
 - [One brake in each router](brake.md)
+- [One thread had half of a store's scans](one-hot-thread.md)
 - [One watermark that ages by itself](watermark.md)
 - [Layouts that a store chooses](chosen-layouts.md), and [deriving less after a rewrite](deriving-less.md)
 
