@@ -250,9 +250,7 @@ public final class RunQueue {
       if (hasCore) {
         long now = clock.nanos();
         report(now);
-        synchronized (RunQueue.this) {
-          leaveCore(now);
-        }
+        leaveCore(now);
         running().blocks();
         wake();
       }
@@ -263,10 +261,12 @@ public final class RunQueue {
     }
 
     private void leaveCore(long now) {
-      if (hasCore) {
-        endTurn(now);
-        hasCore = false;
-        busyCores--;
+      synchronized (RunQueue.this) {
+        if (hasCore) {
+          endTurn(now);
+          hasCore = false;
+          busyCores--;
+        }
       }
     }
 
