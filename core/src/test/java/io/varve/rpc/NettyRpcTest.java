@@ -112,7 +112,8 @@ final class NettyRpcTest {
       store.serve(COPY, CompletableFuture::completedFuture);
 
       for (int key = 0; key < 2; key++) {
-        CompletableFuture.supplyAsync(() -> echo(rpc, store), ours.quickLoop(key)).join().join();
+        CompletableFuture.completedFuture(store)
+.thenComposeAsync(to -> echo(rpc, to), ours.quickLoop(key)).join();
         rpc.call(address(store), COPY, new byte[1], LONG).join();
       }
 
