@@ -14,7 +14,7 @@ import java.time.Duration;
  * <p>A flood opens thousands of connections, and reading several requests of each would take
  * seconds. Late in a long round, one refusal is enough against any that is not trusted.
  */
-final class LoadShedder {
+public final class LoadShedder {
   /** A query waits for two rounds, one to be read and one to be answered. */
   private static final long LONG_ROUND_NANOS = Duration.ofMillis(3).toNanos();
 
@@ -38,7 +38,7 @@ final class LoadShedder {
   private int refusals;
 
   /** Call on the connection's I/O thread. */
-  boolean admits(EventLoop loop) {
+  public boolean admits(EventLoop loop) {
     if (refusals > TRUSTED && (IoTurn.requests() >= MOST_IN_A_ROUND || mustGiveWay())) {
       return false;
     }
@@ -53,7 +53,7 @@ final class LoadShedder {
   }
 
   /** Notes how a request that was read has ended. */
-  void noteHandled(boolean refused) {
+  public void noteHandled(boolean refused) {
     refusedAtNanos = refused ? System.nanoTime() : refusedAtNanos;
     refusals = Math.clamp(refusals + (refused ? 1 : -1), 2 * TRUSTED, 2 * FLOODING);
   }

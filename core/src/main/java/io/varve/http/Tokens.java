@@ -105,6 +105,16 @@ public final class Tokens {
     return grants.values().stream().filter(grant -> grant.name().equals(name)).anyMatch(test);
   }
 
+  /** Whether callers need a token at all. */
+  public boolean required() {
+    return this != NONE;
+  }
+
+  /** As a request with this token would be judged. */
+  public Grant authorizeToken(String token, Access needed) {
+    return authorize("Bearer " + token, needed);
+  }
+
   /** What the caller is granted, or a 401 or 403 if it falls short of {@code needed}. */
   Grant authorize(@Nullable String header, Access needed) {
     Grant grant = this == NONE ? ANYBODY : grants.getOrDefault(digest(presented(header)), NOBODY);

@@ -1,5 +1,8 @@
 package io.varve.router;
 
+import org.jspecify.annotations.Nullable;
+import io.varve.router.postgres.PostgresServer;
+
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.link.MetaClient;
@@ -25,6 +28,7 @@ public final class RouterNode implements RoleNode {
   private final MetaClient meta;
   private final Scatter queries;
   private final CompletableFuture<Void> warm;
+  private final @Nullable PostgresServer postgres;
 
   private RouterNode(NodeContext node, StoredLog log) {
     meta = MetaClient.connect(node, log);
@@ -46,7 +50,7 @@ public final class RouterNode implements RoleNode {
     var unread = new UnreadRecords(meta, node.rpc());
     ApiRoutes.install(node, meta, queries, unread);
     ConsoleRoutes.install(node.routes(), meta.feed());
-    warm =
+    SqlRoutes.Installed sql =
         SqlRoutes.install(
                 node,
                 queries,
@@ -56,7 +60,9 @@ public final class RouterNode implements RoleNode {
                 unread,
                 appends,
                 warming)
-            .thenRun(warming::close);
+;
+    warm = sql.warm().thenRun(warming::close);
+    postgres = PostgresServer.start(node, sql);
   }
 
   public static RoleNode start(NodeContext node, StoredLog log) {
@@ -76,6 +82,9 @@ public final class RouterNode implements RoleNode {
 
   @Override
   public void close() {
+    if (postgres != null) {
+      postgres.close();
+    }
     meta.close();
     loop.close();
     warming.close();

@@ -35,7 +35,7 @@ final class MetaCluster implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(90);
 
   private static final String HOST = "127.0.0.1";
-  private static final int PORTS_A_NODE = 2;
+  private static final int PORTS_A_NODE = 4;
 
   private final Path dir;
   private final Launcher processes;

@@ -31,6 +31,7 @@ public record NodeConfig(
     Map<String, String> settings,
     @Nullable String zone) {
   public static final int RPC_PORT_OFFSET = 1;
+  public static final int POSTGRES_PORT_OFFSET = 2;
 
   public NodeConfig {
     meta = Collections.unmodifiableMap(new TreeMap<>(meta));

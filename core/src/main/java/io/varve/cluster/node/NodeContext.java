@@ -1,5 +1,9 @@
 package io.varve.cluster.node;
 
+import org.jspecify.annotations.Nullable;
+import io.netty.handler.ssl.SslContext;
+import io.varve.transport.Transport;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.http.HttpRoutes;
 import io.varve.http.Tokens;
@@ -21,6 +25,8 @@ public record NodeContext(
     Rpc rpc,
     RpcServer rpcServer,
     HttpRoutes routes,
+    Transport transport,
+    @Nullable SslContext tls,
     Tokens tokens,
     MeterRegistry metrics,
     Supplier<String> problem) {}

@@ -176,6 +176,7 @@ public final class NodeServer implements AutoCloseable {
                     rpc,
                     rpcServer,
                     routes,
+ transport, secrets.https(),
                     secrets.tokens(),
                     metrics,
                     problem)));

@@ -25,6 +25,7 @@ public final class Settings {
           "meta.shardCopies",
           "meta.snapshotBytes",
           "meta.writerLeaseMillis",
+          "postgres.port",
           "query.memoryBytes",
           "query.slowMillis",
           "store.cacheBytes",

@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import java.util.Set;
+
 import io.varve.base.VarveException;
 import io.varve.http.Grant;
 import io.varve.query.function.Times;
@@ -19,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * A query's settings. Any value may be given as a string, which is all that JDBC's properties can
  * be.
  */
-record QueryContext(Map<String, ? extends @Nullable Object> values) {
+public record QueryContext(Map<String, ? extends @Nullable Object> values) {
+  /** Those that a query takes. */
+  public static final Set<String> KEYS = ContextKeys.OF_QUERY;
+
   private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
   private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
 
@@ -38,7 +43,7 @@ record QueryContext(Map<String, ? extends @Nullable Object> values) {
     return fixed == null ? wallMillis : Times.parseOrFail(fixed, Times.zone(zone()));
   }
 
-  SqlQuery query(String sql, List<Value> parameters, long wallMillis) {
+  public SqlQuery query(String sql, List<Value> parameters, long wallMillis) {
     return new SqlQuery(
         sql,
         parameters,
@@ -88,6 +93,14 @@ record QueryContext(Map<String, ? extends @Nullable Object> values) {
             cancellation)
         .withSnapshot(text("snapshot"))
         .withMaxAge(maxAge);
+  }
+
+  /** Refuses a value that any query would. */
+  public void check() {
+    var _ = options(new CompletableFuture<>());
+    var _ = query("", List.of(), 0);
+    var _ = queryId();
+    var _ = isOn("refuseMarked");
   }
 
   /** The caller's token decides, unless the query does. */

@@ -84,12 +84,11 @@ record QueryCopies(String name, Rpc rpc, QueryRunner runner, QueryEndpoint endpo
     // query.
     var unseen = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     SqlService unlogged = service.loggingTo(new QueryLog(Clock.SYSTEM, Duration.ofDays(1), unseen));
+    var metrics = new QueryMetrics(unseen, unlogged);
     var endpoint =
         new QueryEndpoint(
-            unlogged,
-            null,
-            new QueryMetrics(unseen, unlogged),
-            cores,
+            new Statements(unlogged, null, metrics, cores, node.routes()),
+            metrics,
             node.routes(),
             new RecentTraffic<>(Clock.SYSTEM));
     return new QueryCopies(node.config().name(), node.rpc(), runner, endpoint);

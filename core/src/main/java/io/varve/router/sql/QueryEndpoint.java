@@ -24,45 +24,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs and cancels queries over HTTP. */
 final class QueryEndpoint {
-  /** A bigger result is written in the pool, lest it hold up an I/O thread's other requests. */
-  private static final int MAX_INLINE_CELLS = 4096;
-
   static final String QUERY_ID_HEADER = "X-Druid-SQL-Query-Id";
 
-  private final SqlService service;
-
-  /** Null where only queries may run, as when a router warms up. */
-  private final @Nullable DdlService statements;
-
+  private final Statements statements;
   private final QueryMetrics metrics;
-  private final TenantCores cores;
   private final HttpRoutes routes;
   private final RecentTraffic<QueryCopies.Asked> recent;
   private final RunningQueries running = new RunningQueries();
 
   QueryEndpoint(
-      SqlService service,
-      @Nullable DdlService statements,
+      Statements statements,
       QueryMetrics metrics,
-      TenantCores cores,
       HttpRoutes routes,
       RecentTraffic<QueryCopies.Asked> recent) {
     this.statements = statements;
     this.recent = recent;
-    this.service = service;
     this.metrics = metrics;
-    this.cores = cores;
     this.routes = routes;
   }
-
-  private record Call(
-      QueryCopies.@Nullable Asked repeatable,
-      SqlQuery query,
-      @Nullable Tenant tenant,
-      ResultWriter.Layout layout,
-      boolean refusesMarked,
-      QueryLog.Caller caller,
-      QueryMetrics.Sample sample) {}
 
   CompletableFuture<HttpResponse> query(HttpRequest http, ErrorStyle errors) {
     QueryMetrics.Sample sample = metrics.start();
@@ -101,43 +80,29 @@ final class QueryEndpoint {
   private CompletableFuture<HttpResponse> answer(
       HttpRequest http, SqlRequest request, String id, QueryMetrics.Sample sample) {
     QueryContext context = request.queryContext();
-    QueryOptions options = context.options(http.abandoned());
-    Call call =
-        new Call(
-            options.readsThePast() ? null : QueryCopies.Asked.of(http),
-            request.toQuery(System.currentTimeMillis()),
-            http.tenant(),
-            request.layout(),
-            context.refusesMarked(http.grant()),
-            new QueryLog.Caller(id, http.askedBy(), sample::reads),
-            sample);
-    if (statements != null && DdlParser.takes(call.query().sql())) {
-      return CompletableFuture.supplyAsync(
-          () -> define(statements, http, request, call), Thread::startVirtualThread);
-    }
-    return context.queryId() == null
-        ? execute(call, options)
-        : executeNamed(call, context, id, http.abandoned());
-  }
-
-  private static HttpResponse define(
-      DdlService statements, HttpRequest http, SqlRequest request, Call call) {
-    var sent =
-        new DdlCall(
-            call.query(),
-            request.queryContext(),
-            request.givenRequestId(),
-            http.grant(),
-            http.abandoned());
-    SqlResult result =
-        switch (DdlParser.parse(call.query())) {
-          case Ddl.Show show -> statements.show(show, sent);
-          case Ddl.Change change -> {
-            request.checkAsWrite();
-            yield statements.change(change, sent).asResult();
-          }
-        };
-    return written(call, result, QueryMemory.UNCOUNTED);
+    SqlQuery query = request.toQuery(System.currentTimeMillis());
+    ResultWriter.Layout layout = request.layout();
+    boolean defines = DdlParser.takes(query.sql());
+    boolean named = !defines && context.queryId() != null;
+    CompletableFuture<Void> cancellation = named ? http.abandoned().copy() : http.abandoned();
+    var call =
+        new Statements.Call(
+            query, context, defines ? request.givenRequestId() : null, http.grant(), id, cancellation);
+    QueryCopies.Asked repeatable =
+        defines || call.options().readsThePast() ? null : QueryCopies.Asked.of(http);
+    CompletableFuture<HttpResponse> response =
+        statements.run(
+            call,
+            sample,
+            request::checkAsWrite,
+            (result, memory) -> {
+              HttpResponse written = written(call, layout, result, memory);
+              if (repeatable != null) {
+                recent.add(repeatable, repeatable.bytes(), sample.startNanos);
+              }
+              return written;
+            });
+    return named ? running.track(id, http.tenant(), cancellation, response) : response;
   }
 
   /** Nobody can cancel by this id, so it need not be secret, and a secure one would take a lock. */
@@ -146,39 +111,7 @@ final class QueryEndpoint {
     return new UUID(random.nextLong(), random.nextLong()).toString();
   }
 
-  private CompletableFuture<HttpResponse> execute(Call call, QueryOptions options) {
-    return service.execute(
-        call.query(),
-        call.tenant(),
-        options,
-        call.caller(),
-        (result, memory) ->
-            (long) result.rows().rows() * result.columns().size() <= MAX_INLINE_CELLS
-                ? CompletableFuture.completedFuture(respond(call, result, memory))
-                : CompletableFuture.supplyAsync(
-                    () -> respond(call, result, memory), cores.poolOf(call.tenant())));
-  }
-
-  private CompletableFuture<HttpResponse> executeNamed(
-      Call call, QueryContext context, String id, CompletableFuture<Void> abandoned) {
-
-    CompletableFuture<Void> cancellation = abandoned.copy();
-    return running.track(
-        id, call.tenant(), cancellation, execute(call, context.options(cancellation)));
-  }
-
-  private HttpResponse respond(Call call, SqlResult result, QueryMemory memory) {
-    if (call.refusesMarked()) {
-      result.requireUnmarked();
-    }
-    HttpResponse response = written(call, result, memory);
-    if (call.repeatable() != null) {
-      recent.add(call.repeatable(), call.repeatable().bytes(), call.sample().startNanos);
-    }
-    return response;
-  }
-
-  private static HttpResponse written(Call call, SqlResult result, QueryMemory memory) {
+  private static HttpResponse written(Statements.Call call, ResultWriter.Layout layout, SqlResult result, QueryMemory memory) {
     Map<String, String> headers = new HashMap<>();
     headers.put("X-Varve-Commit", Long.toString(result.commit()));
     headers.put("X-Varve-Age", result.age().spelled());
@@ -195,30 +128,27 @@ final class QueryEndpoint {
       headers.put("X-Varve-Rejected", "true");
     }
     // What stores lack depends on other tenants' queries.
-    if (result.fetched() > 0 && call.tenant() == null) {
+    if (result.fetched() > 0 && call.grant().tenant() == null) {
       headers.put("X-Varve-Fetched", Long.toString(result.fetched()));
     }
-    if (call.layout().names()) {
+    if (layout.names()) {
       headers.put("X-Druid-SQL-Header-Included", "yes");
     }
-    if (call.layout().sqlTypes()) {
+    if (layout.sqlTypes()) {
       headers.put(
           "X-Varve-Keys", Arrays.toString(GroupingKeys.of(result.stages()).stream().toArray()));
     }
-    headers.put(QUERY_ID_HEADER, call.caller().queryId());
-    HttpResponse response =
+    headers.put(QUERY_ID_HEADER, call.id());
+    return
         new HttpResponse(
             200,
-            call.layout().format().contentType,
+            layout.format().contentType,
             headers,
             ResultWriter.write(
                 result.columns(),
                 result.rows(),
-                call.layout(),
+                layout,
                 Times.zone(call.query().zone()),
                 memory));
-    call.sample().answered(result);
-
-    return response;
   }
 }

@@ -16,7 +16,7 @@ import java.util.List;
  * @param rowsRead the raw and the pre-aggregated rows that stores looked at
  * @param fetched the files for which they had to wait for object storage
  */
-record SqlResult(
+public record SqlResult(
     List<Column> columns,
     List<Select> stages,
     RowBatch rows,
@@ -38,7 +38,7 @@ record SqlResult(
     this(columns, stages, rows, commit, stale, false, age, 0, 0);
   }
 
-  boolean lagging() {
+  public boolean lagging() {
     return age.lagging();
   }
 

@@ -44,13 +44,19 @@ public final class SqlRoutes {
 
   private SqlRoutes() {}
 
+  /** What another protocol needs to serve the same SQL, and the end of the warm-up. */
+  public record Installed(
+      Statements statements,
+      Inspections inspections,
+      MemoryPool memory,
+      CompletableFuture<Void> warm) {}
+
   /**
    * There is nothing to close afterwards: the pool's threads end when they are idle.
    *
    * @param warming runs the router's warm-up
-   * @return the end of that
    */
-  public static CompletableFuture<Void> install(
+  public static Installed install(
       NodeContext node,
       QueryRunner runner,
       TimelineFeed feed,
@@ -98,8 +104,8 @@ public final class SqlRoutes {
             tasks,
             new Inserts(service, metadata, feed, appends, memory),
             memory);
-    QueryEndpoint queries =
-        new QueryEndpoint(service, statements, metrics, cores, node.routes(), recent);
+    var all = new Statements(service, statements, metrics, cores, node.routes());
+    QueryEndpoint queries = new QueryEndpoint(all, metrics, node.routes(), recent);
     HttpRoutes routes = node.routes();
     routes.add("POST", "/v1/sql", Access.TENANT, http -> queries.query(http, ErrorStyle.VARVE));
     // Druid's console marks its first query so, and expects nothing of the mark.
@@ -135,10 +141,11 @@ public final class SqlRoutes {
       routes.add("POST", dialect.path, Access.TENANT, http -> jdbc.handle(http, dialect));
     }
     Duration limit = WarmUp.limitOf(node.config());
-    return limit.isPositive()
+    CompletableFuture<Void> warm = limit.isPositive()
         ? WarmUp.run(warming, QueryCopies.of(node, runner, service, cores), recent::count, limit)
             .thenAccept(LOG::info)
         : CompletableFuture.completedFuture(null);
+    return new Installed(all, new Inspections(runner, cores, memory, log), memory, warm);
   }
 
   /** Whether a router that starts will find queries to copy. It blocks. */

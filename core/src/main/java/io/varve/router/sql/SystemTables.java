@@ -59,38 +59,26 @@ final class SystemTables {
     return table == null ? RowBatch.of(1, List.of()) : table.rows(timeline, tenant);
   }
 
-  private record Listed(String schema, String name, String type, List<Column> columns) {
-    boolean isShownTo(Tenant tenant) {
-      return stored()
-          ? tenant.tables().containsKey(name)
-          : SystemTables.columns(new Source.SystemTable(schema, name), tenant) != null;
-    }
-
-    boolean stored() {
-      return schema.equals(Source.Table.SCHEMA);
-    }
-  }
-
   private record ListedColumn(Listed table, int index) {
     Column column() {
       return table.columns().get(index);
     }
   }
 
-  private static Stream<Listed> listed(Timeline timeline) {
+  static Stream<Listed> listed(Timeline timeline) {
     return Stream.of(
             timeline.tables().stream()
                 .map(table ->
-                    new Listed(CATALOG, table.name(), "TABLE", table.schema().liveColumns())),
+                    new Listed(CATALOG, table.name(), "TABLE", table.schema().liveColumns(), null)),
             timeline.views().stream()
-                .map(view -> new Listed(CATALOG, view.name(), "VIEW", view.columns())),
+                .map(view -> new Listed(CATALOG, view.name(), "VIEW", view.columns(), view.sql())),
             TABLES.values().stream()
                 .map(table ->
                     new Listed(
                         table.name().schema(),
                         table.name().name(),
                         "SYSTEM_TABLE",
-                        table.columns())))
+                        table.columns(), null)))
         .flatMap(each -> each);
   }
 

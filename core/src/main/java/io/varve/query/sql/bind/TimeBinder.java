@@ -1,5 +1,9 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Comparisons;
+import io.varve.query.sql.expr.Literals;
+
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
@@ -72,6 +76,12 @@ record TimeBinder(ExprBinder exprs) {
           extract(in.count(2, 2).time(1), TimeUnits.nameOf(operands.getFirst(), exprs), zone());
       case "TIME_PARSE" -> parse(in.count(1, 3));
       case "TIME_FORMAT" -> format(in.count(1, 3));
+      case "TO_TIMESTAMP" ->
+          operands.size() == 1 ? fromSeconds(in.given(0)) : parseAsPostgres(in.count(2, 2));
+      case "TO_DATE" -> day(parseAsPostgres(in.count(2, 2)));
+      case "TO_CHAR" -> formatAsPostgres(in.count(2, 2));
+      case "DATE_PART" ->
+          extract(in.count(2, 2).time(1), in.text(0, "unit").toUpperCase(Locale.ROOT), zone());
       case "TIME_IN_INTERVAL" -> inInterval(in.count(2, 2).time(0), in.as(1, STRING));
       case "TIMESTAMPADD" ->
           intervals.add(in.count(3, 3).unit(0), operands.get(1), operands.get(2));
@@ -197,6 +207,38 @@ record TimeBinder(ExprBinder exprs) {
     String pattern =
         Objects.requireNonNullElse(in.optional(1, STRING, "pattern").text(), ISO_PATTERN);
     return checked("TIME_FORMAT", STRING, in.time(0), Exprs.of(pattern), zone);
+  }
+
+  private Expr fromSeconds(Expr seconds) {
+    Coercion coercion = exprs.coercion();
+    Expr millis = coercion.arithmetic(Expr.Arithmetic.Op.MULTIPLY, seconds, Exprs.of(1_000));
+    return coercion.timeOf(coercion.cast(millis, LONG));
+  }
+
+  /** A constant that does not fit is refused, as one in a cast is. */
+  private Expr parseAsPostgres(Operands in) {
+    String pattern = in.text(1, "pattern");
+    Expr text = in.as(0, STRING);
+    if (Exprs.isConstant(text) && PostgresPatterns.isIsoTime(pattern)) {
+      return Exprs.call(Comparisons.TIME_LITERAL, TIMESTAMP, text, zone());
+    }
+    Expr joda = Exprs.of(PostgresPatterns.toJoda(pattern));
+    Expr time = checked("TIME_PARSE", TIMESTAMP, text, joda, zone());
+    Literals literals = exprs.binding().literals();
+    if (Exprs.isConstant(text) && !literals.pin(text).missing() && literals.pin(time).missing()) {
+      throw SqlErrors.invalid(
+          "'%s' does not fit the pattern '%s'".formatted(literals.pin(text).text(), pattern));
+    }
+    return time;
+  }
+
+  private Expr formatAsPostgres(Operands in) {
+    Expr time = in.given(0);
+    if (time.type() != TIMESTAMP) {
+      throw SqlErrors.unsupported("TO_CHAR of anything but a time");
+    }
+    Expr joda = Exprs.of(PostgresPatterns.toJoda(in.text(1, "pattern")));
+    return checked("TIME_FORMAT", STRING, Typed.bare(time), joda, zone());
   }
 
   private Expr inInterval(Expr time, Expr interval) {

@@ -1,0 +1,59 @@
+package io.varve.router.postgres;
+
+import io.varve.router.postgres.types.BinaryValues;
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import io.varve.router.postgres.types.Field;
+import java.util.function.IntPredicate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.varve.router.postgres.types.Rows;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.base.Tenant;
+import java.time.ZoneId;
+
+/** A place in a result. Its rows are spelled a chunk at a time, as the client reads them. */
+final class Cursor {
+  private static final int MAX_ROW_BYTES = 16 << 20;
+
+  final Rows rows;
+
+  /** The filters under which it was made. */
+  final @Nullable Tenant tenant;
+
+  private int position;
+
+  Cursor(Rows rows, @Nullable Tenant tenant) {
+    this.rows = rows;
+    this.tenant = tenant;
+  }
+
+  int left() {
+    return rows.count() - position;
+  }
+
+  void skip(int count) {
+    position += count;
+  }
+
+  /** Writes up to {@code most} rows, and stops after the one that fills a chunk. */
+  int write(int most, IntPredicate binary, ZoneId zone, ByteBuf out) {
+    List<Field> fields = rows.fields();
+    Consumer<ByteBuf> row =
+        cells -> {
+          cells.writeShort(fields.size());
+          for (int i = 0; i < fields.size(); i++) {
+            BinaryValues.writeCell(rows.value(position, i), fields.get(i).type(), binary.test(i), zone, cells);
+            if (cells.readableBytes() > MAX_ROW_BYTES) {
+              throw SqlErrors.pastLimit("size of a row in bytes", MAX_ROW_BYTES);
+            }
+          }
+        };
+    int count = 0;
+    do {
+      Replies.write(out, 'D', row);
+      position++;
+    } while (++count < most && out.readableBytes() < Replies.CHUNK_BYTES);
+    return count;
+  }
+}

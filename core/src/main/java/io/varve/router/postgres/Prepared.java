@@ -1,0 +1,63 @@
+package io.varve.router.postgres;
+
+import java.util.ArrayList;
+import io.varve.router.postgres.catalog.CatalogQuery;
+import java.util.Collections;
+import io.varve.router.postgres.dialect.ColumnNames;
+import io.varve.router.postgres.dialect.Command;
+import io.varve.router.postgres.types.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.dialect.Tokens;
+import io.varve.router.postgres.dialect.Translation;
+import io.varve.router.postgres.dialect.Translator;
+
+/** A statement that has been read, and can be run many times. */
+final class Prepared {
+  /** For a token, and its part of the translation. */
+  private static final int BYTES_A_TOKEN = 100;
+
+  final Command command;
+
+  /** What it runs: one of these two, or neither if it concerns only the session. */
+  final @Nullable OnTables onTables;
+
+  final @Nullable CatalogQuery onCatalog;
+
+  /** Those that the client left open are unknown, until it asks about them. */
+  List<PgType> parameters;
+
+  /** The columns that the client last heard of. It may read later results by them. */
+  @Nullable List<Field> described;
+
+  record OnTables(Translation translation, ColumnNames names) {}
+
+  Prepared(Command command, List<PgType> declared) {
+    this.command = command;
+    Tokens tokens = tokens();
+    boolean ofCatalog = !(command instanceof Command.Change) && CatalogQuery.takes(tokens);
+    this.onCatalog = ofCatalog ? new CatalogQuery(tokens) : null;
+    this.onTables =
+        ofCatalog || tokens.size() == 0
+            ? null
+            : new OnTables(Translator.translate(tokens), new ColumnNames(tokens));
+    List<PgType> all = new ArrayList<>(declared);
+    all.addAll(Collections.nCopies(Math.max(0, tokens.parameters() - all.size()), PgType.UNKNOWN));
+    this.parameters = all;
+  }
+
+  /** Those of its query or its change, if it has one. */
+  Tokens tokens() {
+    return switch (command) {
+      case Command.Query query -> query.tokens();
+      case Command.Change change -> change.tokens();
+      case Command.Declare declare -> declare.query().tokens();
+      default -> new Tokens("", List.of());
+    };
+  }
+
+  long bytes() {
+    return (long) BYTES_A_TOKEN * (tokens().size() + 1) + (long) Long.BYTES * parameters.size();
+  }
+}

@@ -1,0 +1,119 @@
+package io.varve.router.postgres.catalog;
+
+import java.util.ArrayList;
+import io.varve.base.ErrorCode;
+import io.varve.router.postgres.types.Field;
+import io.varve.query.exec.Limits;
+import java.util.List;
+import io.varve.router.sql.Listed;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.Rows;
+import java.util.Set;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.router.postgres.types.SqlState;
+import java.util.stream.Stream;
+import io.varve.router.postgres.dialect.Token;
+import io.varve.router.postgres.dialect.Tokens;
+import io.varve.base.VarveException;
+
+/**
+ * A query on pg_catalog, on information_schema or on the session. Clients write these with the
+ * whole of Postgres's grammar, so they are interpreted here, and not planned by Varve's binder.
+ */
+public final class CatalogQuery {
+  /** Deeper trees than this gives could overflow a stack. */
+  private static final int MAX_TOKENS = 20_000;
+
+  private static final Set<String> BEFORE_TABLE = Token.words("from join , ( only");
+  private static final Set<String> KEYWORD_FUNCTIONS =
+      Token.words("current_catalog current_schema current_user current_role session_user user");
+
+  private final Tokens tokens;
+
+  public CatalogQuery(Tokens tokens) {
+    this.tokens = tokens;
+  }
+
+  /** Whether a statement names anything that only the catalog has. */
+  public static boolean takes(Tokens tokens) {
+    boolean hasFrom = false;
+    boolean asksSession = false;
+    for (int at = 0; at < tokens.size(); at++) {
+      Token token = tokens.get(at);
+      Token before = tokens.get(at - 1);
+      hasFrom |= token.is("from");
+      if (token.kind() != Token.Kind.WORD && token.kind() != Token.Kind.QUOTED_NAME) {
+        continue;
+      }
+      boolean called = tokens.get(at + 1).is("(");
+      if (hasFrom && !called && isRelation(tokens, at)) {
+        return true;
+      }
+      if (called && Functions.OF_SESSION.find(token.text()) != null) {
+        return true;
+      }
+      asksSession |= token.isAny(KEYWORD_FUNCTIONS) && !before.is("as");
+      asksSession |= PgType.named(token.text()) instanceof PgType type && type.kind == PgType.Kind.NAMED;
+    }
+    return asksSession && !hasFrom;
+  }
+
+  private static boolean isRelation(Tokens tokens, int at) {
+    String name = tokens.get(at).text();
+    if (tokens.get(at - 1).is(".")) {
+      String schema = tokens.get(at - 2).text();
+      return schema.equals(Catalog.INFORMATION) || schema.equals(Catalog.SYSTEM);
+    }
+    return name.startsWith("pg_")
+        && tokens.get(at - 1).isAny(BEFORE_TABLE)
+        && SystemRelations.find(List.of(name)) != null;
+  }
+
+  /** The columns of the relations that it names. */
+  public Stream<Field> inputs() {
+    return tokens.list().stream()
+        .map(Token::text)
+        .distinct()
+        .flatMap(name -> Stream.of(List.of(name), List.of(Catalog.INFORMATION, name)))
+        .flatMap(name -> Stream.ofNullable(SystemRelations.find(name)))
+        .flatMap(relation -> relation.fields().stream());
+  }
+
+  /** Without {@code values}, it gives only the columns, and computes nothing. */
+  public Rows run(
+      List<PgType> types,
+      @Nullable List<@Nullable Object> values,
+      List<Listed> tables,
+      Client client,
+      Limits limits) {
+    if (tokens.size() > MAX_TOKENS) {
+      throw SqlErrors.pastLimit("number of tokens on the catalog", MAX_TOKENS);
+    }
+    var work = new Work(limits);
+    var catalog = new Catalog(tables, client, work);
+    List<Term> parameters = new ArrayList<>();
+    for (int i = 0; i < types.size(); i++) {
+      // Drivers declare any string as text, also where it names a number or an object.
+      PgType type = types.get(i).kind == PgType.Kind.TEXT ? PgType.UNKNOWN : types.get(i);
+      parameters.add(Term.constant(values == null ? null : Values.cast(values.get(i), type, catalog), type));
+    }
+    try {
+      var compiler = new QueryCompiler(catalog, parameters);
+      Relation result = compiler.subquery(QueryParser.parse(tokens), new Scope(null));
+      List<Field> fields =
+          result.fields().stream()
+              .map(field -> field.type() == PgType.UNKNOWN ? new Field(field.name(), PgType.TEXT) : field)
+              .toList();
+      return new Rows.Plain(fields, values == null ? List.of() : compiler.rowsAs(fields, result), work.bytes());
+    } catch (StackOverflowError tooDeep) {
+      throw SqlErrors.invalid("The query on the catalog is nested too deeply");
+    } catch (ArithmeticException failure) {
+      throw new VarveException(ErrorCode.ARITHMETIC, String.valueOf(failure.getMessage()));
+    } catch (ClassCastException | IndexOutOfBoundsException | NoSuchElementException | IllegalArgumentException misfit) {
+      // Functions check their arguments only by using them.
+      throw SqlState.NO_FUNCTION.failure("A function or an operator was given arguments that it does not take");
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.varve.router.postgres.catalog;
+
+import java.util.ArrayList;
+import io.varve.router.postgres.types.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.varve.query.sql.parse.SqlErrors;
+import java.util.function.Supplier;
+
+/**
+ * Rows that a query can read. Their columns' types are known without them.
+ *
+ * @param rows gives the very same list for as long as the rows cannot have changed
+ */
+record Relation(List<Field> fields, Supplier<List<@Nullable Object[]>> rows) {
+
+  /** One whose rows are computed once. */
+  Relation kept() {
+    List<List<@Nullable Object[]>> computed = new ArrayList<>(1);
+    return new Relation(
+        fields,
+        () -> {
+          if (computed.isEmpty()) {
+            computed.add(rows.get());
+          }
+          return computed.getFirst();
+        });
+  }
+
+  Relation renamed(List<String> names) {
+    if (names.size() > fields.size()) {
+      throw SqlErrors.invalid("An alias names more columns than there are");
+    }
+    List<Field> named = new ArrayList<>(fields);
+    for (int i = 0; i < names.size(); i++) {
+      named.set(i, new Field(names.get(i), fields.get(i).type()));
+    }
+    return new Relation(named, rows);
+  }
+}

@@ -1,0 +1,102 @@
+package io.varve.router.postgres.dialect;
+
+import java.util.ArrayList;
+import java.math.BigDecimal;
+import java.util.stream.Collectors;
+import io.varve.schema.ColumnType;
+import java.time.Instant;
+import io.varve.query.sql.parse.Lexer;
+import java.util.List;
+import java.time.LocalDate;
+import org.jspecify.annotations.Nullable;
+import io.varve.router.postgres.types.PgType;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.router.postgres.types.TextValues;
+import io.varve.query.plan.Value;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+
+/** A statement in Varve's SQL, with gaps for its parameters. */
+public record Translation(String text, List<Slot> slots) {
+  private static final String NO_ROWS = "SELECT NULL WHERE FALSE";
+  private static final int NANOS_A_MILLI = 1_000_000;
+
+  /** What a statement does with a parameter. */
+  public enum Use {
+    VALUE,
+    TIME,
+    /** Its elements follow IN. */
+    LIST
+  }
+
+  /** A gap at an offset in the text. */
+  public record Slot(int offset, int parameter, Use use) {}
+
+  /** The text with question marks, and their values in order. */
+  public record Filled(String sql, List<Value> values) {}
+
+  public Filled fill(List<@Nullable Object> parameters, ZoneId zone) {
+    if (slots.isEmpty()) {
+      return new Filled(text, List.of());
+    }
+    var sql = new StringBuilder(text.length() + slots.size());
+    List<Value> values = new ArrayList<>();
+    int copied = 0;
+    for (Slot slot : slots) {
+      sql.append(text, copied, slot.offset);
+      copied = slot.offset;
+      Object value = parameters.get(slot.parameter);
+      if (value instanceof String given && slot.use != Use.VALUE) {
+        value =
+            TextValues.parse(given, slot.use == Use.TIME ? PgType.TIMESTAMPTZ : PgType._TEXT, zone);
+      }
+      if (value instanceof List<?> list) {
+        sql.append(slot.use == Use.LIST ? list.isEmpty() ? NO_ROWS : "" : "ARRAY[");
+        for (int i = 0; i < list.size(); i++) {
+          add(list.get(i), zone, sql.append(i == 0 ? "" : ", "), values);
+        }
+        sql.append(slot.use == Use.LIST ? "" : "]");
+      } else {
+        add(value, zone, sql, values);
+      }
+    }
+    return new Filled(sql.append(text, copied, text.length()).toString(), values);
+  }
+
+  /** Only a literal can hold a time that is finer than a millisecond. */
+  private static void add(@Nullable Object value, ZoneId zone, StringBuilder sql, List<Value> values) {
+    if (values.size() >= Lexer.MAX_LENGTH) {
+      throw SqlErrors.pastLimit("number of values", Lexer.MAX_LENGTH);
+    }
+    if (value instanceof Instant time && time.getNano() % NANOS_A_MILLI != 0) {
+      sql.append(" TIMESTAMP '").append(time).append("' ");
+      return;
+    }
+    sql.append('?');
+    values.add(
+        switch (value) {
+          case null -> Value.nullOf(ColumnType.STRING);
+          case Long whole -> Value.ofLong(whole);
+          case Double real -> Value.ofDouble(real);
+          case BigDecimal digits -> Value.ofDecimal(digits);
+          case Boolean truth -> Value.ofBoolean(truth);
+          case Instant time -> Value.ofTimestamp(time.toEpochMilli());
+          case LocalDate day -> Value.ofDate(day.atStartOfDay(zone).toInstant().toEpochMilli());
+          default -> Value.ofString(value.toString());
+        });
+  }
+
+  static String quoted(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  /** The elements of an array's literal, to follow IN. */
+  static String listOf(String array) {
+    List<?> elements = (List<?>) TextValues.parse(array, PgType._TEXT, ZoneOffset.UTC);
+    return elements.isEmpty()
+        ? NO_ROWS
+        : elements.stream()
+            .map(each -> each == null ? "NULL" : quoted(each.toString()))
+            .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,223 @@
+package io.varve.router.postgres.dialect;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import io.varve.router.postgres.types.PgType;
+import java.util.Set;
+import io.varve.query.sql.relation.Source;
+import org.apache.calcite.sql.parser.SqlAbstractParserImpl;
+import org.apache.calcite.sql.parser.SqlParser;
+
+/**
+ * Respells a statement for Varve's parser, token by token. It folds names, quotes those that only
+ * Varve reserves, and renames schemas and parameters.
+ */
+public final class Translator {
+  private static final SqlAbstractParserImpl.Metadata VARVE = SqlParser.create("").getMetadata();
+
+  private static final Set<String> BEFORE_OPERAND =
+      Token.words(
+          """
+          select distinct by where having and or not on when then else case between from join in like
+          ilike qualify , ( [ + - * / % = <> != < <= > >= ||""");
+  private static final Set<String> AFTER_OPERAND = Token.words("between nulls qualify");
+  private static final Set<String> STARTS_QUERY = Token.words("select with values");
+  private static final Set<String> TAKES_UNIT = Token.words("extract timestampadd timestampdiff");
+  private static final Set<String> CASTS = Token.words("cast try_cast");
+
+  /** Postgres does not reserve these, but they read best as they were written. */
+  private static final Set<String> KEYWORDS =
+      Token.words("by between interval over partition nulls insert explain");
+
+  private final Tokens tokens;
+  private final int[] openings;
+  private final List<Translation.Slot> slots = new ArrayList<>();
+  private final StringBuilder out = new StringBuilder();
+
+  /** By the place of an opening bracket, what stands for the one that closes it. */
+  private final Map<Integer, String> closings = new HashMap<>();
+
+  private boolean inOptions;
+
+  private Translator(Tokens tokens) {
+    this.tokens = tokens;
+    this.openings = tokens.openings();
+    this.inOptions = tokens.get(0).is("create");
+  }
+
+  public static Translation translate(Tokens tokens) {
+    var translator = new Translator(tokens);
+    for (int at = 0; at < tokens.size(); ) {
+      translator.space(at);
+      at = translator.translate(at);
+    }
+    return new Translation(translator.out.toString(), translator.slots);
+  }
+
+  private void space(int at) {
+    if (at > 0 && tokens.get(at - 1).end() < tokens.get(at).start()) {
+      String gap = tokens.source().substring(tokens.get(at - 1).end(), tokens.get(at).start());
+      out.append(gap.isBlank() ? gap : " ");
+    }
+  }
+
+  /** Translates what starts at a token, and tells where the next thing starts. */
+  private int translate(int at) {
+    Token token = tokens.get(at);
+    Token before = tokens.get(at - 1);
+    boolean isType = before.is("::") || (before.is("as") && callerOf(at).isAny(CASTS));
+    if (isType && token.isName()) {
+      return type(at);
+    }
+    return switch (token.kind()) {
+      case STRING, PARAMETER -> value(at);
+      case WORD -> word(at);
+      case SYMBOL -> symbol(at);
+      default -> put(written(token), at + 1);
+    };
+  }
+
+  private int put(String text, int next) {
+    out.append(text);
+    return next;
+  }
+
+  private String written(Token token) {
+    return tokens.source().substring(token.start(), token.end());
+  }
+
+  private Token callerOf(int at) {
+    return tokens.get(openings[at] - 1);
+  }
+
+  private int type(int at) {
+    TokenReader in = tokens.readerAt(at);
+    in.take("pg_catalog", ".");
+    int start = tokens.get(in.position()).start();
+    var _ = in.typeName();
+    return put(tokens.source().substring(start, in.peek(-1).end()), in.position());
+  }
+
+  /** A cast to a time would cut it to milliseconds, and a literal compares exactly. */
+  private int value(int at) {
+    Token token = tokens.get(at);
+    TokenReader in = tokens.readerAt(at + 1);
+    PgType cast = in.take("::") ? in.typeName().resolved() : null;
+    boolean time = cast == PgType.TIMESTAMP || cast == PgType.TIMESTAMPTZ;
+    if (token.kind() == Token.Kind.PARAMETER) {
+      slot(token, time ? Translation.Use.TIME : Translation.Use.VALUE);
+      return time ? in.position() : at + 1;
+    }
+    String quoted = Translation.quoted(token.text());
+    return time ? put(" TIMESTAMP " + quoted, in.position()) : put(quoted, at + 1);
+  }
+
+  private void slot(Token parameter, Translation.Use use) {
+    slots.add(new Translation.Slot(out.length(), parameter.parameter(), use));
+  }
+
+  private int symbol(int at) {
+    Token token = tokens.get(at);
+    TokenReader in = tokens.readerAt(at);
+    if (in.take("=", "any", "(") || in.take("<>", "all", "(") || in.take("!=", "all", "(")) {
+      int after = membership(token.is("=") ? " IN (" : " NOT IN (", in);
+      if (after >= 0) {
+        return after;
+      }
+    }
+    boolean closes = token.is(")") || token.is("]");
+    return put(closes ? closings.getOrDefault(openings[at], token.text()) : token.text(), at + 1);
+  }
+
+  /** Turns a comparison with an array into a list. It gives -1 for an array that is computed. */
+  private int membership(String opening, TokenReader in) {
+    if (in.take("array", "[")) {
+      closings.put(in.position() - 1, "");
+      return put(opening, in.position());
+    }
+    Token array = in.peek();
+    if (array.kind() != Token.Kind.PARAMETER && array.kind() != Token.Kind.STRING) {
+      return array.is("select") ? put(opening, in.position()) : -1;
+    }
+    var _ = in.next();
+    if (in.take("::")) {
+      var _ = in.typeName();
+    }
+    out.append(opening);
+    if (array.kind() == Token.Kind.PARAMETER) {
+      slot(array, Translation.Use.LIST);
+    } else {
+      out.append(Translation.listOf(array.text()));
+    }
+    return in.position();
+  }
+
+  private int word(int at) {
+    Token token = tokens.get(at);
+    Token next = tokens.get(at + 1);
+    TokenReader in = tokens.readerAt(at);
+    inOptions &= !token.is("select");
+    if (in.take("pg_catalog", ".")) {
+      return in.position();
+    }
+    if (in.take("public", ".")) {
+      return put(Source.Table.SCHEMA + ".", in.position());
+    }
+    if (in.take("timestamptz")
+        || in.take("timestamp", "with", "time", "zone")
+        || in.take("timestamp", "without", "time", "zone")) {
+      return put("TIMESTAMP", in.position());
+    }
+    if (in.take("extract", "(", "dow", "from")) {
+      // Sunday is 0 in Postgres, and 7 in Varve.
+      closings.put(at + 1, "), 7)");
+      return put("MOD(EXTRACT(DOW FROM", in.position());
+    }
+    if (isReservedName(at)) {
+      return put('"' + token.text() + '"', at + 1);
+    }
+    boolean keepsCase =
+        !token.isName() || token.isAny(KEYWORDS) || (inOptions && next.is("=")) || isCall(at);
+    return put(keepsCase ? written(token) : token.text(), at + 1);
+  }
+
+  /** As opposed to a name before its list of columns. */
+  private boolean isCall(int at) {
+    Token before = tokens.get(at - 1);
+    return tokens.get(at + 1).is("(")
+        && !inOptions
+        && before.isAny(BEFORE_OPERAND)
+        && !before.is(",");
+  }
+
+  /** Whether a word is a name here, which Varve would take for a keyword. */
+  private boolean isReservedName(int at) {
+    Token token = tokens.get(at);
+    Token before = tokens.get(at - 1);
+    Token next = tokens.get(at + 1);
+    if (next.is("(") || !VARVE.isReservedWord(token.text().toUpperCase(Locale.ROOT))) {
+      return false;
+    }
+    if (before.is(".") || before.is("as")) {
+      return !token.isAny(STARTS_QUERY);
+    }
+    boolean opensBrackets = before.is("(");
+    if (opensBrackets && (callerOf(at).isAny(TAKES_UNIT) || token.is("rows") || token.is("range"))) {
+      return false;
+    }
+    boolean endsOperand =
+        switch (next.kind()) {
+          case END, SYMBOL -> true;
+          case WORD -> !next.isName() || next.isAny(AFTER_OPERAND);
+          default -> false;
+        };
+    return token.isName()
+        && !token.isAny(KEYWORDS)
+        && !token.isAny(AFTER_OPERAND)
+        && before.isAny(BEFORE_OPERAND)
+        && endsOperand;
+  }
+}

@@ -1,0 +1,2 @@
+/** The Postgres protocol: connections, sessions, and their statements and cursors. */
+package io.varve.router.postgres;

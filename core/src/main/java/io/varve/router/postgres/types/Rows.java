@@ -1,0 +1,69 @@
+package io.varve.router.postgres.types;
+
+import java.util.Arrays;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import java.time.Instant;
+import java.util.List;
+import io.varve.base.Mappers;
+import io.varve.schema.Nested;
+import org.jspecify.annotations.Nullable;
+import io.varve.query.plan.Rational;
+import io.varve.segment.column.RowBatch;
+
+/** A whole result. Each value is held as its type's {@link PgType.Kind} says. */
+public interface Rows {
+  List<Field> fields();
+
+  int count();
+
+  @Nullable Object value(int row, int column);
+
+  /** About what it takes of the heap. */
+  long bytes();
+
+  /** One whose rows are arrays. */
+  record Plain(List<Field> fields, List<@Nullable Object[]> rows, long bytes) implements Rows {
+    @Override
+    public int count() {
+      return rows.size();
+    }
+
+    @Override
+    public @Nullable Object value(int row, int column) {
+      return rows.get(row)[column];
+    }
+  }
+
+  /** One from Varve's engine. */
+  record Batch(List<Field> fields, List<Column> columns, RowBatch batch) implements Rows {
+    @Override
+    public int count() {
+      return batch.rows();
+    }
+
+    @Override
+    public long bytes() {
+      return batch.heapBytes();
+    }
+
+    @Override
+    public @Nullable Object value(int row, int index) {
+      Column column = columns.get(index);
+      Decimal digits = column.decimal();
+      Nested nested = column.nested();
+      return switch (batch.value(index, row)) {
+        case null -> null;
+        case Long units when digits != null -> digits.valueOf(units);
+        case String wide when digits != null -> Rational.ofText(wide).shown(digits.scale());
+        case Long millis when column.type() == ColumnType.TIMESTAMP -> Instant.ofEpochMilli(millis);
+        case String json when nested == Nested.STRINGS ->
+            Arrays.asList(Mappers.JSON.readValue(json, String[].class));
+        case String json when nested == Nested.LONGS ->
+            Arrays.asList(Mappers.JSON.readValue(json, Long[].class));
+        case Object plain -> plain;
+      };
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Postgres's types and error codes, and how its protocol spells values. */
+package io.varve.router.postgres.types;
