@@ -142,10 +142,13 @@ def series(api, dataset, grain, **more):
     return sorted(result["result"][0]["data"], key=lambda point: point["__time"])
 
 
-def check_superset(api, uri):
+def check_superset(api, uri, schema):
     api("POST", "database/test_connection/", {"sqlalchemy_uri": uri})
-    database = api("POST", "database/", {"database_name": "Varve", "sqlalchemy_uri": uri})["id"]
-    dataset = api("POST", "dataset/", {"database": database, "schema": "druid", "table_name": TABLE})["id"]
+    database = api("POST", "database/", {"database_name": schema, "sqlalchemy_uri": uri})["id"]
+    listed = api("GET", f"database/{database}/tables/?q=(schema_name:{schema})")["result"]
+    assert TABLE in [table["value"] for table in listed]
+    api("GET", f"database/{database}/table_metadata/?name={TABLE}&schema={schema}")
+    dataset = api("POST", "dataset/", {"database": database, "schema": schema, "table_name": TABLE})["id"]
     api("PUT", f"dataset/{dataset}/refresh")
     synced = api("GET", f"dataset/{dataset}")["result"]
     assert [column["column_name"] for column in synced["columns"] if column["is_dttm"]] == ["__time"]
@@ -158,7 +161,7 @@ def check_superset(api, uri):
     assert len({point["word"] for point in top_words}) == 2
 
     sql = f"SELECT __time, spend FROM {TABLE} WHERE spend >= 0"
-    virtual = api("POST", "dataset/", {"database": database, "schema": "druid", "table_name": "virtual", "sql": sql})["id"]
+    virtual = api("POST", "dataset/", {"database": database, "schema": schema, "table_name": f"virtual_{schema}", "sql": sql})["id"]
     assert series(api, virtual, "PT1H") == hourly
     lab = api("POST", "sqllab/execute/", {"database_id": database, "sql": f"SELECT COUNT(*) AS n FROM {TABLE}"})
     assert lab["data"] == [{"n": len(ROWS)}]
@@ -180,8 +183,9 @@ def main(router_port, superset_port, stay):
     check_sqlalchemy(uri)
     print("pydruid and SQLAlchemy work", flush=True)
     with superset(superset_port) as api:
-        check_superset(api, uri)
-        print("Superset works", flush=True)
+        check_superset(api, uri, "druid")
+        check_superset(api, f"postgresql://me@127.0.0.1:{router_port + 2}/varve", "public")
+        print("Superset works over both protocols", flush=True)
         if stay:
             threading.Event().wait()
 

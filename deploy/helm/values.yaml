@@ -22,6 +22,10 @@ rollZone: ""
 # Every pod serves HTTP here, and other nodes on the next port.
 port: 8400
 
+# Where the service offers the Postgres protocol. Routers serve it on their port plus 2 if https is
+# true, or else only if the setting postgres.port names a port.
+postgresPort: 5432
+
 # Settings for every node, as quoted strings. A role may have its own too.
 settings: {}
 

@@ -38,3 +38,8 @@ spec:
     app.kubernetes.io/component: router
   ports:
     - {name: http, port: {{ .Values.port }}}
+    {{- $settings := merge (dict) (default (dict) .Values.roles.router.settings) .Values.settings }}
+    {{- $postgres := int (get $settings "postgres.port" | default (ternary (add .Values.port 2) 0 .Values.https)) }}
+    {{- if $postgres }}
+    - {name: postgres, port: {{ .Values.postgresPort }}, targetPort: {{ $postgres }}}
+    {{- end }}

@@ -7,6 +7,7 @@ import io.varve.bench.load.DruidTarget;
 import io.varve.bench.load.Load;
 import io.varve.bench.load.ReplaceSchedule;
 import io.varve.bench.load.Sender;
+import io.varve.bench.load.Protocol;
 import io.varve.bench.load.Target;
 import io.varve.bench.load.VarveTarget;
 import io.varve.bench.meta.MetadataCommand;
@@ -73,6 +74,9 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--variant", description = "One of ${COMPLETION-CANDIDATES}.")
   Variant variant = Variant.STANDARD;
+
+  @Option(names = "--protocol", description = "For dashboard queries: ${COMPLETION-CANDIDATES}.")
+  Protocol protocol = Protocol.HTTP;
 
   @Mixin DataOptions data = new DataOptions();
 
@@ -276,9 +280,10 @@ final class BenchCommand implements Callable<Integer> {
       return new DruidTarget(
           events, urls.isEmpty() ? List.of(druid) : urls, druid, rig.dir().resolve("history"));
     } else if (!urls.isEmpty()) {
-      return new VarveTarget(events, urls, urls).withoutUndo().unique(variant == Variant.RETRIES);
+      return new VarveTarget(events, urls, urls).over(protocol).withoutUndo().unique(variant == Variant.RETRIES);
     }
     return new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"))
+        .over(protocol)
         .withoutUndo()
         .unique(variant == Variant.RETRIES)
         .repeatedBy(loadFirst -> {

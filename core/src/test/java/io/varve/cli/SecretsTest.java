@@ -146,7 +146,7 @@ final class SecretsTest {
 
   private ClusterFile cluster() {
     var spec =
-        new ClusterSpec(Map.of(), PortRange.freePorts(2), null, null, folder, null, Map.of(), null);
+        new ClusterSpec(Map.of(), PortRange.freePorts(3), null, null, folder, null, Map.of(), null);
     return ClusterFile.empty(dir, spec)
         .extendedTo(spec)
         .withPid("router-1", ProcessHandle.current().pid());

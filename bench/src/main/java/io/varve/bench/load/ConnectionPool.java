@@ -45,12 +45,12 @@ final class ConnectionPool<T> {
   /** At high rates, enough are opened ahead for the queries of a stall this long. */
   private static final double READY_SECONDS = 0.02;
 
-  private static final int MAX_ANSWER_BYTES = 64 << 20;
   private static final Duration SHUNNED_FOR = Duration.ofMillis(200);
 
   /** What the pool's owner does at each turn in a call's life. */
   interface Owner<T> {
-    FullHttpRequest request(Call<T> call, Router router);
+    /** What the pool's {@link Protocol} writes. */
+    Object request(Call<T> call, Router router);
 
     void answered(Call<T> call, Router router, FullHttpResponse response);
 
@@ -74,7 +74,7 @@ final class ConnectionPool<T> {
   /** From a broken connection to the next answer, when a 503 means that it is starting again. */
   private boolean suspect;
 
-  ConnectionPool(Router router, Owner<T> owner, RunClock clock, EventLoop loop) {
+  ConnectionPool(Router router, Protocol protocol, Owner<T> owner, RunClock clock, EventLoop loop) {
     this.router = router;
     this.owner = owner;
     this.clock = clock;
@@ -83,18 +83,14 @@ final class ConnectionPool<T> {
             .group(loop)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
-            .remoteAddress(router.address().getHost(), router.address().getPort())
+            .remoteAddress(router.address().getHost(), protocol.portOf(router.address()))
             .handler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
                     ALL_CONNECTIONS.incrementAndGet();
                     channel.closeFuture().addListener(_ -> ALL_CONNECTIONS.decrementAndGet());
-                    channel
-                        .pipeline()
-                        .addLast(new HttpClientCodec())
-                        .addLast(new HttpObjectAggregator(MAX_ANSWER_BYTES))
-                        .addLast(new Connection(channel));
+                    channel.pipeline().addLast(protocol.codecs()).addLast(new Connection(channel));
                   }
                 });
   }

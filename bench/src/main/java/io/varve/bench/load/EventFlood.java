@@ -122,7 +122,7 @@ public final class EventFlood implements AutoCloseable {
       this.loop = loop;
       this.pools =
           nodes.stream()
-              .map(node -> new ConnectionPool<>(new Router(node), this, clock, loop))
+              .map(node -> new ConnectionPool<>(new Router(node), Protocol.HTTP, this, clock, loop))
               .toList();
       this.due = first;
       this.gap = gap;

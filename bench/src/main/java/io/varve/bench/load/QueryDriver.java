@@ -49,6 +49,7 @@ public final class QueryDriver implements AutoCloseable {
             ledger,
             clock,
             routers,
+            target.protocol(),
             Mappers.JSON.writeValueAsString(target.queryContext()),
             recorder,
             unrecorded);

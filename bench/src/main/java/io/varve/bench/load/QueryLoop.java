@@ -42,6 +42,7 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
       Ledger ledger,
       RunClock clock,
       List<Router> routers,
+      Protocol protocol,
       String contextJson,
       Executor recorder,
       AtomicInteger unrecorded) {}
@@ -64,7 +65,7 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
     this.random = random;
     this.mix = new QueryMix(events.workload(), events.layout());
     this.pools =
-        shared.routers().stream().map(to -> new ConnectionPool<>(to, this, clock, loop)).toList();
+        shared.routers().stream().map(to -> new ConnectionPool<>(to, shared.protocol(), this, clock, loop)).toList();
     loop.scheduleAtFixedRate(this::tend, 0, TEND_MILLIS, MILLISECONDS);
   }
 
@@ -130,16 +131,9 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
   }
 
   @Override
-  public FullHttpRequest request(Call<Query> call, Router router) {
-    String json =
-        "{\"query\":\""
-            + call.subject.sql(events.workload())
-            + "\",\"context\":"
-            + shared.contextJson()
-            + "}";
-    ByteBuf body = ByteBufUtil.writeAscii(ByteBufAllocator.DEFAULT, json);
-    var request = Http.post(router, "/druid/v2/sql", HttpHeaderValues.APPLICATION_JSON, body);
-
+  public Object request(Call<Query> call, Router router) {
+    Object request =
+        shared.protocol().request(call.subject.sql(events.workload()), shared.contextJson(), router);
     call.seen = router.seen();
     call.sent = clock.now();
     return request;
@@ -153,7 +147,7 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
       fail(call, error);
       return;
     }
-    byte[] body = ByteBufUtil.getBytes(response.content());
+    byte[] body = shared.protocol().jsonOf(response.content());
 
     HttpHeaders headers = response.headers();
     long commit = Long.parseLong(headers.get("X-Varve-Commit", "-1"));

@@ -34,6 +34,11 @@ public interface Target {
   /** Where SQL goes. */
   List<URI> routers();
 
+  /** How dashboard queries get there. */
+  default Protocol protocol() {
+    return Protocol.HTTP;
+  }
+
   /** Where pushed batches go. */
   List<URI> appenders();
 

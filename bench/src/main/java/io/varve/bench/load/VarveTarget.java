@@ -50,6 +50,7 @@ public final class VarveTarget implements Target {
   private final String tablePath;
   private boolean withoutUndo;
   private boolean unique;
+  private Protocol protocol = Protocol.HTTP;
   private @Nullable Consumer<Runnable> repeater;
   private Runnable pace = () -> {};
 
@@ -74,6 +75,17 @@ public final class VarveTarget implements Target {
   public VarveTarget unique(boolean wanted) {
     unique = wanted;
     return this;
+  }
+
+  /** Says how dashboard queries are sent. All else goes over HTTP. */
+  public VarveTarget over(Protocol wanted) {
+    protocol = wanted;
+    return this;
+  }
+
+  @Override
+  public Protocol protocol() {
+    return protocol;
   }
 
   /** Names what fills a layout that repeats. It is given the means to load the first hour. */

@@ -29,7 +29,7 @@ class HelmChartTest {
 
   private record Pod(String name, String address, JsonNode set) {}
 
-  private final int port = Processes.freePorts(2);
+  private final int port = Processes.freePorts(3);
   private final List<Process> processes = new ArrayList<>();
   @TempDir private Path dir;
 
@@ -93,6 +93,13 @@ class HelmChartTest {
         .filter(pod -> pod.name.endsWith("-a-0"))
         .forEach(pod -> processes.get(pods.indexOf(pod)).destroyForcibly().onExit().join());
     assertThat(router.sql("SELECT SUM(n) AS n FROM t", Map.of()).body()).contains("{\"n\":7}");
+  }
+
+  @Test
+  void theServiceOffersThePostgresProtocolOnlyWhereRoutersServeIt() throws IOException {
+    assertThat(ofKind("Service", render("--set=https=true")).toString())
+        .contains("{\"name\":\"postgres\",\"port\":5432,\"targetPort\":" + (port + 2) + "}");
+    assertThat(ofKind("Service", render("--set=https=false")).toString()).doesNotContain("postgres");
   }
 
   @Test

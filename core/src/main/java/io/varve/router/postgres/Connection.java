@@ -214,7 +214,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       boolean overdue = IDLE_CHECK.multipliedBy(idleChecks).compareTo(UNREAD_ROWS_LIMIT) >= 0;
       if ((ended || (!busy && frames.inMessage())) && idleChecks > 1) {
         channel.close();
-      } else if (overdue && (session.holdsRows() || !channel.isWritable())) {
+      } else if (overdue && (busy ? replies.waitsForClient() : session.holdsRows())) {
         end(SqlState.IDLE_TIMEOUT.failure("The connection left rows unread for 10 minutes"));
       }
     }

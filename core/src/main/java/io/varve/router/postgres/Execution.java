@@ -138,9 +138,25 @@ final class Execution {
         .whenComplete((found, failure) -> {
           shedder.noteHandled(failure != null && VarveException.of(failure).code() == ErrorCode.OVERLOADED);
           if (failure == null && portal.statement.onTables != null) {
-            settings.noteAnswer(found.marks());
+            note(found.marks());
           }
         });
+  }
+
+  private void note(SqlResult answer) {
+    settings.noteAnswer(answer);
+    if (settings.isSet(Settings.REPORT)) {
+      replies.status("varve.commit", Long.toString(answer.commit()));
+      replies.status("varve.age", answer.age().spelled());
+    }
+  }
+
+  /** To a client of Postgres, any other error says that nothing was written. */
+  private static VarveException ofWrite(VarveException failure) {
+    return failure.code().httpStatus() < 500
+        ? failure
+        : SqlState.COMPLETION_UNKNOWN.failure(
+            "The write may or may not take effect. " + failure.getMessage());
   }
 
   private void warnOf(SqlResult marks) {
@@ -176,6 +192,8 @@ final class Execution {
       case Command.Fetch fetch -> fetch(portal, fetch, most);
       case Command.Change change ->
           run(portal, session.caller())
+              .exceptionallyCompose(
+                  failure -> CompletableFuture.failedFuture(ofWrite(VarveException.of(failure))))
               .thenAccept(answer -> {
                 boolean counts = change.tag().equals("INSERT");
                 replies.complete(counts ? "INSERT 0 " + answer.rows().value(0, 0) : change.tag());

@@ -62,7 +62,7 @@ record Queries(SqlRoutes.Installed sql, Settings settings, Transaction transacti
         .run(
             callOf(filled.sql(), filled.values(), transaction.contextOfRead(), caller),
             (result, _) -> {
-              requireWhole(result);
+              requireWhole(result, settings);
               if (before != null) {
                 transaction.requireRepeated(
                     result.commit(), before, sql.inspections().serving(), namesIn(portal, caller.grant));
@@ -78,7 +78,7 @@ record Queries(SqlRoutes.Installed sql, Settings settings, Transaction transacti
     return Statements.Call.of(query, context, caller.grant, caller.cancellation);
   }
 
-  private void requireWhole(SqlResult result) {
+  static void requireWhole(SqlResult result, Settings settings) {
     if (result.partial() && !settings.isSet(Settings.ALLOW_PARTIAL)) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,

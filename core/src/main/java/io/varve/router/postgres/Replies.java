@@ -22,6 +22,7 @@ final class Replies {
 
   private final Channel channel;
   private @Nullable ByteBuf pending;
+  private CompletableFuture<Void> lastSent = Session.DONE;
 
   Replies(Channel channel) {
     this.channel = channel;
@@ -51,7 +52,12 @@ final class Replies {
     }
     var sent = new CompletableFuture<Void>();
     written.addListener(_ -> sent.complete(null));
+    lastSent = sent;
     return sent;
+  }
+
+  boolean waitsForClient() {
+    return !lastSent.isDone();
   }
 
   static void write(ByteBuf out, char type, Consumer<ByteBuf> fields) {

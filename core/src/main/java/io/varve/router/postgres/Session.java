@@ -114,6 +114,7 @@ final class Session implements AutoCloseable {
     }
     boolean endsTurn = message.type == 'S' || (!dropping && "QF".indexOf(message.type) >= 0);
     betweenStatements = false;
+    cancellation = new CompletableFuture<>();
     return DONE.thenCompose(_ -> settleWrite(message))
         .thenCompose(_ -> dropping ? DONE : dispatch(message))
         .exceptionally(this::failed)
@@ -147,7 +148,6 @@ final class Session implements AutoCloseable {
       LOG.error("A message of the Postgres protocol failed", failure);
     }
     replies.error("ERROR", failure);
-    var _ = replies.flush();
     transaction.fail();
     dropping = true;
     return null;
@@ -157,7 +157,6 @@ final class Session implements AutoCloseable {
   CompletableFuture<Void> ready() {
     dropping = false;
     betweenStatements = true;
-    cancellation = new CompletableFuture<>();
     if (transaction.status() == Transaction.Status.IDLE) {
       portals.closePortals(portal -> !portal.lasting);
       settings.dropLocals();

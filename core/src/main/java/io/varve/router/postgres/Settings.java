@@ -36,6 +36,8 @@ final class Settings implements Client {
   static final String READ_ONLY = "transaction_read_only";
   static final String ALLOW_PARTIAL = "varve.allowpartial";
 
+  static final String REPORT = "varve.report";
+
   private static final String OWN = "varve.";
   private static final String ZONE = "timezone";
   private static final String TIMEOUT = "statement_timeout";
@@ -53,6 +55,10 @@ final class Settings implements Client {
           in_hot_standby=off
           max_identifier_length=255
           max_index_keys=32
+          default_table_access_method=heap
+          default_tablespace=
+          block_size=8192
+          max_connections=10000
           lc_collate=C
           lc_ctype=C"""
               .formatted(Version.CURRENT));
@@ -69,6 +75,7 @@ final class Settings implements Client {
           default_transaction_isolation=read committed
           default_transaction_read_only=off
           varve.allowpartial=off
+          varve.report=off
           application_name=
           intervalstyle=postgres
           extra_float_digits=1
@@ -217,7 +224,7 @@ final class Settings implements Client {
         var _ = only(ISOLATIONS.contains(plain), key, "an isolation level");
         yield plain;
       }
-      case READ_ONLY, "default_" + READ_ONLY, ALLOW_PARTIAL -> isOn(plain) ? "on" : "off";
+      case READ_ONLY, "default_" + READ_ONLY, ALLOW_PARTIAL, REPORT -> isOn(plain) ? "on" : "off";
       case "varve.live", "varve.refusemarked", "varve.fastpaths" -> Boolean.toString(isOn(plain));
       default -> value;
     };

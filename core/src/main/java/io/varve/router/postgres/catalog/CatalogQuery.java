@@ -51,7 +51,7 @@ public final class CatalogQuery {
       if (hasFrom && !called && isRelation(tokens, at)) {
         return true;
       }
-      if (called && Functions.OF_SESSION.find(token.text()) != null) {
+      if (called && (token.text().startsWith("pg_") || Functions.OF_SESSION.find(token.text()) != null)) {
         return true;
       }
       asksSession |= token.isAny(KEYWORD_FUNCTIONS) && !before.is("as");

@@ -19,7 +19,7 @@ import java.util.Set;
  */
 public final class ParameterTypes {
   private static final Set<String> OPERATORS = Token.words("= <> != < <= > >= + - * / % between in");
-  private static final Set<String> COUNTS = Token.words("limit offset first next");
+  static final Set<String> COUNTS = Token.words("limit offset first next");
 
   private final Tokens tokens;
   private final int[] openings;

@@ -18,7 +18,7 @@ import java.time.ZoneOffset;
 
 /** A statement in Varve's SQL, with gaps for its parameters. */
 public record Translation(String text, List<Slot> slots) {
-  private static final String NO_ROWS = "SELECT NULL WHERE FALSE";
+  private static final String NO_ROWS = "SELECT NULL LIMIT 0";
   private static final int NANOS_A_MILLI = 1_000_000;
 
   /** What a statement does with a parameter. */

@@ -109,7 +109,9 @@ public final class Translator {
     boolean time = cast == PgType.TIMESTAMP || cast == PgType.TIMESTAMPTZ;
     if (token.kind() == Token.Kind.PARAMETER) {
       slot(token, time ? Translation.Use.TIME : Translation.Use.VALUE);
-      return time ? in.position() : at + 1;
+      // Varve takes no cast in a limit.
+      boolean isLimit = cast != null && tokens.get(at - 1).isAny(ParameterTypes.COUNTS);
+      return time || isLimit ? in.position() : at + 1;
     }
     String quoted = Translation.quoted(token.text());
     return time ? put(" TIMESTAMP " + quoted, in.position()) : put(quoted, at + 1);

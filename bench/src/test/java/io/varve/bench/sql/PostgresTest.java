@@ -1,0 +1,397 @@
+package io.varve.bench.sql;
+
+import org.junit.jupiter.api.AfterAll;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeAll;
+import java.math.BigDecimal;
+import io.varve.transport.ClusterKey;
+import java.util.stream.Collectors;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.DriverManager;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.varve.bench.rig.LocalCluster;
+import java.time.LocalDate;
+import java.util.Map;
+import io.varve.base.Mappers;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.sql.PreparedStatement;
+import io.varve.bench.rig.Processes;
+import java.util.Random;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import io.varve.cluster.node.Secrets;
+import io.varve.cli.admin.SecretsCommand;
+import java.sql.Statement;
+import java.util.stream.Stream;
+import java.util.StringJoiner;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.sql.Timestamp;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.varve.bench.rig.VarveClient;
+import java.time.ZoneOffset;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static io.varve.bench.sql.PostgresWire.message;
+
+import java.nio.file.StandardCopyOption;
+import java.security.KeyStore;
+import java.sql.Array;
+import java.util.Base64;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import tools.jackson.databind.JsonNode;
+
+/** psql, pgjdbc and raw messages, on a cluster with tokens. */
+final class PostgresTest {
+  private static final String ADMIN = "token-of-the-operator";
+  private static final String ACME = "token-of-the-tenant-acme";
+  private static final int ROWS = 20_000;
+  private static final Instant START = Instant.parse("2027-01-05T00:00:00Z");
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final short NONE = 0;
+
+  private static Path dir;
+  private static LocalCluster cluster;
+  private static VarveClient http;
+  private static int port;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    dir = folder;
+    SecretsCommand.create(dir.resolve("secrets"));
+    grantAcme("advertiser = 1");
+    cluster = up("cluster", "secrets");
+    http = cluster.client().withToken(ADMIN);
+    port = http.base().getPort() + 2;
+    http.putTable(
+        "clicks",
+        """
+        {"time": {"field": "ts", "format": "millis"}, "columns": [
+          {"name": "id", "type": "long"}, {"name": "advertiser", "type": "long"},
+          {"name": "word", "type": "string"}, {"name": "price", "type": "decimal(12,2)"},
+          {"name": "ratio", "type": "double"}, {"name": "ok", "type": "boolean"},
+          {"name": "tags", "type": "string[]"}]}""");
+    http.append("clicks", IntStream.range(0, ROWS).mapToObj(PostgresTest::event).collect(Collectors.joining("\n")));
+    try (Connection admin = connect(ADMIN)) {
+      run(admin, "CREATE TABLE hidden (__time TIMESTAMP, secret BIGINT)");
+      run(admin, "CREATE VIEW public.words AS SELECT advertiser, word FROM public.clicks");
+    }
+  }
+
+  private static LocalCluster up(String name, String secrets) {
+    var shape = new LocalCluster.Shape(1, 1, 1, 1, 0);
+    List<String> options = List.of("--secrets=" + dir.resolve(secrets));
+    return LocalCluster.up(dir.resolve(name), Processes.freePorts(shape.ports()), shape, options, _ -> {});
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  private static String event(int id) {
+    return """
+    {"ts":%d,"id":%d,"advertiser":%d,"word":%s,"price":%s,"ratio":%s,"ok":%b,"tags":["a b","%d"]}\
+    """
+        .formatted(START.toEpochMilli() + id * 7_001L, id, id % 5, id % 7 == 0 ? "null" : "\"café " + id % 3 + "\"", BigDecimal.valueOf(id * 37L - 500, 2), id / 3e5, id % 2 == 0, id);
+  }
+
+  private static void grantAcme(@Nullable String filter) throws IOException {
+    Map<String, Object> acme =
+        Map.of("name", "acme", "tokens", List.of(ACME), "tables", Map.of("clicks", "" + filter, "words", "advertiser = 1"));
+    Path draft = dir.resolve("tokens.json");
+    Mappers.JSON.writeValue(draft, Map.of("admin", List.of(ADMIN), "named", filter == null ? List.of() : List.of(acme)));
+    Files.move(draft, dir.resolve("secrets/tokens.json"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static Connection connect(String token) throws SQLException {
+    return connect(port, token, "");
+  }
+
+  private static Connection connect(int at, String token, String options) throws SQLException {
+    Connection connection =
+        DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + at + "/varve?" + options, "me", token);
+    run(connection, "SET TIME ZONE 'UTC'");
+    return connection;
+  }
+
+  /** Cells have spaces between them, and rows semicolons. */
+  private static String run(Connection connection, String sql, Object... values) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < values.length; i++) {
+        statement.setObject(i + 1, values[i]);
+      }
+      return statement.execute() ? text(statement.getResultSet()) : "" + statement.getUpdateCount();
+    }
+  }
+
+  private static String text(ResultSet rows, String... columns) throws SQLException {
+    var all = new StringJoiner("; ");
+    while (rows.next()) {
+      var row = new StringJoiner(" ");
+      for (int i = 0; i < (columns.length == 0 ? rows.getMetaData().getColumnCount() : columns.length); i++) {
+        row.add(columns.length == 0 ? rows.getString(i + 1) : rows.getString(columns[i]));
+      }
+      all.add(row.toString());
+    }
+    return all.toString();
+  }
+
+  private static void assertFails(String state, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(SQLException.class, it -> assertThat(it.getSQLState()).as(it.getMessage()).isEqualTo(state));
+  }
+
+  private static String psql(String token, String... commands) throws IOException {
+    List<String> line = new ArrayList<>(List.of("psql", "-XAtw", "-h127.0.0.1", "-p" + port, "-Ume", "-vON_ERROR_STOP=1"));
+    Stream.of(commands).forEach(command -> line.add("-c" + command));
+    var psql = new ProcessBuilder(line);
+    psql.environment().putAll(Map.of("PGPASSWORD", token, "PGCLIENTENCODING", "UTF8", "PGTZ", "UTC"));
+    Path log = Files.createTempFile(dir, "psql", ".log");
+    Processes.run(psql, log, PATIENCE);
+    return Files.readString(log).strip();
+  }
+
+  @Test
+  void psqlListsTablesAndGetsTheFiguresOfHttp() throws Exception {
+    assertThat(psql(ADMIN, "\\dt")).contains("public|clicks|table|me", "public|hidden|table|me");
+    assertThat(psql(ADMIN, "\\d clicks"))
+        .startsWith("__time|timestamp with time zone||not null|\nid|bigint|||")
+        .contains("price|numeric(12,2)|||", "tags|text[]|||");
+    assertThat(psql(ADMIN, "\\d+ words", "\\l", "\\dn", "\\du", "\\df", "\\sv words")).contains("SELECT advertiser, word");
+    JsonNode sums = http.rows("SELECT COUNT(*) AS n, SUM(price) AS p FROM clicks").get(0);
+    assertThat(psql(ADMIN, "SELECT count(*), sum(Price) FROM CLICKS"))
+        .isEqualTo(ROWS + "|" + sums.path("p").asDecimal().setScale(2));
+    assertThat(psql(ADMIN, "SET timezone = 'Asia/Kolkata'; SELECT * FROM clicks WHERE id = 1"))
+        .endsWith("2027-01-05 05:30:07.001+05:30|1|1|café 1|-4.63|3.3333333333333333e-06|f|{\"a b\",1}");
+  }
+
+  /** A threshold of -1 makes the driver describe statements and take binary values at once. */
+  @ParameterizedTest
+  @ValueSource(strings = {"prepareThreshold=0", "prepareThreshold=-1", "preferQueryMode=simple"})
+  void everyValueIsThatOfHttp(String options) throws Exception {
+    JsonNode expected = http.rows("SELECT * FROM clicks ORDER BY id");
+    try (Connection connection = connect(port, ADMIN, options);
+        PreparedStatement statement = connection.prepareStatement("SELECT * FROM clicks WHERE __time >= ? AND price > ? ORDER BY id")) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(7_000);
+      statement.setTimestamp(1, Timestamp.from(START));
+      statement.setBigDecimal(2, new BigDecimal("-5.001"));
+      ResultSet rows = statement.executeQuery();
+      for (JsonNode row : expected) {
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getTimestamp("__time").toInstant()).isEqualTo(Instant.parse(row.path("__time").asString()));
+        assertThat(rows.getObject("id")).isEqualTo(row.path("id").asLong());
+        assertThat(rows.getObject("word")).isEqualTo(row.path("word").stringValue());
+        assertThat(rows.getObject("price")).isEqualTo(row.path("price").asDecimal().setScale(2));
+        assertThat(rows.getObject("ratio")).isEqualTo(row.path("ratio").asDouble());
+        assertThat(rows.getObject("ok")).isEqualTo(row.path("ok").asBoolean());
+        assertThat(rows.getArray("tags").getArray()).isEqualTo(new String[] {"a b", row.path("id").asString()});
+      }
+      assertThat(rows.next()).isFalse();
+    }
+  }
+
+  @Test
+  void parametersAndTheFormsThatToolsSend() throws Exception {
+    try (Connection connection = connect(port, ADMIN, "prepareThreshold=-1")) {
+      String count = "SELECT count(*) FROM clicks WHERE ";
+      Array ids = connection.createArrayOf("int8", new Long[] {1L, 2L, -3L});
+      assertThat(run(connection, count + "id = ANY(?)", ids)).isEqualTo("2");
+      assertThat(run(connection, count + "id <> ALL(?)", connection.createArrayOf("int8", new Long[0]))).isEqualTo("" + ROWS);
+      assertThat(run(connection, count + "word = ANY('{}') OR id = ANY(ARRAY[4, 5])")).isEqualTo("2");
+      assertThat(run(connection, count + "__time < ?", START.plusNanos(1_000).atOffset(ZoneOffset.UTC))).isEqualTo("1");
+      assertThat(run(connection, count + "__time < '2027-01-05T00:00:00.000001+00:00'::timestamptz")).isEqualTo("1");
+      assertThat(run(connection, count + "__time < ? AND ok = ?", LocalDate.of(2027, 1, 6), true)).isEqualTo("6171");
+      assertThat(run(connection, "SELECT date_trunc(?, __time) AS day, count(*) AS count FROM clicks GROUP BY day ORDER BY count LIMIT ?::integer", "day", 1))
+          .isEqualTo("2027-01-06 00:00:00+00 7658");
+      assertThat(run(connection, "SELECT extract(dow FROM DATE '2027-01-10')")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void aTenantFindsOnlyItsOwnTablesRowsAndQueries() throws Exception {
+    try (Connection acme = connect(ACME)) {
+      DatabaseMetaData catalog = acme.getMetaData();
+      assertThat(text(catalog.getTables(null, "public", "%", null), "TABLE_NAME", "TABLE_TYPE")).isEqualTo("clicks TABLE; words VIEW");
+      assertThat(text(catalog.getColumns(null, "public", "%", "pri%"), "TYPE_NAME", "COLUMN_SIZE", "DECIMAL_DIGITS")).isEqualTo("numeric 12 2");
+      assertThat(text(catalog.getPrimaryKeys(null, "public", "clicks")) + text(catalog.getIndexInfo(null, "public", "clicks", false, false))).isEmpty();
+      assertThat(catalog.getSQLKeywords()).contains("ilike");
+      for (String relation : run(acme, "SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname <> 'public' UNION SELECT schemaname || '.' || viewname FROM pg_views WHERE schemaname NOT IN ('public', 'sys')").split("; ", -1)) {
+        assertThat(run(acme, "SELECT * FROM " + relation)).as(relation).doesNotContain("hidden", "secret", "FROM", "segments");
+      }
+      assertThat(run(acme, "SELECT to_regclass('hidden'), pg_get_viewdef('words')")).isEqualTo("null null");
+      assertFails("42000", () -> run(acme, "SELECT * FROM hidden"));
+      assertFails("42P01", () -> run(acme, "SELECT version() FROM hidden"));
+      assertFails("42501", () -> run(acme, "DROP VIEW words"));
+      assertThat(run(acme, "SELECT DISTINCT advertiser FROM words")).isEqualTo("1");
+      assertThat(run(acme, "SELECT query FROM sys.queries")).contains("FROM words", "to_regclass").doesNotContain("CREATE");
+    }
+    assertThat(psql(ACME, "\\d")).isEqualTo("public|clicks|table|me\npublic|words|view|me");
+    assertFails("28P01", () -> connect("not-a-token-of-this-cluster"));
+  }
+
+  @Test
+  void aChangedTokenReachesOpenConnectionsAndCursors() throws Exception {
+    try (Connection acme = connect(ACME)) {
+      run(acme, "DECLARE c CURSOR WITH HOLD FOR SELECT id FROM clicks ORDER BY 1");
+      assertThat(run(acme, "FETCH 2 FROM c")).isEqualTo("1; 6");
+      awaitGrant("advertiser = 2", "\"a\":2");
+      assertFails("42501", () -> run(acme, "FETCH 2 FROM c"));
+      assertThat(run(acme, "SELECT MIN(id) FROM clicks")).isEqualTo("2");
+      awaitGrant(null, "UNAUTHENTICATED");
+      assertFails("28P01", () -> run(acme, "SELECT MIN(id) FROM clicks"));
+    } finally {
+      awaitGrant("advertiser = 1", "\"a\":1");
+    }
+  }
+
+  private static void awaitGrant(@Nullable String filter, String answer) throws IOException {
+    grantAcme(filter);
+    Processes.await("the new tokens", PATIENCE, () -> http.withToken(ACME).sql("SELECT MIN(advertiser) AS a FROM clicks", Map.of()).body().contains(answer));
+  }
+
+  @Test
+  void aRepeatableReadGivesOneCommitsFiguresOrFails() throws Exception {
+    try (Connection writer = connect(ADMIN);
+        Connection reader = connect(ADMIN)) {
+      run(writer, "CREATE TABLE bills (__time TIMESTAMP, n BIGINT)");
+      run(writer, "CREATE VIEW billed AS SELECT COUNT(*) AS n FROM bills");
+      reader.setAutoCommit(false);
+      reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      assertThat(run(reader, "SELECT n FROM billed")).isEqualTo("0");
+      assertThat(run(writer, "INSERT INTO bills VALUES (?, ?)", Timestamp.from(START), 5)).isEqualTo("1");
+      assertThat(run(reader, "SELECT COUNT(*) FROM sys.servers WHERE FALSE")).isEqualTo("0");
+      assertFails("40001", () -> run(reader, "SELECT n FROM billed"));
+      assertFails("25P02", () -> run(reader, "SELECT 1"));
+      reader.rollback();
+      assertThat(run(reader, "SELECT n FROM billed")).isEqualTo("1");
+      run(writer, "CREATE TABLE unrelated (__time TIMESTAMP, n BIGINT)");
+      assertThat(run(reader, "SELECT COUNT(*) FROM words WHERE advertiser = 1")).isEqualTo("4000");
+    }
+  }
+
+  @Test
+  void aWriteThatAClientCouldTakeForRolledBackIsRefused() throws Exception {
+    String insert = "INSERT INTO hidden VALUES (TIMESTAMP '2027-01-05', 1)";
+    try (Connection connection = connect(ADMIN);
+        Statement batch = connection.createStatement()) {
+      batch.addBatch(insert);
+      batch.addBatch(insert);
+      assertFails("25001", batch::executeBatch);
+      assertThatThrownBy(() -> psql(ADMIN, insert + "; SELECT nope")).hasMessageContaining("by itself");
+      connection.setAutoCommit(false);
+      assertFails("25001", () -> run(connection, insert));
+      connection.rollback();
+      assertThat(run(connection, "SELECT COUNT(*) FROM hidden")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void aPreparedStatementFollowsAChangeOfColumns() throws Exception {
+    try (Connection connection = connect(port, ADMIN, "prepareThreshold=1")) {
+      run(connection, "CREATE VIEW shifting AS SELECT MAX(id) AS x FROM clicks");
+      for (int i = 0; i < 3; i++) {
+        assertThat(run(connection, "SELECT x FROM shifting")).isEqualTo("19999");
+      }
+      run(connection, "CREATE OR REPLACE VIEW shifting AS SELECT MAX(price) AS x FROM clicks");
+      assertThat(run(connection, "SELECT x FROM shifting")).isEqualTo("7394.63");
+    }
+  }
+
+  @Test
+  void aQueryCanBeCancelled() throws Exception {
+    try (Connection connection = connect(port, ADMIN, "options=-c%20varve.minCommit=999999999");
+        Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(1);
+      assertThatThrownBy(() -> statement.executeQuery("SELECT COUNT(*) FROM clicks")).hasMessageContaining("cancelled");
+      run(connection, "SET varve.minCommit = 0");
+      assertThat(run(connection, "SELECT COUNT(*) FROM clicks")).isEqualTo("" + ROWS);
+    }
+  }
+
+  @Test
+  void hugeAndMalformedMessagesGetAnErrorAndHoldNothing() throws Exception {
+    try (var wire = new PostgresWire(port)) {
+      wire.send("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(wire.replies()).isEqualTo("E(08P01).");
+    }
+    try (var wire = PostgresWire.admitted(port, ADMIN)) {
+      byte[] huge = message('Q', " ".repeat(5 << 20));
+      wire.send(Arrays.copyOf(huge, 5));
+      assertThat(wire.replies()).isEqualTo("E(54000)Z");
+      wire.send(Arrays.copyOfRange(huge, 5, huge.length), message('Q', "SELECT 1; SELECT 2"));
+      assertThat(wire.replies()).isEqualTo("TDCTDCZ");
+      wire.send(message('Q', "SELECT * FROM clicks; SELECT * FROM clicks; SELECT * FROM clicks"));
+    }
+    var random = new Random(57);
+    try (var wire = PostgresWire.admitted(port, ACME)) {
+      for (int round = 0; round < 2_000; round++) {
+        byte[][] messages = {
+          message('P', "", "SELECT id FROM clicks WHERE id < $1", (short) 1, 20),
+          message('D', 'S', ""),
+          message('B', "", "", (short) 1, NONE, (short) 1, 1, '9', NONE),
+          message('D', 'P', ""),
+          message('E', "", 1),
+          message('C', 'P', ""),
+          message('S')
+        };
+        byte[] victim = messages[random.nextInt(messages.length - 1)];
+        victim[5 + random.nextInt(victim.length - 5)] = (byte) random.nextInt(random.nextBoolean() ? 4 : 256);
+        wire.send(messages);
+        assertThat(wire.replies()).endsWith("Z").doesNotContain("XX000");
+      }
+      wire.send(message('?'));
+      assertThat(wire.replies()).isEqualTo("E(08P01).");
+    }
+    Processes.await("nothing to be held", PATIENCE, () -> http.metrics().getOrDefault("varve_postgres_held_bytes", -1L) == 0);
+  }
+
+  @Test
+  void aCertificateMakesTlsRequiredAndAStaleAnswerIsMarked() throws Exception {
+    Path secrets = dir.resolve("tls");
+    String token = SecretsCommand.create(secrets).admin().getFirst();
+    char[] password = ClusterKey.STORE_PASSWORD.toCharArray();
+    KeyStore pair = KeyStore.getInstance(secrets.resolve(Secrets.CLUSTER_KEY).toFile(), password);
+    writePem(secrets.resolve(Secrets.HTTPS_CERTIFICATE), "CERTIFICATE", pair.getCertificate("cluster").getEncoded());
+    writePem(secrets.resolve(Secrets.HTTPS_KEY), "PRIVATE KEY", pair.getKey("cluster", password).getEncoded());
+    try (LocalCluster secure = up("secure", "tls")) {
+      int at = secure.node("router-1").http().getPort() + 2;
+      assertThatThrownBy(() -> connect(at, token, "sslmode=disable")).hasMessageContaining("needs TLS");
+      try (Connection connection = connect(at, token, "sslmode=require");
+          Statement statement = connection.createStatement()) {
+        run(connection, "CREATE TABLE t (__time TIMESTAMP, n BIGINT)");
+        secure.kill("meta-1");
+        Processes.await("a warning", PATIENCE, () -> warningOf(statement).contains("stale"));
+        run(connection, "SET varve.refuse_marked = on");
+        assertFails("58000", () -> run(connection, "SELECT COUNT(*) FROM t"));
+      }
+    }
+  }
+
+  private static String warningOf(Statement statement) {
+    try {
+      assertThat(text(statement.executeQuery("SELECT COUNT(*) FROM t"))).isEqualTo("0");
+      return String.valueOf(statement.getWarnings());
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static void writePem(Path file, String kind, byte[] bytes) throws IOException {
+    Files.writeString(
+        file,
+        "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted(kind, Base64.getMimeEncoder().encodeToString(bytes)));
+  }
+}

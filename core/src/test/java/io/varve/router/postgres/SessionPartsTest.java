@@ -1,0 +1,100 @@
+package io.varve.router.postgres;
+
+import io.varve.router.freshness.Age;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import java.util.Map;
+import io.varve.query.exec.MemoryPool;
+import io.varve.cluster.node.NodeConfig;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.varve.cluster.node.Role;
+import io.varve.segment.column.RowBatch;
+import io.varve.router.sql.SqlResult;
+import io.varve.base.Tenant;
+import org.junit.jupiter.api.Test;
+import io.varve.router.postgres.dialect.Tokenizer;
+import io.varve.router.postgres.dialect.Translation;
+import io.varve.router.postgres.dialect.Translator;
+import io.varve.base.VarveException;
+import java.time.ZoneOffset;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+final class SessionPartsTest {
+  private final Settings settings = new Settings(Map.of("options", "-c varve.min_commit=7"), 1);
+
+  @Test
+  void aPartialAnswerIsAnErrorUnlessTheSessionAllowsIt() {
+    var partial = new SqlResult(List.of(), List.of(), RowBatch.of(0, List.of()), 1, false, true, Age.UNKNOWN, 0, 0);
+    assertThatThrownBy(() -> Queries.requireWhole(partial, settings)).hasMessageContaining("partial");
+    settings.set("varve.allow_partial", "on", false);
+    Queries.requireWhole(partial, settings);
+  }
+
+  @Test
+  void settingsBecomeTheQueryContextAndBadOnesChangeNothing() {
+    settings.set("statement_timeout", "2s", false);
+    settings.set("TimeZone", "europe/berlin", false);
+    for (String bad : List.of("varve.lvie", "varve.maxAgeMillis", "timezone", "search_path", "role")) {
+      assertThatThrownBy(() -> settings.set(bad, "x", false)).isInstanceOf(VarveException.class);
+    }
+    assertThat(settings.context().values())
+        .isEqualTo(Map.of("minCommit", "7", "timeout", "2000", "sqlTimeZone", "Europe/Berlin"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, +03:00", "-3, -03:00", "UTC+3, -03:00", "GMT-05:30, +05:30", "+02:00, -02:00"})
+  void offsetsHaveTheSignsThatPostgresGivesThem(String given, String offset) {
+    settings.set("timezone", given, false);
+    assertThat(settings.zone()).isEqualTo(ZoneOffset.of(offset));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "127.0.0.1, false, , 8402",
+    "192.0.2.1, true, , 8402",
+    "192.0.2.1, false, , 0",
+    "192.0.2.1, false, 5432, 5432",
+    "127.0.0.1, true, 0, 0"
+  })
+  void tokensAreTakenUnencryptedOnlyOnLoopbackOrIfAsked(String host, boolean tls, @Nullable String given, int port) {
+    Map<String, String> set = given == null ? Map.of() : Map.of("postgres.port", given);
+    var config = new NodeConfig("r", Role.ROUTER, host, 8400, Path.of(""), "", Map.of(), set, null);
+    assertThat(PostgresServer.portOf(config, tls)).isEqualTo(port);
+  }
+
+  @Test
+  void oneTenantsUnreadRowsLeaveRoomForOthersAndEndWithItsConnection() {
+    var pool = new MemoryPool(100 << 20);
+    var holdings = new Holdings(pool, 40 << 20, 1);
+    var acme = new Tenant("acme", Map.of());
+    try (Holdings.Account greedy = holdings.open(acme);
+        Holdings.Account other = holdings.open(null)) {
+      var _ = greedy.hold(11 << 20);
+      assertThatThrownBy(() -> greedy.hold(1 << 20)).hasMessageContaining("close some cursors");
+      assertThatThrownBy(() -> holdings.open(acme)).hasMessageContaining("connections");
+      var _ = other.hold(1 << 20);
+      assertThat(pool.usedBytes()).isGreaterThan(12 << 20);
+    }
+    assertThat(pool.usedBytes()).isZero();
+    assertThat(holdings.bytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT Spend AS count, t.value, day FROM public.Clicks t ORDER BY count DESC => SELECT spend AS "count", t."value", "day" FROM druid.clicks t ORDER BY "count" DESC
+          SELECT EXTRACT(day FROM t), CAST(t AS date), t - INTERVAL '1' day => SELECT EXTRACT(day FROM t), CAST(t AS date), t - INTERVAL '1' day
+          SELECT SUM(a) OVER (ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) => SELECT SUM(a) OVER (rows BETWEEN 1 preceding AND current row)
+          SELECT E'it\\'s', $$;$$ /* a /* b */ */ WHERE $2 = $1 => SELECT 'it''s', ';' WHERE ? = ?
+          """)
+  void translates(String sql, String expected) {
+    Translation translation = Translator.translate(Tokenizer.statementsOf(sql).getFirst());
+    assertThat(translation.fill(List.of(1L, 2L), ZoneOffset.UTC).sql()).isEqualTo(expected);
+  }
+}
