@@ -54,7 +54,8 @@ import picocli.CommandLine.Spec;
       MetadataCommand.class,
       YearsCommand.class,
       IdleCommand.class,
-      HourCommand.class
+      HourCommand.class,
+      StandbyCommand.class
     },
     sortOptions = false,
     description = {

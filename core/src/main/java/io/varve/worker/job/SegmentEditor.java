@@ -13,6 +13,7 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentSummary;
 import io.varve.segment.column.BlockView;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.ObjectKeys;
@@ -106,6 +107,7 @@ final class SegmentEditor {
 
   private InputSplit candidates() {
     Interval times = matches.timeRange(params);
+    Archives.requireRowsIn(table, times);
     int key = schema.keyColumn();
     long slots = matches.keyFilter(params, key).slotsToRead();
     return select(
@@ -139,8 +141,8 @@ final class SegmentEditor {
 
   private InputSplit select(Interval times, Predicate<Entry> wanted) {
     return new InputSplit(
-        JobSource.committedIn(table, times).stream()
-            .map(bucket -> bucket.stream().filter(wanted).toList())
+        table.buckets(times).stream()
+            .map(bucket -> bucket.committed().stream().filter(wanted).toList())
             .filter(bucket -> !bucket.isEmpty())
             .toList(),
         Slots.ALL);
