@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import io.varve.base.Mappers;
 import io.varve.bench.load.DruidTarget;
 import io.varve.bench.load.Load;
+import io.varve.bench.load.Protocol;
 import io.varve.bench.load.ReplaceSchedule;
 import io.varve.bench.load.Sender;
-import io.varve.bench.load.Protocol;
 import io.varve.bench.load.Target;
 import io.varve.bench.load.VarveTarget;
 import io.varve.bench.meta.MetadataCommand;
@@ -281,7 +281,10 @@ final class BenchCommand implements Callable<Integer> {
       return new DruidTarget(
           events, urls.isEmpty() ? List.of(druid) : urls, druid, rig.dir().resolve("history"));
     } else if (!urls.isEmpty()) {
-      return new VarveTarget(events, urls, urls).over(protocol).withoutUndo().unique(variant == Variant.RETRIES);
+      return new VarveTarget(events, urls, urls)
+          .over(protocol)
+          .withoutUndo()
+          .unique(variant == Variant.RETRIES);
     }
     return new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"))
         .over(protocol)

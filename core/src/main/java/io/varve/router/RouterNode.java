@@ -1,8 +1,5 @@
 package io.varve.router;
 
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.PostgresServer;
-
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.link.MetaClient;
@@ -14,11 +11,13 @@ import io.varve.router.api.ApiRoutes;
 import io.varve.router.console.ConsoleRoutes;
 import io.varve.router.ingest.Appends;
 import io.varve.router.ingest.IngestRoutes;
+import io.varve.router.postgres.PostgresServer;
 import io.varve.router.scatter.Scatter;
 import io.varve.router.sql.SqlRoutes;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A router process. */
 public final class RouterNode implements RoleNode {
@@ -52,15 +51,7 @@ public final class RouterNode implements RoleNode {
     ConsoleRoutes.install(node.routes(), meta.feed());
     SqlRoutes.Installed sql =
         SqlRoutes.install(
-                node,
-                queries,
-                meta.feed(),
-                meta.metadata(),
-                meta.session(),
-                unread,
-                appends,
-                warming)
-;
+            node, queries, meta.feed(), meta.metadata(), meta.session(), unread, appends, warming);
     warm = sql.warm().thenRun(warming::close);
     postgres = PostgresServer.start(node, sql);
   }

@@ -1,33 +1,33 @@
 package io.varve.bench.load;
 
-import java.util.ArrayList;
-import java.io.ByteArrayOutputStream;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.ChannelHandlerContext;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import io.varve.base.Mappers;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import io.varve.router.postgres.types.PgType;
-import java.util.stream.Stream;
-import io.netty.buffer.Unpooled;
-import io.varve.bench.rig.VarveClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.varve.base.Mappers;
+import io.varve.bench.rig.VarveClient;
+import io.varve.router.postgres.types.PgType;
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -82,14 +82,24 @@ final class PostgresCodec extends ChannelDuplexHandler {
   }
 
   private static FullHttpResponse emptyResponse() {
-    return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, Unpooled.buffer(0));
+    return new DefaultFullHttpResponse(
+        HttpVersion.HTTP_1_1, HttpResponseStatus.OK, Unpooled.buffer(0));
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     ByteBuf out = context.alloc().buffer().writeInt(0).writeInt(VERSION_3);
     String timeout = Long.toString(QueryDriver.TIMEOUT.toMillis());
-    Stream.of("user", "bench", "statement_timeout", timeout, "varve.report", "on", "varve.allowPartial", "on", "")
+    Stream.of(
+            "user",
+            "bench",
+            "statement_timeout",
+            timeout,
+            "varve.report",
+            "on",
+            "varve.allowPartial",
+            "on",
+            "")
         .forEach(word -> text(out, word));
     context.writeAndFlush(out.setInt(0, out.readableBytes()));
   }
@@ -133,7 +143,8 @@ final class PostgresCodec extends ChannelDuplexHandler {
         'P',
         fields -> {
           text(text(fields, fresh.name), query.sql).writeShort(query.values.size());
-          query.values.forEach(value -> fields.writeInt((value instanceof Long ? PgType.INT8 : PgType.TEXT).oid));
+          query.values.forEach(
+              value -> fields.writeInt((value instanceof Long ? PgType.INT8 : PgType.TEXT).oid));
         });
     return fresh;
   }

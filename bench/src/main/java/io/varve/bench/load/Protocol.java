@@ -1,15 +1,14 @@
 package io.varve.bench.load;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.varve.cluster.node.NodeConfig;
-import java.net.URI;
-
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.varve.cluster.node.NodeConfig;
+import java.net.URI;
 
 /** How dashboard queries travel. Either way, an answer arrives in the form of an HTTP response. */
 public enum Protocol {

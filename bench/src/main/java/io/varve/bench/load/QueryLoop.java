@@ -3,13 +3,8 @@ package io.varve.bench.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.varve.bench.check.Flaw;
 import io.varve.bench.check.Ledger;
@@ -65,7 +60,9 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
     this.random = random;
     this.mix = new QueryMix(events.workload(), events.layout());
     this.pools =
-        shared.routers().stream().map(to -> new ConnectionPool<>(to, shared.protocol(), this, clock, loop)).toList();
+        shared.routers().stream()
+            .map(to -> new ConnectionPool<>(to, shared.protocol(), this, clock, loop))
+            .toList();
     loop.scheduleAtFixedRate(this::tend, 0, TEND_MILLIS, MILLISECONDS);
   }
 
@@ -133,7 +130,9 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
   @Override
   public Object request(Call<Query> call, Router router) {
     Object request =
-        shared.protocol().request(call.subject.sql(events.workload()), shared.contextJson(), router);
+        shared
+            .protocol()
+            .request(call.subject.sql(events.workload()), shared.contextJson(), router);
     call.seen = router.seen();
     call.sent = clock.now();
     return request;

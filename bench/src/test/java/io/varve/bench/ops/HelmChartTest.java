@@ -99,7 +99,8 @@ class HelmChartTest {
   void theServiceOffersThePostgresProtocolOnlyWhereRoutersServeIt() throws IOException {
     assertThat(ofKind("Service", render("--set=https=true")).toString())
         .contains("{\"name\":\"postgres\",\"port\":5432,\"targetPort\":" + (port + 2) + "}");
-    assertThat(ofKind("Service", render("--set=https=false")).toString()).doesNotContain("postgres");
+    assertThat(ofKind("Service", render("--set=https=false")).toString())
+        .doesNotContain("postgres");
   }
 
   @Test

@@ -1,55 +1,54 @@
 package io.varve.bench.sql;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeAll;
-import java.math.BigDecimal;
-import io.varve.transport.ClusterKey;
-import java.util.stream.Collectors;
-import java.sql.Connection;
-import java.sql.DatabaseMetaData;
-import java.sql.DriverManager;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.varve.bench.rig.LocalCluster;
-import java.time.LocalDate;
-import java.util.Map;
-import io.varve.base.Mappers;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.sql.PreparedStatement;
-import io.varve.bench.rig.Processes;
-import java.util.Random;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import io.varve.cluster.node.Secrets;
-import io.varve.cli.admin.SecretsCommand;
-import java.sql.Statement;
-import java.util.stream.Stream;
-import java.util.StringJoiner;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.sql.Timestamp;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.varve.bench.rig.VarveClient;
-import java.time.ZoneOffset;
+import static io.varve.bench.sql.PostgresWire.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static io.varve.bench.sql.PostgresWire.message;
-
+import io.varve.base.Mappers;
+import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.Processes;
+import io.varve.bench.rig.VarveClient;
+import io.varve.cli.admin.SecretsCommand;
+import io.varve.cluster.node.Secrets;
+import io.varve.transport.ClusterKey;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.KeyStore;
 import java.sql.Array;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Timestamp;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** psql, pgjdbc and raw messages, on a cluster with tokens. */
@@ -81,8 +80,11 @@ final class PostgresTest {
           {"name": "id", "type": "long"}, {"name": "advertiser", "type": "long"},
           {"name": "word", "type": "string"}, {"name": "price", "type": "decimal(12,2)"},
           {"name": "ratio", "type": "double"}, {"name": "ok", "type": "boolean"},
-          {"name": "tags", "type": "string[]"}]}""");
-    http.append("clicks", IntStream.range(0, ROWS).mapToObj(PostgresTest::event).collect(Collectors.joining("\n")));
+          {"name": "tags", "type": "string[]"}]}\
+        """);
+    http.append(
+        "clicks",
+        IntStream.range(0, ROWS).mapToObj(PostgresTest::event).collect(Collectors.joining("\n")));
     try (Connection admin = connect(ADMIN)) {
       run(admin, "CREATE TABLE hidden (__time TIMESTAMP, secret BIGINT)");
       run(admin, "CREATE VIEW public.words AS SELECT advertiser, word FROM public.clicks");
@@ -92,7 +94,8 @@ final class PostgresTest {
   private static LocalCluster up(String name, String secrets) {
     var shape = new LocalCluster.Shape(1, 1, 1, 1, 0);
     List<String> options = List.of("--secrets=" + dir.resolve(secrets));
-    return LocalCluster.up(dir.resolve(name), Processes.freePorts(shape.ports()), shape, options, _ -> {});
+    return LocalCluster.up(
+        dir.resolve(name), Processes.freePorts(shape.ports()), shape, options, _ -> {});
   }
 
   @AfterAll
@@ -104,14 +107,30 @@ final class PostgresTest {
     return """
     {"ts":%d,"id":%d,"advertiser":%d,"word":%s,"price":%s,"ratio":%s,"ok":%b,"tags":["a b","%d"]}\
     """
-        .formatted(START.toEpochMilli() + id * 7_001L, id, id % 5, id % 7 == 0 ? "null" : "\"café " + id % 3 + "\"", BigDecimal.valueOf(id * 37L - 500, 2), id / 3e5, id % 2 == 0, id);
+        .formatted(
+            START.toEpochMilli() + id * 7_001L,
+            id,
+            id % 5,
+            id % 7 == 0 ? "null" : "\"café " + id % 3 + "\"",
+            BigDecimal.valueOf(id * 37L - 500, 2),
+            id / 3e5,
+            id % 2 == 0,
+            id);
   }
 
   private static void grantAcme(@Nullable String filter) throws IOException {
     Map<String, Object> acme =
-        Map.of("name", "acme", "tokens", List.of(ACME), "tables", Map.of("clicks", "" + filter, "words", "advertiser = 1"));
+        Map.of(
+            "name",
+            "acme",
+            "tokens",
+            List.of(ACME),
+            "tables",
+            Map.of("clicks", "" + filter, "words", "advertiser = 1"));
     Path draft = dir.resolve("tokens.json");
-    Mappers.JSON.writeValue(draft, Map.of("admin", List.of(ADMIN), "named", filter == null ? List.of() : List.of(acme)));
+    Mappers.JSON.writeValue(
+        draft,
+        Map.of("admin", List.of(ADMIN), "named", filter == null ? List.of() : List.of(acme)));
     Files.move(draft, dir.resolve("secrets/tokens.json"), StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -121,13 +140,15 @@ final class PostgresTest {
 
   private static Connection connect(int at, String token, String options) throws SQLException {
     Connection connection =
-        DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + at + "/varve?" + options, "me", token);
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:" + at + "/varve?" + options, "me", token);
     run(connection, "SET TIME ZONE 'UTC'");
     return connection;
   }
 
   /** Cells have spaces between them, and rows semicolons. */
-  private static String run(Connection connection, String sql, Object... values) throws SQLException {
+  private static String run(Connection connection, String sql, Object... values)
+      throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int i = 0; i < values.length; i++) {
         statement.setObject(i + 1, values[i]);
@@ -140,7 +161,9 @@ final class PostgresTest {
     var all = new StringJoiner("; ");
     while (rows.next()) {
       var row = new StringJoiner(" ");
-      for (int i = 0; i < (columns.length == 0 ? rows.getMetaData().getColumnCount() : columns.length); i++) {
+      for (int i = 0;
+          i < (columns.length == 0 ? rows.getMetaData().getColumnCount() : columns.length);
+          i++) {
         row.add(columns.length == 0 ? rows.getString(i + 1) : rows.getString(columns[i]));
       }
       all.add(row.toString());
@@ -150,14 +173,19 @@ final class PostgresTest {
 
   private static void assertFails(String state, ThrowingCallable call) {
     assertThatThrownBy(call)
-        .isInstanceOfSatisfying(SQLException.class, it -> assertThat(it.getSQLState()).as(it.getMessage()).isEqualTo(state));
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            it -> assertThat(it.getSQLState()).as(it.getMessage()).isEqualTo(state));
   }
 
   private static String psql(String token, String... commands) throws IOException {
-    List<String> line = new ArrayList<>(List.of("psql", "-XAtw", "-h127.0.0.1", "-p" + port, "-Ume", "-vON_ERROR_STOP=1"));
+    List<String> line =
+        new ArrayList<>(
+            List.of("psql", "-XAtw", "-h127.0.0.1", "-p" + port, "-Ume", "-vON_ERROR_STOP=1"));
     Stream.of(commands).forEach(command -> line.add("-c" + command));
     var psql = new ProcessBuilder(line);
-    psql.environment().putAll(Map.of("PGPASSWORD", token, "PGCLIENTENCODING", "UTF8", "PGTZ", "UTC"));
+    psql.environment()
+        .putAll(Map.of("PGPASSWORD", token, "PGCLIENTENCODING", "UTF8", "PGTZ", "UTC"));
     Path log = Files.createTempFile(dir, "psql", ".log");
     Processes.run(psql, log, PATIENCE);
     return Files.readString(log).strip();
@@ -169,12 +197,14 @@ final class PostgresTest {
     assertThat(psql(ADMIN, "\\d clicks"))
         .startsWith("__time|timestamp with time zone||not null|\nid|bigint|||")
         .contains("price|numeric(12,2)|||", "tags|text[]|||");
-    assertThat(psql(ADMIN, "\\d+ words", "\\l", "\\dn", "\\du", "\\df", "\\sv words")).contains("SELECT advertiser, word");
+    assertThat(psql(ADMIN, "\\d+ words", "\\l", "\\dn", "\\du", "\\df", "\\sv words"))
+        .contains("SELECT advertiser, word");
     JsonNode sums = http.rows("SELECT COUNT(*) AS n, SUM(price) AS p FROM clicks").get(0);
     assertThat(psql(ADMIN, "SELECT count(*), sum(Price) FROM CLICKS"))
         .isEqualTo(ROWS + "|" + sums.path("p").asDecimal().setScale(2));
     assertThat(psql(ADMIN, "SET timezone = 'Asia/Kolkata'; SELECT * FROM clicks WHERE id = 1"))
-        .endsWith("2027-01-05 05:30:07.001+05:30|1|1|café 1|-4.63|3.3333333333333333e-06|f|{\"a b\",1}");
+        .endsWith(
+            "2027-01-05 05:30:07.001+05:30|1|1|café 1|-4.63|3.3333333333333333e-06|f|{\"a b\",1}");
   }
 
   /** A threshold of -1 makes the driver describe statements and take binary values at once. */
@@ -183,7 +213,9 @@ final class PostgresTest {
   void everyValueIsThatOfHttp(String options) throws Exception {
     JsonNode expected = http.rows("SELECT * FROM clicks ORDER BY id");
     try (Connection connection = connect(port, ADMIN, options);
-        PreparedStatement statement = connection.prepareStatement("SELECT * FROM clicks WHERE __time >= ? AND price > ? ORDER BY id")) {
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT * FROM clicks WHERE __time >= ? AND price > ? ORDER BY id")) {
       connection.setAutoCommit(false);
       statement.setFetchSize(7_000);
       statement.setTimestamp(1, Timestamp.from(START));
@@ -191,13 +223,15 @@ final class PostgresTest {
       ResultSet rows = statement.executeQuery();
       for (JsonNode row : expected) {
         assertThat(rows.next()).isTrue();
-        assertThat(rows.getTimestamp("__time").toInstant()).isEqualTo(Instant.parse(row.path("__time").asString()));
+        assertThat(rows.getTimestamp("__time").toInstant())
+            .isEqualTo(Instant.parse(row.path("__time").asString()));
         assertThat(rows.getObject("id")).isEqualTo(row.path("id").asLong());
         assertThat(rows.getObject("word")).isEqualTo(row.path("word").stringValue());
         assertThat(rows.getObject("price")).isEqualTo(row.path("price").asDecimal().setScale(2));
         assertThat(rows.getObject("ratio")).isEqualTo(row.path("ratio").asDouble());
         assertThat(rows.getObject("ok")).isEqualTo(row.path("ok").asBoolean());
-        assertThat(rows.getArray("tags").getArray()).isEqualTo(new String[] {"a b", row.path("id").asString()});
+        assertThat(rows.getArray("tags").getArray())
+            .isEqualTo(new String[] {"a b", row.path("id").asString()});
       }
       assertThat(rows.next()).isFalse();
     }
@@ -209,12 +243,31 @@ final class PostgresTest {
       String count = "SELECT count(*) FROM clicks WHERE ";
       Array ids = connection.createArrayOf("int8", new Long[] {1L, 2L, -3L});
       assertThat(run(connection, count + "id = ANY(?)", ids)).isEqualTo("2");
-      assertThat(run(connection, count + "id <> ALL(?)", connection.createArrayOf("int8", new Long[0]))).isEqualTo("" + ROWS);
-      assertThat(run(connection, count + "word = ANY('{}') OR id = ANY(ARRAY[4, 5])")).isEqualTo("2");
-      assertThat(run(connection, count + "__time < ?", START.plusNanos(1_000).atOffset(ZoneOffset.UTC))).isEqualTo("1");
-      assertThat(run(connection, count + "__time < '2027-01-05T00:00:00.000001+00:00'::timestamptz")).isEqualTo("1");
-      assertThat(run(connection, count + "__time < ? AND ok = ?", LocalDate.of(2027, 1, 6), true)).isEqualTo("6171");
-      assertThat(run(connection, "SELECT date_trunc(?, __time) AS day, count(*) AS count FROM clicks GROUP BY day ORDER BY count LIMIT ?::integer", "day", 1))
+      assertThat(
+              run(
+                  connection,
+                  count + "id <> ALL(?)",
+                  connection.createArrayOf("int8", new Long[0])))
+          .isEqualTo("" + ROWS);
+      assertThat(run(connection, count + "word = ANY('{}') OR id = ANY(ARRAY[4, 5])"))
+          .isEqualTo("2");
+      assertThat(
+              run(
+                  connection,
+                  count + "__time < ?",
+                  START.plusNanos(1_000).atOffset(ZoneOffset.UTC)))
+          .isEqualTo("1");
+      assertThat(
+              run(connection, count + "__time < '2027-01-05T00:00:00.000001+00:00'::timestamptz"))
+          .isEqualTo("1");
+      assertThat(run(connection, count + "__time < ? AND ok = ?", LocalDate.of(2027, 1, 6), true))
+          .isEqualTo("6171");
+      assertThat(
+              run(
+                  connection,
+                  "SELECT date_trunc(?, __time) AS day, count(*) AS count FROM clicks GROUP BY day ORDER BY count LIMIT ?::integer",
+                  "day",
+                  1))
           .isEqualTo("2027-01-06 00:00:00+00 7658");
       assertThat(run(connection, "SELECT extract(dow FROM DATE '2027-01-10')")).isEqualTo("0");
     }
@@ -224,19 +277,38 @@ final class PostgresTest {
   void aTenantFindsOnlyItsOwnTablesRowsAndQueries() throws Exception {
     try (Connection acme = connect(ACME)) {
       DatabaseMetaData catalog = acme.getMetaData();
-      assertThat(text(catalog.getTables(null, "public", "%", null), "TABLE_NAME", "TABLE_TYPE")).isEqualTo("clicks TABLE; words VIEW");
-      assertThat(text(catalog.getColumns(null, "public", "%", "pri%"), "TYPE_NAME", "COLUMN_SIZE", "DECIMAL_DIGITS")).isEqualTo("numeric 12 2");
-      assertThat(text(catalog.getPrimaryKeys(null, "public", "clicks")) + text(catalog.getIndexInfo(null, "public", "clicks", false, false))).isEmpty();
+      assertThat(text(catalog.getTables(null, "public", "%", null), "TABLE_NAME", "TABLE_TYPE"))
+          .isEqualTo("clicks TABLE; words VIEW");
+      assertThat(
+              text(
+                  catalog.getColumns(null, "public", "%", "pri%"),
+                  "TYPE_NAME",
+                  "COLUMN_SIZE",
+                  "DECIMAL_DIGITS"))
+          .isEqualTo("numeric 12 2");
+      assertThat(
+              text(catalog.getPrimaryKeys(null, "public", "clicks"))
+                  + text(catalog.getIndexInfo(null, "public", "clicks", false, false)))
+          .isEmpty();
       assertThat(catalog.getSQLKeywords()).contains("ilike");
-      for (String relation : run(acme, "SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname <> 'public' UNION SELECT schemaname || '.' || viewname FROM pg_views WHERE schemaname NOT IN ('public', 'sys')").split("; ", -1)) {
-        assertThat(run(acme, "SELECT * FROM " + relation)).as(relation).doesNotContain("hidden", "secret", "FROM", "segments");
+      for (String relation :
+          run(
+                  acme,
+                  "SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname <> 'public' UNION SELECT schemaname || '.' || viewname FROM pg_views WHERE schemaname NOT IN ('public', 'sys')")
+              .split("; ", -1)) {
+        assertThat(run(acme, "SELECT * FROM " + relation))
+            .as(relation)
+            .doesNotContain("hidden", "secret", "FROM", "segments");
       }
-      assertThat(run(acme, "SELECT to_regclass('hidden'), pg_get_viewdef('words')")).isEqualTo("null null");
+      assertThat(run(acme, "SELECT to_regclass('hidden'), pg_get_viewdef('words')"))
+          .isEqualTo("null null");
       assertFails("42000", () -> run(acme, "SELECT * FROM hidden"));
       assertFails("42P01", () -> run(acme, "SELECT version() FROM hidden"));
       assertFails("42501", () -> run(acme, "DROP VIEW words"));
       assertThat(run(acme, "SELECT DISTINCT advertiser FROM words")).isEqualTo("1");
-      assertThat(run(acme, "SELECT query FROM sys.queries")).contains("FROM words", "to_regclass").doesNotContain("CREATE");
+      assertThat(run(acme, "SELECT query FROM sys.queries"))
+          .contains("FROM words", "to_regclass")
+          .doesNotContain("CREATE");
     }
     assertThat(psql(ACME, "\\d")).isEqualTo("public|clicks|table|me\npublic|words|view|me");
     assertFails("28P01", () -> connect("not-a-token-of-this-cluster"));
@@ -259,7 +331,14 @@ final class PostgresTest {
 
   private static void awaitGrant(@Nullable String filter, String answer) throws IOException {
     grantAcme(filter);
-    Processes.await("the new tokens", PATIENCE, () -> http.withToken(ACME).sql("SELECT MIN(advertiser) AS a FROM clicks", Map.of()).body().contains(answer));
+    Processes.await(
+        "the new tokens",
+        PATIENCE,
+        () ->
+            http.withToken(ACME)
+                .sql("SELECT MIN(advertiser) AS a FROM clicks", Map.of())
+                .body()
+                .contains(answer));
   }
 
   @Test
@@ -271,7 +350,8 @@ final class PostgresTest {
       reader.setAutoCommit(false);
       reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       assertThat(run(reader, "SELECT n FROM billed")).isEqualTo("0");
-      assertThat(run(writer, "INSERT INTO bills VALUES (?, ?)", Timestamp.from(START), 5)).isEqualTo("1");
+      assertThat(run(writer, "INSERT INTO bills VALUES (?, ?)", Timestamp.from(START), 5))
+          .isEqualTo("1");
       assertThat(run(reader, "SELECT COUNT(*) FROM sys.servers WHERE FALSE")).isEqualTo("0");
       assertFails("40001", () -> run(reader, "SELECT n FROM billed"));
       assertFails("25P02", () -> run(reader, "SELECT 1"));
@@ -290,7 +370,8 @@ final class PostgresTest {
       batch.addBatch(insert);
       batch.addBatch(insert);
       assertFails("25001", batch::executeBatch);
-      assertThatThrownBy(() -> psql(ADMIN, insert + "; SELECT nope")).hasMessageContaining("by itself");
+      assertThatThrownBy(() -> psql(ADMIN, insert + "; SELECT nope"))
+          .hasMessageContaining("by itself");
       connection.setAutoCommit(false);
       assertFails("25001", () -> run(connection, insert));
       connection.rollback();
@@ -315,7 +396,8 @@ final class PostgresTest {
     try (Connection connection = connect(port, ADMIN, "options=-c%20varve.minCommit=999999999");
         Statement statement = connection.createStatement()) {
       statement.setQueryTimeout(1);
-      assertThatThrownBy(() -> statement.executeQuery("SELECT COUNT(*) FROM clicks")).hasMessageContaining("cancelled");
+      assertThatThrownBy(() -> statement.executeQuery("SELECT COUNT(*) FROM clicks"))
+          .hasMessageContaining("cancelled");
       run(connection, "SET varve.minCommit = 0");
       assertThat(run(connection, "SELECT COUNT(*) FROM clicks")).isEqualTo("" + ROWS);
     }
@@ -348,14 +430,18 @@ final class PostgresTest {
           message('S')
         };
         byte[] victim = messages[random.nextInt(messages.length - 1)];
-        victim[5 + random.nextInt(victim.length - 5)] = (byte) random.nextInt(random.nextBoolean() ? 4 : 256);
+        victim[5 + random.nextInt(victim.length - 5)] =
+            (byte) random.nextInt(random.nextBoolean() ? 4 : 256);
         wire.send(messages);
         assertThat(wire.replies()).endsWith("Z").doesNotContain("XX000");
       }
       wire.send(message('?'));
       assertThat(wire.replies()).isEqualTo("E(08P01).");
     }
-    Processes.await("nothing to be held", PATIENCE, () -> http.metrics().getOrDefault("varve_postgres_held_bytes", -1L) == 0);
+    Processes.await(
+        "nothing to be held",
+        PATIENCE,
+        () -> http.metrics().getOrDefault("varve_postgres_held_bytes", -1L) == 0);
   }
 
   @Test
@@ -364,11 +450,18 @@ final class PostgresTest {
     String token = SecretsCommand.create(secrets).admin().getFirst();
     char[] password = ClusterKey.STORE_PASSWORD.toCharArray();
     KeyStore pair = KeyStore.getInstance(secrets.resolve(Secrets.CLUSTER_KEY).toFile(), password);
-    writePem(secrets.resolve(Secrets.HTTPS_CERTIFICATE), "CERTIFICATE", pair.getCertificate("cluster").getEncoded());
-    writePem(secrets.resolve(Secrets.HTTPS_KEY), "PRIVATE KEY", pair.getKey("cluster", password).getEncoded());
+    writePem(
+        secrets.resolve(Secrets.HTTPS_CERTIFICATE),
+        "CERTIFICATE",
+        pair.getCertificate("cluster").getEncoded());
+    writePem(
+        secrets.resolve(Secrets.HTTPS_KEY),
+        "PRIVATE KEY",
+        pair.getKey("cluster", password).getEncoded());
     try (LocalCluster secure = up("secure", "tls")) {
       int at = secure.node("router-1").http().getPort() + 2;
-      assertThatThrownBy(() -> connect(at, token, "sslmode=disable")).hasMessageContaining("needs TLS");
+      assertThatThrownBy(() -> connect(at, token, "sslmode=disable"))
+          .hasMessageContaining("needs TLS");
       try (Connection connection = connect(at, token, "sslmode=require");
           Statement statement = connection.createStatement()) {
         run(connection, "CREATE TABLE t (__time TIMESTAMP, n BIGINT)");
@@ -392,6 +485,7 @@ final class PostgresTest {
   private static void writePem(Path file, String kind, byte[] bytes) throws IOException {
     Files.writeString(
         file,
-        "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted(kind, Base64.getMimeEncoder().encodeToString(bytes)));
+        "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"
+            .formatted(kind, Base64.getMimeEncoder().encodeToString(bytes)));
   }
 }

@@ -1,15 +1,16 @@
 package io.varve.bench.sql;
 
-import java.util.Arrays;
-import java.io.BufferedInputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
-import io.netty.buffer.Unpooled;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Arrays;
 
 /** A client that sends the Postgres protocol's messages as it is told, right or wrong. */
 final class PostgresWire implements AutoCloseable {

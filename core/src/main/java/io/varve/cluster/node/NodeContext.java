@@ -1,15 +1,14 @@
 package io.varve.cluster.node;
 
-import org.jspecify.annotations.Nullable;
-import io.netty.handler.ssl.SslContext;
-import io.varve.transport.Transport;
-
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.ssl.SslContext;
 import io.varve.http.HttpRoutes;
 import io.varve.http.Tokens;
 import io.varve.rpc.Rpc;
 import io.varve.rpc.RpcServer;
+import io.varve.transport.Transport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a process gives to its role. The process owns and closes all of it.

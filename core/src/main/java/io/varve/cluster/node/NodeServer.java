@@ -177,7 +177,8 @@ public final class NodeServer implements AutoCloseable {
                     rpc,
                     rpcServer,
                     routes,
- transport, secrets.https(),
+                    transport,
+                    secrets.https(),
                     secrets.tokens(),
                     metrics,
                     problem)));

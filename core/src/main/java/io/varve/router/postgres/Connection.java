@@ -1,28 +1,28 @@
 package io.varve.router.postgres;
 
-import io.varve.http.Access;
-import java.util.ArrayDeque;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import java.time.Duration;
-import io.varve.base.ErrorCode;
-import java.util.concurrent.Future;
-import java.io.IOException;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.http.Access;
+import io.varve.router.postgres.types.SqlState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.SqlState;
-import io.netty.handler.ssl.SslContext;
-import java.util.concurrent.TimeUnit;
-import io.varve.base.VarveException;
 
 /**
  * One client's connection. It lets the client in, and then gives its messages to a {@link Session}
@@ -70,7 +70,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.replies = new Replies(channel);
     this.startupLimit =
-        channel.eventLoop().schedule(() -> channel.close(), STARTUP_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+        channel
+            .eventLoop()
+            .schedule(() -> channel.close(), STARTUP_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -114,7 +116,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         encrypted = true;
       }
     } else if (code >>> Short.SIZE != MAJOR_VERSION) {
-      throw SqlState.PROTOCOL_VIOLATION.failure("This port serves version 3 of the Postgres protocol");
+      throw SqlState.PROTOCOL_VIOLATION.failure(
+          "This port serves version 3 of the Postgres protocol");
     } else if (server.tls != null && !encrypted) {
       throw new VarveException(ErrorCode.UNAUTHENTICATED, "This router needs TLS: set sslmode");
     } else {
@@ -127,7 +130,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     for (String name = message.text(); !name.isEmpty(); name = message.text()) {
       given.put(name, message.text());
     }
-    List<String> extensions = given.keySet().stream().filter(name -> name.startsWith("_pq_.")).toList();
+    List<String> extensions =
+        given.keySet().stream().filter(name -> name.startsWith("_pq_.")).toList();
     extensions.forEach(given::remove);
     if ((short) version != 0 || !extensions.isEmpty()) {
       replies.add(
@@ -156,7 +160,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void admit(String token, Map<String, String> given) {
     var _ = server.tokens.authorizeToken(token, Access.TENANT);
     long key = server.register(channel, () -> channel.eventLoop().execute(this::cancel));
-    session = new Session(server, channel, replies, token, new Settings(given, (int) (key >>> Integer.SIZE)));
+    session =
+        new Session(
+            server, channel, replies, token, new Settings(given, (int) (key >>> Integer.SIZE)));
     startupLimit.cancel(false);
     replies.add('R', out -> out.writeInt(0));
     replies.add('K', out -> out.writeLong(key));

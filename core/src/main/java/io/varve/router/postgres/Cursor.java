@@ -1,16 +1,16 @@
 package io.varve.router.postgres;
 
-import io.varve.router.postgres.types.BinaryValues;
 import io.netty.buffer.ByteBuf;
-import java.util.function.Consumer;
-import io.varve.router.postgres.types.Field;
-import java.util.function.IntPredicate;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.Rows;
-import io.varve.query.sql.parse.SqlErrors;
 import io.varve.base.Tenant;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.router.postgres.types.BinaryValues;
+import io.varve.router.postgres.types.Field;
+import io.varve.router.postgres.types.Rows;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A place in a result. Its rows are spelled a chunk at a time, as the client reads them. */
 final class Cursor {
@@ -43,7 +43,8 @@ final class Cursor {
         cells -> {
           cells.writeShort(fields.size());
           for (int i = 0; i < fields.size(); i++) {
-            BinaryValues.writeCell(rows.value(position, i), fields.get(i).type(), binary.test(i), zone, cells);
+            BinaryValues.writeCell(
+                rows.value(position, i), fields.get(i).type(), binary.test(i), zone, cells);
             if (cells.readableBytes() > MAX_ROW_BYTES) {
               throw SqlErrors.pastLimit("size of a row in bytes", MAX_ROW_BYTES);
             }

@@ -1,26 +1,26 @@
 package io.varve.router.postgres;
 
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
-import io.varve.router.postgres.dialect.Command;
-import java.util.concurrent.CompletableFuture;
+import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
-import io.varve.router.postgres.types.Field;
-import java.util.function.IntPredicate;
-import java.util.List;
+import io.varve.base.VarveException;
 import io.varve.http.LoadShedder;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.varve.router.postgres.dialect.Command;
+import io.varve.router.postgres.types.Field;
 import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.types.Rows;
+import io.varve.router.postgres.types.SqlState;
 import io.varve.router.sql.SqlResult;
 import io.varve.router.sql.SqlRoutes;
-import io.varve.router.postgres.types.SqlState;
 import io.varve.router.sql.Statements;
-import io.netty.buffer.Unpooled;
-import io.varve.base.VarveException;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out a session's commands, and sends their rows. Used only on the channel's loop. */
 final class Execution {
@@ -73,14 +73,19 @@ final class Execution {
   /** For a command that runs no query. */
   private @Nullable List<Field> fieldsOf(Command command) {
     return switch (command) {
-      case Command.Show(String name) -> name == null ? ALL_SETTINGS : List.of(new Field(name, PgType.TEXT));
-      case Command.Fetch fetch when !fetch.moves() && portals.find(fetch.cursor()) instanceof Portal source ->
+      case Command.Show(String name) ->
+          name == null ? ALL_SETTINGS : List.of(new Field(name, PgType.TEXT));
+      case Command.Fetch fetch
+          when !fetch.moves() && portals.find(fetch.cursor()) instanceof Portal source ->
           source.cursor == null ? null : source.cursor.rows.fields();
       default -> null;
     };
   }
 
-  /** A query is run for this, which spares planning it twice. {@code always} answers if it has no rows too. */
+  /**
+   * A query is run for this, which spares planning it twice. {@code always} answers if it has no
+   * rows too.
+   */
   CompletableFuture<Void> describe(Portal portal, boolean always) {
     Command command = portal.statement.command;
     if (!(command instanceof Command.Query)) {
@@ -101,7 +106,9 @@ final class Execution {
 
   /** A FETCH takes the formats of its cursor, unless it has its own. */
   private IntPredicate formatsOf(Portal portal) {
-    return !portal.hasFormats() && portal.statement.command instanceof Command.Fetch fetch && portals.find(fetch.cursor()) instanceof Portal source
+    return !portal.hasFormats()
+            && portal.statement.command instanceof Command.Fetch fetch
+            && portals.find(fetch.cursor()) instanceof Portal source
         ? source::isBinary
         : portal::isBinary;
   }
@@ -132,11 +139,16 @@ final class Execution {
       throw statements.shed();
     }
     CompletableFuture<Queries.Answer> answer =
-        session.inTurn(portal.statement.tokens().source().length() + portal.parameterBytes, () -> queries.run(portal, caller)).thenCompose(started -> started);
+        session
+            .inTurn(
+                portal.statement.tokens().source().length() + portal.parameterBytes,
+                () -> queries.run(portal, caller))
+            .thenCompose(started -> started);
     return session
         .onLoop(answer)
         .whenComplete((found, failure) -> {
-          shedder.noteHandled(failure != null && VarveException.of(failure).code() == ErrorCode.OVERLOADED);
+          shedder.noteHandled(
+              failure != null && VarveException.of(failure).code() == ErrorCode.OVERLOADED);
           if (failure == null && portal.statement.onTables != null) {
             note(found.marks());
           }
@@ -240,12 +252,17 @@ final class Execution {
       transaction.requireOpen("A cursor without HOLD");
     }
     var query = new Prepared(declare.query(), portal.statement.parameters);
-    var cursor = new Portal(query, portal.parameters, List.of(declare.binary()), portal.parameterBytes);
+    var cursor =
+        new Portal(query, portal.parameters, List.of(declare.binary()), portal.parameterBytes);
     cursor.lasting = declare.held();
     portals.add(declare.cursor(), cursor);
     return Session.DONE
         .thenCompose(_ -> {
-          cursor.keep(session.account.hold(query.bytes() + declare.query().tokens().source().length() + portal.parameterBytes));
+          cursor.keep(
+              session.account.hold(
+                  query.bytes()
+                      + declare.query().tokens().source().length()
+                      + portal.parameterBytes));
           return open(cursor);
         })
         .whenComplete((_, failure) -> {
@@ -353,7 +370,11 @@ final class Execution {
 
   /** Spells each chunk off the I/O thread, once the client has taken the one before. */
   private void stream(
-      Cursor cursor, int left, IntPredicate binary, Queries.Caller caller, CompletableFuture<Void> sent) {
+      Cursor cursor,
+      int left,
+      IntPredicate binary,
+      Queries.Caller caller,
+      CompletableFuture<Void> sent) {
     ByteBuf chunk = Unpooled.buffer(Replies.CHUNK_BYTES + Replies.CHUNK_BYTES / 8);
     ZoneId zone = settings.zone();
     CompletableFuture<Integer> written =

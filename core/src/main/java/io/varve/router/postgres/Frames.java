@@ -1,11 +1,11 @@
 package io.varve.router.postgres;
 
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
 import io.varve.base.ErrorCode;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.SqlState;
 import io.varve.base.VarveException;
+import io.varve.router.postgres.types.SqlState;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a connection's bytes into messages. Each is judged by its length before it is held. */
 final class Frames {
@@ -81,7 +81,10 @@ final class Frames {
       throw new VarveException(
           ErrorCode.TOO_LARGE, "A message is past the limit of " + (MAX_BYTES >> 20) + " MiB");
     }
-    held = account == null || length <= MAX_STARTUP_BYTES ? null : account.hold((long) HELD_A_BYTE * length);
+    held =
+        account == null || length <= MAX_STARTUP_BYTES
+            ? null
+            : account.hold((long) HELD_A_BYTE * length);
     return new byte[length];
   }
 }

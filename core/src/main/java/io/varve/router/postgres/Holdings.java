@@ -1,20 +1,20 @@
 package io.varve.router.postgres;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
 import io.varve.base.ErrorCode;
+import io.varve.base.Tenant;
+import io.varve.base.VarveException;
+import io.varve.query.exec.MemoryPool;
+import io.varve.query.exec.QueryMemory;
+import io.varve.router.postgres.types.SqlState;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import io.varve.query.exec.MemoryPool;
-import org.jspecify.annotations.Nullable;
-import io.varve.query.exec.QueryMemory;
 import java.util.Set;
-import io.varve.router.postgres.types.SqlState;
-import io.varve.base.Tenant;
-import io.varve.base.VarveException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts what connections hold between queries: long messages, prepared statements and unread rows.
@@ -47,7 +47,8 @@ final class Holdings {
   }
 
   Account open(@Nullable Tenant tenant) {
-    Share share = tenant == null ? new Share() : tenants.computeIfAbsent(tenant.name(), _ -> new Share());
+    Share share =
+        tenant == null ? new Share() : tenants.computeIfAbsent(tenant.name(), _ -> new Share());
     if (share.connections.incrementAndGet() > connectionsOfTenant) {
       share.connections.decrementAndGet();
       throw SqlState.TOO_MANY_CONNECTIONS.failure(

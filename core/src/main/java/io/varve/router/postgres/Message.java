@@ -1,11 +1,11 @@
 package io.varve.router.postgres;
 
-import io.varve.router.postgres.types.BinaryValues;
 import io.netty.buffer.ByteBuf;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.SqlState;
 import io.netty.buffer.Unpooled;
 import io.varve.base.VarveException;
+import io.varve.router.postgres.types.BinaryValues;
+import io.varve.router.postgres.types.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /** A client's message, and a reader of its fields. */
 final class Message implements AutoCloseable {

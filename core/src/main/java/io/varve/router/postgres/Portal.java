@@ -1,16 +1,18 @@
 package io.varve.router.postgres;
 
-import java.util.ArrayList;
 import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.router.postgres.types.Field;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.varve.router.postgres.types.Rows;
 import io.varve.router.postgres.types.SqlState;
-import io.varve.base.VarveException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** A statement with its parameters, and once it has run, the rows that the client has yet to read. */
+/**
+ * A statement with its parameters, and once it has run, the rows that the client has yet to read.
+ */
 final class Portal implements AutoCloseable {
   static final String CHANGED_TYPES = "cached plan must not change result type";
 
@@ -37,7 +39,11 @@ final class Portal implements AutoCloseable {
   /** Whether it outlives its transaction. */
   boolean lasting;
 
-  Portal(Prepared statement, List<@Nullable Object> parameters, List<Boolean> formats, int parameterBytes) {
+  Portal(
+      Prepared statement,
+      List<@Nullable Object> parameters,
+      List<Boolean> formats,
+      int parameterBytes) {
     this.parameterBytes = parameterBytes;
     this.statement = statement;
     this.parameters = parameters;
@@ -63,7 +69,9 @@ final class Portal implements AutoCloseable {
     held.add(memory);
   }
 
-  /** A client that goes by an earlier description would misread columns whose types have changed. */
+  /**
+   * A client that goes by an earlier description would misread columns whose types have changed.
+   */
   void requireAsDescribed(Rows rows) {
     List<Field> expected = statement.described;
     if (described || expected == null) {
@@ -76,7 +84,8 @@ final class Portal implements AutoCloseable {
       same =
           field.name().equals(expected.get(i).name())
               && (field.type() == expected.get(i).type()
-                  || IntStream.range(0, rows.count()).allMatch(row -> rows.value(row, column) == null));
+                  || IntStream.range(0, rows.count())
+                      .allMatch(row -> rows.value(row, column) == null));
     }
     if (!same) {
       throw new VarveException(ErrorCode.SQL_UNSUPPORTED, CHANGED_TYPES);

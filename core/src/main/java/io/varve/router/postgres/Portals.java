@@ -1,13 +1,13 @@
 package io.varve.router.postgres;
 
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.router.postgres.types.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
-import io.varve.query.sql.parse.SqlErrors;
-import io.varve.router.postgres.types.SqlState;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A session's prepared statements and portals, by name. The unnamed ones have the empty name. */
 final class Portals {

@@ -1,27 +1,27 @@
 package io.varve.router.postgres;
 
-import io.varve.base.Budget;
+import io.micrometer.core.instrument.Gauge;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
-import java.util.concurrent.ConcurrentHashMap;
 import io.netty.channel.group.DefaultChannelGroup;
-import java.time.Duration;
-import io.micrometer.core.instrument.Gauge;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import java.net.InetSocketAddress;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
+import io.varve.base.Budget;
+import io.varve.base.VarveException;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.NodeContext;
-import org.jspecify.annotations.Nullable;
-import java.security.SecureRandom;
-import io.varve.router.sql.SqlRoutes;
-import io.netty.handler.ssl.SslContext;
-import java.util.concurrent.TimeUnit;
 import io.varve.http.Tokens;
-import io.varve.base.VarveException;
+import io.varve.router.sql.SqlRoutes;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves a router's SQL over the Postgres protocol. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a close.
@@ -46,7 +46,8 @@ public final class PostgresServer implements AutoCloseable {
     this.tokens = node.tokens();
     this.tls = node.tls();
     this.holdings =
-        new Holdings(sql.memory(), node.memory().bytes(Budget.ROUTER_QUERIES) / 2, MAX_CONNECTIONS / 8);
+        new Holdings(
+            sql.memory(), node.memory().bytes(Budget.ROUTER_QUERIES) / 2, MAX_CONNECTIONS / 8);
     Gauge.builder("varve.postgres.connections", channels::size).register(node.metrics());
     Gauge.builder("varve.postgres.held.bytes", holdings::bytes).register(node.metrics());
     this.listener = node.transport().listen(node.config().host(), port, this::accept);
@@ -69,7 +70,8 @@ public final class PostgresServer implements AutoCloseable {
     long port =
         config.setting("postgres.port", safe ? config.port() + NodeConfig.POSTGRES_PORT_OFFSET : 0);
     if (port < 0 || port > MAX_PORT) {
-      throw VarveException.badInput("postgres.port must be from 0 to " + MAX_PORT + ", not " + port);
+      throw VarveException.badInput(
+          "postgres.port must be from 0 to " + MAX_PORT + ", not " + port);
     }
     return (int) port;
   }

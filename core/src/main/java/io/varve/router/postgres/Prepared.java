@@ -1,17 +1,17 @@
 package io.varve.router.postgres;
 
-import java.util.ArrayList;
 import io.varve.router.postgres.catalog.CatalogQuery;
-import java.util.Collections;
 import io.varve.router.postgres.dialect.ColumnNames;
 import io.varve.router.postgres.dialect.Command;
-import io.varve.router.postgres.types.Field;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.dialect.Tokens;
 import io.varve.router.postgres.dialect.Translation;
 import io.varve.router.postgres.dialect.Translator;
+import io.varve.router.postgres.types.Field;
+import io.varve.router.postgres.types.PgType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A statement that has been read, and can be run many times. */
 final class Prepared {

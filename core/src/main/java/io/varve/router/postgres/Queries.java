@@ -1,38 +1,38 @@
 package io.varve.router.postgres;
 
-import io.varve.router.postgres.catalog.CatalogQuery;
-import java.util.stream.Collectors;
-import io.varve.router.postgres.dialect.Command;
-import java.util.concurrent.CompletableFuture;
 import io.varve.base.ErrorCode;
-import io.varve.router.postgres.types.Field;
-import io.varve.http.Grant;
-import java.util.HashMap;
-import io.varve.router.sql.Inspections;
-import io.varve.query.exec.Limits;
-import java.util.List;
-import io.varve.router.sql.Listed;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.varve.router.postgres.dialect.ParameterTypes;
-import io.varve.router.postgres.types.PgType;
-import io.varve.router.sql.QueryContext;
-import io.varve.query.exec.QueryMemory;
-import io.varve.router.postgres.types.Rows;
-import java.util.Set;
-import io.varve.query.sql.parse.SqlQuery;
-import io.varve.router.sql.SqlResult;
-import io.varve.router.sql.SqlRoutes;
-import io.varve.router.sql.Statements;
-import java.util.stream.Stream;
 import io.varve.base.Tenant;
-import io.varve.timeline.Timeline;
+import io.varve.base.VarveException;
+import io.varve.http.Grant;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.QueryMemory;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.router.postgres.catalog.CatalogQuery;
+import io.varve.router.postgres.dialect.Command;
+import io.varve.router.postgres.dialect.ParameterTypes;
 import io.varve.router.postgres.dialect.Token;
 import io.varve.router.postgres.dialect.Tokens;
 import io.varve.router.postgres.dialect.Translation;
-import io.varve.query.plan.Value;
-import io.varve.base.VarveException;
+import io.varve.router.postgres.types.Field;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.Rows;
+import io.varve.router.sql.Inspections;
+import io.varve.router.sql.Listed;
+import io.varve.router.sql.QueryContext;
+import io.varve.router.sql.SqlResult;
+import io.varve.router.sql.SqlRoutes;
+import io.varve.router.sql.Statements;
+import io.varve.timeline.Timeline;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs and describes one session's queries and changes. Its futures may end on any thread. */
 record Queries(SqlRoutes.Installed sql, Settings settings, Transaction transaction) {
@@ -52,7 +52,8 @@ record Queries(SqlRoutes.Installed sql, Settings settings, Transaction transacti
       return sql.inspections()
           .run(
               callOf(statement.tokens().text(), List.of(), settings.context(), caller),
-              (tables, limits) -> query.run(statement.parameters, portal.parameters, tables, settings, limits),
+              (tables, limits) ->
+                  query.run(statement.parameters, portal.parameters, tables, settings, limits),
               Rows::count)
           .thenApply(found -> new Answer(found.value(), found.marks()));
     }
@@ -65,7 +66,10 @@ record Queries(SqlRoutes.Installed sql, Settings settings, Transaction transacti
               requireWhole(result, settings);
               if (before != null) {
                 transaction.requireRepeated(
-                    result.commit(), before, sql.inspections().serving(), namesIn(portal, caller.grant));
+                    result.commit(),
+                    before,
+                    sql.inspections().serving(),
+                    namesIn(portal, caller.grant));
               }
               List<Field> fields = onTables.names().fieldsOf(result.columns());
               return new Answer(new Rows.Batch(fields, result.columns(), result.rows()), result);

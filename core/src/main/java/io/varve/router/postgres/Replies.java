@@ -4,14 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.varve.base.VarveException;
+import io.varve.router.postgres.types.Field;
+import io.varve.router.postgres.types.SqlState;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import io.varve.router.postgres.types.Field;
 import java.util.function.IntPredicate;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.SqlState;
-import io.varve.base.VarveException;
 
 /** Collects the server's messages until they are flushed. Used only on the channel's loop. */
 final class Replies {
@@ -109,7 +109,9 @@ final class Replies {
           for (int i = 0; i < fields.size(); i++) {
             Field field = fields.get(i);
             text(out, field.name()).writeInt(0).writeShort(0);
-            out.writeInt(field.type().oid).writeShort(field.type().length).writeInt(field.modifier());
+            out.writeInt(field.type().oid)
+                .writeShort(field.type().length)
+                .writeInt(field.modifier());
             out.writeShort(binary.test(i) ? 1 : 0);
           }
         });

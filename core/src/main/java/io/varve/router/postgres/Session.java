@@ -1,27 +1,27 @@
 package io.varve.router.postgres;
 
-import io.varve.http.Access;
-import java.util.ArrayList;
-import io.varve.router.postgres.types.BinaryValues;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.http.Access;
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.dialect.Command;
 import io.varve.router.postgres.dialect.CommandParser;
-import java.util.concurrent.CompletableFuture;
-import io.varve.base.ErrorCode;
-import io.netty.channel.EventLoop;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.PgType;
-import io.varve.query.sql.parse.SqlErrors;
-import io.varve.router.postgres.types.SqlState;
-import java.util.function.Supplier;
-import io.varve.router.postgres.types.TextValues;
 import io.varve.router.postgres.dialect.Tokenizer;
 import io.varve.router.postgres.dialect.Tokens;
-import io.varve.base.VarveException;
+import io.varve.router.postgres.types.BinaryValues;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.SqlState;
+import io.varve.router.postgres.types.TextValues;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The protocol's simple and extended queries, for a client that has been let in. Used only on the
@@ -60,7 +60,8 @@ final class Session implements AutoCloseable {
   /** A write waits here for the next message, which tells whether it stands alone. */
   private @Nullable Portal write;
 
-  Session(PostgresServer server, Channel channel, Replies replies, String token, Settings settings) {
+  Session(
+      PostgresServer server, Channel channel, Replies replies, String token, Settings settings) {
     this.server = server;
     this.loop = channel.eventLoop();
     this.replies = replies;
@@ -87,9 +88,11 @@ final class Session implements AutoCloseable {
     var moved = new CompletableFuture<T>();
     var _ =
         work.whenComplete((value, failure) -> {
-          Runnable end = () -> {
-            var _ = failure == null ? moved.complete(value) : moved.completeExceptionally(failure);
-          };
+          Runnable end =
+              () -> {
+                var _ =
+                    failure == null ? moved.complete(value) : moved.completeExceptionally(failure);
+              };
           if (loop.inEventLoop()) {
             end.run();
           } else {
@@ -99,11 +102,14 @@ final class Session implements AutoCloseable {
     return moved;
   }
 
-  /** Does work on so many bytes at once if they are few, and else in the caller's share of cores. */
+  /**
+   * Does work on so many bytes at once if they are few, and else in the caller's share of cores.
+   */
   <T> CompletableFuture<T> inTurn(long bytes, Supplier<T> work) {
     return bytes <= MAX_INLINE_BYTES
         ? DONE.thenApply(_ -> work.get())
-        : onLoop(CompletableFuture.supplyAsync(work, server.sql.statements().coresOf(caller().grant())));
+        : onLoop(
+            CompletableFuture.supplyAsync(work, server.sql.statements().coresOf(caller().grant())));
   }
 
   /** It fails only if the connection must close. */
@@ -118,7 +124,8 @@ final class Session implements AutoCloseable {
     return DONE.thenCompose(_ -> settleWrite(message))
         .thenCompose(_ -> dropping ? DONE : dispatch(message))
         .exceptionally(this::failed)
-        .thenCompose(_ -> endsTurn ? ready() : message.type == 'H' || replies.full() ? replies.flush() : DONE);
+        .thenCompose(_ ->
+            endsTurn ? ready() : message.type == 'H' || replies.full() ? replies.flush() : DONE);
   }
 
   /** Postgres would roll a write back if a later statement before the Sync failed. */
@@ -200,7 +207,9 @@ final class Session implements AutoCloseable {
           }
           return statements.isEmpty()
               ? List.of(new Prepared(new Command.Empty(), types))
-              : statements.stream().map(it -> new Prepared(CommandParser.parse(it), types)).toList();
+              : statements.stream()
+                  .map(it -> new Prepared(CommandParser.parse(it), types))
+                  .toList();
         });
   }
 
@@ -250,7 +259,8 @@ final class Session implements AutoCloseable {
     return read(sql, types)
         .thenAccept(statements -> {
           if (statements.size() > 1) {
-            throw new VarveException(ErrorCode.SQL_SYNTAX, "Only one statement can be prepared at a time");
+            throw new VarveException(
+                ErrorCode.SQL_SYNTAX, "Only one statement can be prepared at a time");
           }
           Prepared statement = statements.getFirst();
           portals.add(name, statement, () -> account.hold(statement.bytes() + 2L * sql.length()));
@@ -265,7 +275,8 @@ final class Session implements AutoCloseable {
         .thenAccept(portal -> {
           portals.add(name, portal);
           // It may outlive its statement.
-          long bytes = name.isEmpty() ? 0 : statement.bytes() + statement.tokens().source().length();
+          long bytes =
+              name.isEmpty() ? 0 : statement.bytes() + statement.tokens().source().length();
           portal.keep(account.hold(bytes + (long) HELD_A_BYTE * message.size()));
           replies.add('2');
         });
@@ -274,7 +285,8 @@ final class Session implements AutoCloseable {
   private Portal bound(Prepared statement, Message message) {
     List<Boolean> formats = formats(message);
     if (message.int16() != statement.parameters.size()) {
-      throw SqlState.PROTOCOL_VIOLATION.failure("The statement takes " + statement.parameters.size() + " parameters");
+      throw SqlState.PROTOCOL_VIOLATION.failure(
+          "The statement takes " + statement.parameters.size() + " parameters");
     }
     List<@Nullable Object> values = new ArrayList<>(statement.parameters.size());
     for (PgType type : statement.parameters) {

@@ -1,31 +1,31 @@
 package io.varve.router.postgres;
 
-import java.util.function.BiConsumer;
+import io.varve.base.Version;
+import io.varve.query.function.Times;
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Client;
-import java.util.stream.Collectors;
+import io.varve.router.postgres.dialect.Token;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.SqlState;
+import io.varve.router.postgres.types.TextValues;
+import io.varve.router.sql.QueryContext;
+import io.varve.router.sql.SqlResult;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.regex.Pattern;
-import io.varve.router.postgres.types.PgType;
-import io.varve.router.sql.QueryContext;
 import java.util.Set;
-import io.varve.query.sql.parse.SqlErrors;
-import io.varve.router.sql.SqlResult;
-import io.varve.router.postgres.types.SqlState;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
-import io.varve.router.postgres.types.TextValues;
-import io.varve.query.function.Times;
-import io.varve.router.postgres.dialect.Token;
-import java.util.TreeMap;
-import io.varve.base.Version;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's settings, by their names in lower case. A key of the query context is {@code
@@ -60,7 +60,8 @@ final class Settings implements Client {
           block_size=8192
           max_connections=10000
           lc_collate=C
-          lc_ctype=C"""
+          lc_ctype=C\
+          """
               .formatted(Version.CURRENT));
 
   private static final Map<String, String> DEFAULTS =
@@ -84,7 +85,8 @@ final class Settings implements Client {
           lock_timeout=0
           idle_in_transaction_session_timeout=0
           work_mem=4MB
-          jit=off""");
+          jit=off\
+          """);
 
   /** Those of which a client is told each change. */
   private static final Set<String> REPORTED =
@@ -92,7 +94,8 @@ final class Settings implements Client {
           """
           server_version server_encoding client_encoding application_name is_superuser DateStyle
           IntervalStyle TimeZone integer_datetimes standard_conforming_strings in_hot_standby
-          default_transaction_read_only session_authorization""");
+          default_transaction_read_only session_authorization\
+          """);
 
   private static final Set<String> ISOLATIONS =
       Set.of("read uncommitted", "read committed", "repeatable read", "serializable");
@@ -131,13 +134,19 @@ final class Settings implements Client {
     if (!OPTION.matcher(options).replaceAll("").isBlank()) {
       throw SqlState.INVALID_SETTING.failure("Give each of the options as -c name=value");
     }
-    OPTION.matcher(options).results().forEach(it -> given.put(it.group(1), it.group(2).replaceAll("\\\\(.)", "$1")));
+    OPTION
+        .matcher(options)
+        .results()
+        .forEach(it -> given.put(it.group(1), it.group(2).replaceAll("\\\\(.)", "$1")));
     given.forEach((name, value) -> set(name, value, false));
     initial = now.of.lasting;
   }
 
   private static Map<String, String> pairs(String lines) {
-    return lines.lines().map(line -> line.split("=", -1)).collect(Collectors.toMap(it -> it[0], it -> it[1]));
+    return lines
+        .lines()
+        .map(line -> line.split("=", -1))
+        .collect(Collectors.toMap(it -> it[0], it -> it[1]));
   }
 
   private static String lower(String text) {
@@ -158,7 +167,8 @@ final class Settings implements Client {
     if (state.lasting.containsKey(TIMEOUT) || state.local.containsKey(TIMEOUT)) {
       context.put("timeout", Long.toString(millisOf(all.getOrDefault(TIMEOUT, ""))));
     }
-    CONTEXT_KEYS.forEach((name, key) -> context.compute(key, (_, was) -> all.getOrDefault(name, was)));
+    CONTEXT_KEYS.forEach(
+        (name, key) -> context.compute(key, (_, was) -> all.getOrDefault(name, was)));
     var derived = new Derived(state, all, zone, new QueryContext(context));
     derived.context.check();
     return derived;
@@ -172,13 +182,17 @@ final class Settings implements Client {
     }
     boolean bare = offset.group(1) == null && offset.group(4) == null;
     String sign = offset.group(2).equals("-") == bare ? "-" : "+";
-    return Times.zone(sign + StringUtils.leftPad(offset.group(3), 2, '0') + Objects.toString(offset.group(4), ""));
+    return Times.zone(
+        sign
+            + StringUtils.leftPad(offset.group(3), 2, '0')
+            + Objects.toString(offset.group(4), ""));
   }
 
   private static long millisOf(String duration) {
     Matcher parts = DURATION.matcher(duration);
     if (!parts.matches()) {
-      throw SqlState.INVALID_SETTING.failure(TIMEOUT + " must be milliseconds, or a time such as 30s");
+      throw SqlState.INVALID_SETTING.failure(
+          TIMEOUT + " must be milliseconds, or a time such as 30s");
     }
     return Long.parseLong(parts.group(1))
         * Map.of("s", 1_000, "min", 60_000, "h", 3_600_000).getOrDefault(parts.group(2), 1);
@@ -233,8 +247,12 @@ final class Settings implements Client {
   /** As in Postgres, programs may keep their own settings under names with a dot. */
   private static void requireSettable(String key) {
     boolean foreign = key.contains(".") && !key.startsWith(OWN);
-    if (!foreign && !DEFAULTS.containsKey(key) && !DEFAULTS.containsKey("default_" + key) && !CONTEXT_KEYS.containsKey(key)) {
-      throw SqlState.NO_OBJECT.failure("There is no setting %s that a session can change".formatted(key));
+    if (!foreign
+        && !DEFAULTS.containsKey(key)
+        && !DEFAULTS.containsKey("default_" + key)
+        && !CONTEXT_KEYS.containsKey(key)) {
+      throw SqlState.NO_OBJECT.failure(
+          "There is no setting %s that a session can change".formatted(key));
     }
   }
 

@@ -1,17 +1,17 @@
 package io.varve.router.postgres;
 
-import java.util.ArrayList;
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.dialect.Command;
+import io.varve.router.postgres.types.SqlState;
+import io.varve.router.sql.QueryContext;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.sql.QueryContext;
-import io.varve.query.sql.parse.SqlErrors;
-import io.varve.router.postgres.types.SqlState;
 import java.util.stream.Stream;
-import io.varve.timeline.Timeline;
-import io.varve.timeline.View;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's transaction block. It holds no write, so only settings are ever rolled back.
@@ -63,7 +63,8 @@ final class Transaction {
       status = Status.OPEN;
       savepoints.add(new Savepoint("", settings.state()));
       if (isRepeatable() || settings.isSet(Settings.READ_ONLY)) {
-        Stream.of(Settings.ISOLATION, Settings.READ_ONLY).forEach(mode -> settings.set(mode, settings.setting(mode), true));
+        Stream.of(Settings.ISOLATION, Settings.READ_ONLY)
+            .forEach(mode -> settings.set(mode, settings.setting(mode), true));
       }
     }
   }

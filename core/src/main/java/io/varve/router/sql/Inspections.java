@@ -1,22 +1,24 @@
 package io.varve.router.sql;
 
-import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
+import io.varve.base.Tenant;
+import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
-import java.util.List;
 import io.varve.query.exec.MemoryPool;
-import java.util.Objects;
 import io.varve.query.exec.QueryMemory;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.segment.column.RowBatch;
-import io.varve.query.sql.parse.SqlQuery;
-import io.varve.base.Tenant;
 import io.varve.timeline.Timeline;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
-import io.varve.base.VarveException;
 
-/** Runs a protocol's own queries on the list of tables, with the limits and the log of any query. */
+/**
+ * Runs a protocol's own queries on the list of tables, with the limits and the log of any query.
+ */
 public final class Inspections {
   private final QueryRunner runner;
   private final TenantCores cores;
@@ -84,7 +86,12 @@ public final class Inspections {
   private SqlResult marksOf(Statements.Call call, Timeline timeline, int rows) {
     var marks =
         new SqlResult(
-            List.of(), List.of(), RowBatch.of(rows, List.of()), timeline.commit(), runner.stale(), runner.age());
+            List.of(),
+            List.of(),
+            RowBatch.of(rows, List.of()),
+            timeline.commit(),
+            runner.stale(),
+            runner.age());
     if (call.context().refusesMarked(call.grant())) {
       marks.requireUnmarked();
     }

@@ -1,12 +1,12 @@
 package io.varve.router.sql;
 
-import io.varve.schema.Column;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.varve.query.sql.relation.Source;
-import java.util.stream.Stream;
 import io.varve.base.Tenant;
+import io.varve.query.sql.relation.Source;
+import io.varve.schema.Column;
 import io.varve.timeline.Timeline;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table or a view, as catalogs list it.

@@ -1,7 +1,5 @@
 package io.varve.router.sql;
 
-import java.util.Set;
-
 import io.varve.base.VarveException;
 import io.varve.http.Grant;
 import io.varve.query.function.Times;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,6 @@
 package io.varve.router.sql;
 
 import io.varve.base.ErrorCode;
-import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.cluster.warm.RecentTraffic;
 import io.varve.http.HttpRequest;
@@ -9,10 +8,8 @@ import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.function.Times;
-import io.varve.query.sql.parse.Ddl;
 import io.varve.query.sql.parse.DdlParser;
 import io.varve.query.sql.parse.SqlQuery;
-import io.varve.router.scatter.QueryOptions;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +17,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /** Runs and cancels queries over HTTP. */
 final class QueryEndpoint {
@@ -87,7 +83,12 @@ final class QueryEndpoint {
     CompletableFuture<Void> cancellation = named ? http.abandoned().copy() : http.abandoned();
     var call =
         new Statements.Call(
-            query, context, defines ? request.givenRequestId() : null, http.grant(), id, cancellation);
+            query,
+            context,
+            defines ? request.givenRequestId() : null,
+            http.grant(),
+            id,
+            cancellation);
     QueryCopies.Asked repeatable =
         defines || call.options().readsThePast() ? null : QueryCopies.Asked.of(http);
     CompletableFuture<HttpResponse> response =
@@ -111,7 +112,8 @@ final class QueryEndpoint {
     return new UUID(random.nextLong(), random.nextLong()).toString();
   }
 
-  private static HttpResponse written(Statements.Call call, ResultWriter.Layout layout, SqlResult result, QueryMemory memory) {
+  private static HttpResponse written(
+      Statements.Call call, ResultWriter.Layout layout, SqlResult result, QueryMemory memory) {
     Map<String, String> headers = new HashMap<>();
     headers.put("X-Varve-Commit", Long.toString(result.commit()));
     headers.put("X-Varve-Age", result.age().spelled());
@@ -139,16 +141,11 @@ final class QueryEndpoint {
           "X-Varve-Keys", Arrays.toString(GroupingKeys.of(result.stages()).stream().toArray()));
     }
     headers.put(QUERY_ID_HEADER, call.id());
-    return
-        new HttpResponse(
-            200,
-            layout.format().contentType,
-            headers,
-            ResultWriter.write(
-                result.columns(),
-                result.rows(),
-                layout,
-                Times.zone(call.query().zone()),
-                memory));
+    return new HttpResponse(
+        200,
+        layout.format().contentType,
+        headers,
+        ResultWriter.write(
+            result.columns(), result.rows(), layout, Times.zone(call.query().zone()), memory));
   }
 }

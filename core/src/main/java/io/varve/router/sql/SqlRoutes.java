@@ -141,10 +141,12 @@ public final class SqlRoutes {
       routes.add("POST", dialect.path, Access.TENANT, http -> jdbc.handle(http, dialect));
     }
     Duration limit = WarmUp.limitOf(node.config());
-    CompletableFuture<Void> warm = limit.isPositive()
-        ? WarmUp.run(warming, QueryCopies.of(node, runner, service, cores), recent::count, limit)
-            .thenAccept(LOG::info)
-        : CompletableFuture.completedFuture(null);
+    CompletableFuture<Void> warm =
+        limit.isPositive()
+            ? WarmUp.run(
+                    warming, QueryCopies.of(node, runner, service, cores), recent::count, limit)
+                .thenAccept(LOG::info)
+            : CompletableFuture.completedFuture(null);
     return new Installed(all, new Inspections(runner, cores, memory, log), memory, warm);
   }
 

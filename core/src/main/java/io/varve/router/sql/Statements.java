@@ -1,22 +1,24 @@
 package io.varve.router.sql;
 
-import io.varve.schema.Column;
-import java.util.concurrent.CompletableFuture;
-import io.varve.query.sql.parse.Ddl;
-import io.varve.query.sql.parse.DdlParser;
-import java.util.concurrent.Executor;
+import io.varve.base.VarveException;
 import io.varve.http.Grant;
 import io.varve.http.HttpRoutes;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.varve.query.exec.QueryMemory;
+import io.varve.query.sql.parse.Ddl;
+import io.varve.query.sql.parse.DdlParser;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.Refusal;
-import io.varve.query.sql.parse.SqlQuery;
-import io.varve.base.VarveException;
+import io.varve.schema.Column;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
-/** The path of a statement from HTTP or from the Postgres protocol, up to the form of its answer. */
+/**
+ * The path of a statement from HTTP or from the Postgres protocol, up to the form of its answer.
+ */
 public final class Statements {
   /** A bigger result is written in the pool, lest it hold up an I/O thread's other requests. */
   public static final int MAX_INLINE_CELLS = 4096;
@@ -78,7 +80,8 @@ public final class Statements {
     QueryMetrics.Sample sample = metrics.start();
     return CompletableFuture.completedFuture(call)
         .thenCompose(_ -> run(call, sample, () -> {}, writer))
-        .exceptionallyCompose(thrown -> routes.explain(thrown).thenCompose(CompletableFuture::failedFuture))
+        .exceptionallyCompose(
+            thrown -> routes.explain(thrown).thenCompose(CompletableFuture::failedFuture))
         .whenComplete((_, failure) -> {
           if (failure != null) {
             sample.failed(VarveException.of(failure));

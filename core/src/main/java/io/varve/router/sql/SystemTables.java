@@ -78,7 +78,8 @@ final class SystemTables {
                         table.name().schema(),
                         table.name().name(),
                         "SYSTEM_TABLE",
-                        table.columns(), null)))
+                        table.columns(),
+                        null)))
         .flatMap(each -> each);
   }
 

@@ -1,35 +1,45 @@
 package io.varve.router.postgres;
 
-import io.varve.router.postgres.catalog.CatalogQuery;
-import java.util.stream.Collectors;
-import io.varve.schema.Column;
-import io.varve.schema.ColumnType;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.varve.schema.Decimal;
-import java.util.stream.IntStream;
-import io.varve.query.exec.Limits;
-import java.util.List;
-import io.varve.router.sql.Listed;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.varve.schema.Nested;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.varve.router.postgres.types.Rows;
-import java.util.stream.Stream;
-import io.varve.router.postgres.types.TextValues;
-import io.varve.router.postgres.dialect.Tokenizer;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.varve.base.VarveException;
-import java.time.ZoneOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.base.VarveException;
+import io.varve.query.exec.Limits;
+import io.varve.router.postgres.catalog.CatalogQuery;
+import io.varve.router.postgres.dialect.Tokenizer;
+import io.varve.router.postgres.types.Rows;
+import io.varve.router.postgres.types.TextValues;
+import io.varve.router.sql.Listed;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import io.varve.schema.Nested;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expected rows are those that PostgreSQL 15 gives for the same tables. */
 final class CatalogQueryTest {
   static final List<Listed> TABLES =
       List.of(
-          new Listed("druid", "clicks", "TABLE", List.of(Column.TIME, new Column("price", ColumnType.LONG, new Decimal(12, 2)), Column.of("tags", Nested.STRINGS)), null),
-          new Listed("druid", "Top", "VIEW", List.of(new Column("n", ColumnType.LONG)), "SELECT 1"));
+          new Listed(
+              "druid",
+              "clicks",
+              "TABLE",
+              List.of(
+                  Column.TIME,
+                  new Column("price", ColumnType.LONG, new Decimal(12, 2)),
+                  Column.of("tags", Nested.STRINGS)),
+              null),
+          new Listed(
+              "druid", "Top", "VIEW", List.of(new Column("n", ColumnType.LONG)), "SELECT 1"));
 
   static final String CASES =
       """
@@ -62,7 +72,10 @@ final class CatalogQueryTest {
     return IntStream.range(0, rows.count())
         .mapToObj(row ->
             IntStream.range(0, rows.fields().size())
-                .mapToObj(i -> rows.value(row, i) instanceof Object cell ? TextValues.spell(cell, ZoneOffset.UTC) : "null")
+                .mapToObj(i ->
+                    rows.value(row, i) instanceof Object cell
+                        ? TextValues.spell(cell, ZoneOffset.UTC)
+                        : "null")
                 .collect(Collectors.joining(" ")))
         .collect(Collectors.joining("; "));
   }
@@ -84,7 +97,9 @@ final class CatalogQueryTest {
         "SELECT 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa' ~ '(.*a){25}b'"
       })
   void endlessWorkIsRefused(String sql) {
-    assertThatThrownBy(() -> rowsOf(sql)).isInstanceOf(VarveException.class).hasMessageMatching("(?s).*(limit|MiB).*");
+    assertThatThrownBy(() -> rowsOf(sql))
+        .isInstanceOf(VarveException.class)
+        .hasMessageMatching("(?s).*(limit|MiB).*");
   }
 
   @ParameterizedTest

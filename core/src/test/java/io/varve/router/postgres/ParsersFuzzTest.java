@@ -1,34 +1,35 @@
 package io.varve.router.postgres;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import io.varve.router.postgres.types.BinaryValues;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
-import io.varve.router.postgres.catalog.CatalogQuery;
-import java.util.stream.Collectors;
-import io.varve.router.postgres.dialect.CommandParser;
-import java.util.function.Consumer;
+import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
-import java.util.stream.IntStream;
+import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
-import java.util.List;
-import java.util.Map;
+import io.varve.router.postgres.catalog.CatalogQuery;
+import io.varve.router.postgres.dialect.CommandParser;
 import io.varve.router.postgres.dialect.ParameterTypes;
-import io.varve.router.postgres.types.PgType;
-import java.util.Random;
-import io.varve.router.postgres.types.Rows;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.varve.router.postgres.types.TextValues;
 import io.varve.router.postgres.dialect.Tokenizer;
 import io.varve.router.postgres.dialect.Tokens;
 import io.varve.router.postgres.dialect.Translator;
-import io.netty.buffer.Unpooled;
-import io.varve.base.VarveException;
+import io.varve.router.postgres.types.BinaryValues;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.Rows;
+import io.varve.router.postgres.types.TextValues;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.ZoneOffset;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Whatever a client sends, each reader gives a value or an error that is meant for users. */
 final class ParsersFuzzTest {
@@ -72,7 +73,8 @@ final class ParsersFuzzTest {
           case 0 -> words.set(at, "");
           case 1 -> words.add(at, any(any(seeds)));
           case 2 -> words.set(at, any(any(seeds)));
-          default -> words.set(at, words.get(at).substring(random.nextInt(words.get(at).length() + 1)));
+          default ->
+              words.set(at, words.get(at).substring(random.nextInt(words.get(at).length() + 1)));
         }
       }
       String sql = String.join(" ", words);
@@ -88,23 +90,36 @@ final class ParsersFuzzTest {
       var _ = statement.onTables.translation().fill(open.samples(types), ZoneOffset.UTC);
     }
     Limits limits = Limits.NONE.withMaxBytes(1 << 20);
-    Rows rows = new CatalogQuery(statement.tokens()).run(types, open.samples(types), CatalogQueryTest.TABLES, new Settings(Map.of(), 1), limits);
+    Rows rows =
+        new CatalogQuery(statement.tokens())
+            .run(
+                types,
+                open.samples(types),
+                CatalogQueryTest.TABLES,
+                new Settings(Map.of(), 1),
+                limits);
     if (rows.count() > 0) {
-      var _ = new Cursor(rows, null).write(rows.count(), _ -> true, ZoneOffset.UTC, Unpooled.buffer());
+      var _ =
+          new Cursor(rows, null).write(rows.count(), _ -> true, ZoneOffset.UTC, Unpooled.buffer());
     }
   }
 
   @Test
   void parametersOfAnyBytes() {
     var translation = Translator.translate(Tokenizer.statementsOf("SELECT $1").getFirst());
-    List<String> pieces = List.of("{", "}", "\"", "\\", ",", " ", "1", "-", "e9", ".", "2027-01-05", "NULL");
+    List<String> pieces =
+        List.of("{", "}", "\"", "\\", ",", " ", "1", "-", "e9", ".", "2027-01-05", "NULL");
     for (int round = 0; round < ROUNDS; round++) {
       PgType type = any(List.of(PgType.values()));
       byte[] bytes = new byte[any(List.of(0, 1, 2, 4, 8, 10, 12, 16, 28))];
-      IntStream.range(0, bytes.length).forEach(i -> bytes[i] = (byte) (random.nextBoolean() ? 0 : random.nextInt()));
-      String text = Stream.generate(() -> any(pieces)).limit(random.nextInt(7)).collect(Collectors.joining());
+      IntStream.range(0, bytes.length)
+          .forEach(i -> bytes[i] = (byte) (random.nextBoolean() ? 0 : random.nextInt()));
+      String text =
+          Stream.generate(() -> any(pieces)).limit(random.nextInt(7)).collect(Collectors.joining());
       Consumer<Object> use = value -> translation.fill(List.of(value), ZoneOffset.UTC);
-      mustNotBreak(type + Arrays.toString(bytes), () -> use.accept(BinaryValues.read(Unpooled.wrappedBuffer(bytes), type, ZoneOffset.UTC)));
+      mustNotBreak(
+          type + Arrays.toString(bytes),
+          () -> use.accept(BinaryValues.read(Unpooled.wrappedBuffer(bytes), type, ZoneOffset.UTC)));
       mustNotBreak(type + text, () -> use.accept(TextValues.parse(text, type, ZoneOffset.UTC)));
     }
   }
@@ -112,11 +127,14 @@ final class ParsersFuzzTest {
   @Test
   void decimalsSurviveTheBinaryFormat() {
     for (int round = 0; round < ROUNDS; round++) {
-      var units = new BigInteger(random.nextInt(130), random).multiply(BigInteger.TEN.pow(random.nextInt(9)));
+      var units =
+          new BigInteger(random.nextInt(130), random)
+              .multiply(BigInteger.TEN.pow(random.nextInt(9)));
       var value = new BigDecimal(random.nextBoolean() ? units : units.negate(), random.nextInt(40));
       ByteBuf cell = Unpooled.buffer();
       BinaryValues.writeCell(value, PgType.NUMERIC, true, ZoneOffset.UTC, cell);
-      assertThat(BinaryValues.read(cell.skipBytes(Integer.BYTES), PgType.NUMERIC, ZoneOffset.UTC)).isEqualTo(value);
+      assertThat(BinaryValues.read(cell.skipBytes(Integer.BYTES), PgType.NUMERIC, ZoneOffset.UTC))
+          .isEqualTo(value);
     }
   }
 }

@@ -1,34 +1,38 @@
 package io.varve.router.postgres;
 
-import io.varve.router.freshness.Age;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import java.util.Map;
-import io.varve.query.exec.MemoryPool;
-import io.varve.cluster.node.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.varve.cluster.node.Role;
-import io.varve.segment.column.RowBatch;
-import io.varve.router.sql.SqlResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.varve.base.Tenant;
-import org.junit.jupiter.api.Test;
+import io.varve.base.VarveException;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.Role;
+import io.varve.query.exec.MemoryPool;
+import io.varve.router.freshness.Age;
 import io.varve.router.postgres.dialect.Tokenizer;
 import io.varve.router.postgres.dialect.Translation;
 import io.varve.router.postgres.dialect.Translator;
-import io.varve.base.VarveException;
+import io.varve.router.sql.SqlResult;
+import io.varve.segment.column.RowBatch;
+import java.nio.file.Path;
 import java.time.ZoneOffset;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SessionPartsTest {
   private final Settings settings = new Settings(Map.of("options", "-c varve.min_commit=7"), 1);
 
   @Test
   void aPartialAnswerIsAnErrorUnlessTheSessionAllowsIt() {
-    var partial = new SqlResult(List.of(), List.of(), RowBatch.of(0, List.of()), 1, false, true, Age.UNKNOWN, 0, 0);
-    assertThatThrownBy(() -> Queries.requireWhole(partial, settings)).hasMessageContaining("partial");
+    var partial =
+        new SqlResult(
+            List.of(), List.of(), RowBatch.of(0, List.of()), 1, false, true, Age.UNKNOWN, 0, 0);
+    assertThatThrownBy(() -> Queries.requireWhole(partial, settings))
+        .hasMessageContaining("partial");
     settings.set("varve.allow_partial", "on", false);
     Queries.requireWhole(partial, settings);
   }
@@ -37,7 +41,8 @@ final class SessionPartsTest {
   void settingsBecomeTheQueryContextAndBadOnesChangeNothing() {
     settings.set("statement_timeout", "2s", false);
     settings.set("TimeZone", "europe/berlin", false);
-    for (String bad : List.of("varve.lvie", "varve.maxAgeMillis", "timezone", "search_path", "role")) {
+    for (String bad :
+        List.of("varve.lvie", "varve.maxAgeMillis", "timezone", "search_path", "role")) {
       assertThatThrownBy(() -> settings.set(bad, "x", false)).isInstanceOf(VarveException.class);
     }
     assertThat(settings.context().values())
@@ -59,7 +64,8 @@ final class SessionPartsTest {
     "192.0.2.1, false, 5432, 5432",
     "127.0.0.1, true, 0, 0"
   })
-  void tokensAreTakenUnencryptedOnlyOnLoopbackOrIfAsked(String host, boolean tls, @Nullable String given, int port) {
+  void tokensAreTakenUnencryptedOnlyOnLoopbackOrIfAsked(
+      String host, boolean tls, @Nullable String given, int port) {
     Map<String, String> set = given == null ? Map.of() : Map.of("postgres.port", given);
     var config = new NodeConfig("r", Role.ROUTER, host, 8400, Path.of(""), "", Map.of(), set, null);
     assertThat(PostgresServer.portOf(config, tls)).isEqualTo(port);

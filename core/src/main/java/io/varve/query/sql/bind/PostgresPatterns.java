@@ -1,10 +1,10 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.parse.SqlErrors;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import io.varve.query.sql.parse.SqlErrors;
 
 /** Turns the patterns of Postgres's TO_CHAR and TO_TIMESTAMP into Joda-Time's. */
 final class PostgresPatterns {
@@ -58,7 +58,8 @@ final class PostgresPatterns {
       String next = quoted ? "'" + part.substring(1, part.length() - 1) + "'" : field;
       if (next == null && part.matches("[^A-Za-z'\"\\\\]")) {
         joda.append(part);
-      } else if (next == null || (!joda.isEmpty() && joda.charAt(joda.length() - 1) == next.charAt(0))) {
+      } else if (next == null
+          || (!joda.isEmpty() && joda.charAt(joda.length() - 1) == next.charAt(0))) {
         throw SqlErrors.unsupported(
             "The part %s of the pattern '%s'".formatted(pattern.substring(found.start()), pattern));
       } else {

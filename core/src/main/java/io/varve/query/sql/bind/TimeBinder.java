@@ -1,9 +1,5 @@
 package io.varve.query.sql.bind;
 
-import io.varve.query.sql.expr.Coercion;
-import io.varve.query.sql.expr.Comparisons;
-import io.varve.query.sql.expr.Literals;
-
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
@@ -13,7 +9,10 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare;
 import io.varve.query.plan.TimeBuckets;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.expr.Typed;

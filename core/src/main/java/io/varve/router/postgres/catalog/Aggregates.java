@@ -1,13 +1,13 @@
 package io.varve.router.postgres.catalog;
 
+import io.varve.router.postgres.dialect.Token;
+import io.varve.router.postgres.types.PgType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.varve.router.postgres.types.PgType;
 import java.util.Set;
-import io.varve.router.postgres.dialect.Token;
+import org.jspecify.annotations.Nullable;
 
 /** The aggregate functions of queries on the catalog. */
 final class Aggregates {
@@ -54,8 +54,7 @@ final class Aggregates {
       return null;
     }
     return switch (name) {
-      case "string_agg" ->
-          catalog.joined(present, Objects.toString(rows.getFirst().getLast(), ""));
+      case "string_agg" -> catalog.joined(present, Objects.toString(rows.getFirst().getLast(), ""));
       case "max", "bool_or" -> Collections.max(present, Values::compare);
       case "sum" -> {
         if (type == PgType.INT8) {

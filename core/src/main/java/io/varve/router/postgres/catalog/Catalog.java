@@ -1,31 +1,31 @@
 package io.varve.router.postgres.catalog;
 
-import io.varve.schema.Column;
 import io.varve.base.Digests;
-import io.varve.router.postgres.types.Field;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import io.varve.router.sql.Listed;
-import java.util.Map;
 import io.varve.base.Mappers;
-import java.util.regex.Matcher;
-import io.varve.router.postgres.types.Named;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import io.varve.router.postgres.types.PgType;
-import java.util.Set;
-import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.parse.SqlErrors;
-import io.varve.router.postgres.types.SqlState;
-import java.util.stream.Stream;
-import java.util.StringJoiner;
-import io.varve.router.postgres.types.TextValues;
+import io.varve.query.sql.relation.Source;
 import io.varve.router.postgres.dialect.TokenReader;
 import io.varve.router.postgres.dialect.Tokenizer;
 import io.varve.router.postgres.dialect.Tokens;
+import io.varve.router.postgres.types.Field;
+import io.varve.router.postgres.types.Named;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.SqlState;
+import io.varve.router.postgres.types.TextValues;
+import io.varve.router.sql.Listed;
+import io.varve.schema.Column;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The objects that one query on the catalog can see. It holds no table that its client cannot. */
 final class Catalog {
@@ -74,7 +74,9 @@ final class Catalog {
     }
   }
 
-  /** Its number follows from its name, so it is alike on all routers and tells of no other table. */
+  /**
+   * Its number follows from its name, so it is alike on all routers and tells of no other table.
+   */
   private Entry entryOf(String schema, Listed table) {
     long oid = oidOf(schema + "." + table.name());
     while (byOid.containsKey(oid)) {
@@ -131,7 +133,8 @@ final class Catalog {
               "Reading %s in one query with the catalog or its functions".formatted(spelled));
     }
     return relations.computeIfAbsent(
-        entry.name(), _ -> new Relation(entry.fields(), () -> new CatalogRows(this, entry).all()).kept());
+        entry.name(),
+        _ -> new Relation(entry.fields(), () -> new CatalogRows(this, entry).all()).kept());
   }
 
   /** Takes a number or a name. */
@@ -164,7 +167,9 @@ final class Catalog {
           case REGROLE -> parts.getLast().equals(client.user()) ? Long.valueOf(OWNER) : null;
           default -> null;
         };
-    return type == PgType.REGPROC ? function(parts.getLast()) : oid == null ? null : named(type, oid);
+    return type == PgType.REGPROC
+        ? function(parts.getLast())
+        : oid == null ? null : named(type, oid);
   }
 
   static Named function(String name) {
@@ -176,10 +181,15 @@ final class Catalog {
       case REGTYPE -> PgType.withOid(oid) instanceof PgType found ? found.sqlName : null;
       case REGCLASS ->
           withOid(oid) instanceof Entry entry
-              ? (isVisible(oid) ? "" : entry.schema() + ".") + GeneralFunctions.quotedName(entry.name())
+              ? (isVisible(oid) ? "" : entry.schema() + ".")
+                  + GeneralFunctions.quotedName(entry.name())
               : null;
       case REGNAMESPACE ->
-          SCHEMAS.entrySet().stream().filter(each -> each.getValue() == oid).map(Map.Entry::getKey).findAny().orElse(null);
+          SCHEMAS.entrySet().stream()
+              .filter(each -> each.getValue() == oid)
+              .map(Map.Entry::getKey)
+              .findAny()
+              .orElse(null);
       default -> type == PgType.REGROLE && oid == OWNER ? client.user() : null;
     };
   }

@@ -1,22 +1,22 @@
 package io.varve.router.postgres.catalog;
 
-import java.util.ArrayList;
 import io.varve.base.ErrorCode;
-import io.varve.router.postgres.types.Field;
+import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
-import java.util.List;
-import io.varve.router.sql.Listed;
-import java.util.NoSuchElementException;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.PgType;
-import io.varve.router.postgres.types.Rows;
-import java.util.Set;
 import io.varve.query.sql.parse.SqlErrors;
-import io.varve.router.postgres.types.SqlState;
-import java.util.stream.Stream;
 import io.varve.router.postgres.dialect.Token;
 import io.varve.router.postgres.dialect.Tokens;
-import io.varve.base.VarveException;
+import io.varve.router.postgres.types.Field;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.Rows;
+import io.varve.router.postgres.types.SqlState;
+import io.varve.router.sql.Listed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query on pg_catalog, on information_schema or on the session. Clients write these with the
@@ -51,11 +51,13 @@ public final class CatalogQuery {
       if (hasFrom && !called && isRelation(tokens, at)) {
         return true;
       }
-      if (called && (token.text().startsWith("pg_") || Functions.OF_SESSION.find(token.text()) != null)) {
+      if (called
+          && (token.text().startsWith("pg_") || Functions.OF_SESSION.find(token.text()) != null)) {
         return true;
       }
       asksSession |= token.isAny(KEYWORD_FUNCTIONS) && !before.is("as");
-      asksSession |= PgType.named(token.text()) instanceof PgType type && type.kind == PgType.Kind.NAMED;
+      asksSession |=
+          PgType.named(token.text()) instanceof PgType type && type.kind == PgType.Kind.NAMED;
     }
     return asksSession && !hasFrom;
   }
@@ -97,23 +99,30 @@ public final class CatalogQuery {
     for (int i = 0; i < types.size(); i++) {
       // Drivers declare any string as text, also where it names a number or an object.
       PgType type = types.get(i).kind == PgType.Kind.TEXT ? PgType.UNKNOWN : types.get(i);
-      parameters.add(Term.constant(values == null ? null : Values.cast(values.get(i), type, catalog), type));
+      parameters.add(
+          Term.constant(values == null ? null : Values.cast(values.get(i), type, catalog), type));
     }
     try {
       var compiler = new QueryCompiler(catalog, parameters);
       Relation result = compiler.subquery(QueryParser.parse(tokens), new Scope(null));
       List<Field> fields =
           result.fields().stream()
-              .map(field -> field.type() == PgType.UNKNOWN ? new Field(field.name(), PgType.TEXT) : field)
+              .map(field ->
+                  field.type() == PgType.UNKNOWN ? new Field(field.name(), PgType.TEXT) : field)
               .toList();
-      return new Rows.Plain(fields, values == null ? List.of() : compiler.rowsAs(fields, result), work.bytes());
+      return new Rows.Plain(
+          fields, values == null ? List.of() : compiler.rowsAs(fields, result), work.bytes());
     } catch (StackOverflowError tooDeep) {
       throw SqlErrors.invalid("The query on the catalog is nested too deeply");
     } catch (ArithmeticException failure) {
       throw new VarveException(ErrorCode.ARITHMETIC, String.valueOf(failure.getMessage()));
-    } catch (ClassCastException | IndexOutOfBoundsException | NoSuchElementException | IllegalArgumentException misfit) {
+    } catch (ClassCastException
+        | IndexOutOfBoundsException
+        | NoSuchElementException
+        | IllegalArgumentException misfit) {
       // Functions check their arguments only by using them.
-      throw SqlState.NO_FUNCTION.failure("A function or an operator was given arguments that it does not take");
+      throw SqlState.NO_FUNCTION.failure(
+          "A function or an operator was given arguments that it does not take");
     }
   }
 }

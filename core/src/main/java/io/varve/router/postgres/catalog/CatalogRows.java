@@ -1,19 +1,19 @@
 package io.varve.router.postgres.catalog;
 
-import java.util.ArrayList;
 import io.varve.router.postgres.types.Field;
+import io.varve.router.postgres.types.Named;
+import io.varve.router.postgres.types.PgType;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import io.varve.router.postgres.types.Named;
-import org.jspecify.annotations.Nullable;
-import java.util.function.ObjIntConsumer;
 import java.util.Objects;
-import io.varve.router.postgres.types.PgType;
-import java.util.stream.Stream;
 import java.util.TreeSet;
-import java.time.ZoneId;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Fills one system relation. Those for things that Varve lacks, such as indexes, stay empty. */
 final class CatalogRows {
@@ -70,23 +70,80 @@ final class CatalogRows {
 
   List<@Nullable Object[]> all() {
     switch (relation.name()) {
-      case "pg_namespace" -> Catalog.SCHEMAS.forEach((name, oid) -> row().with("oid", oid).with("nspname", name).with("nspowner", Catalog.OWNER));
+      case "pg_namespace" ->
+          Catalog.SCHEMAS.forEach((name, oid) ->
+              row().with("oid", oid).with("nspname", name).with("nspowner", Catalog.OWNER));
       case "pg_class" -> catalog.entries().forEach(this::relation);
       case "pg_attribute" -> forEachColumn(this::attribute);
       case "pg_type" -> Stream.of(PgType.values()).forEach(this::type);
-      case "pg_tables" -> catalog.entries().filter(table -> !table.view()).forEach(table -> row().with("schemaname", table.schema()).with("tablename", table.name()).with("tableowner", user));
-      case "pg_views" -> catalog.entries().filter(Catalog.Entry::view).forEach(view -> row().with("schemaname", view.schema()).with("viewname", view.name()).with("viewowner", user).with("definition", view.query()));
+      case "pg_tables" ->
+          catalog
+              .entries()
+              .filter(table -> !table.view())
+              .forEach(table ->
+                  row()
+                      .with("schemaname", table.schema())
+                      .with("tablename", table.name())
+                      .with("tableowner", user));
+      case "pg_views" ->
+          catalog
+              .entries()
+              .filter(Catalog.Entry::view)
+              .forEach(view ->
+                  row()
+                      .with("schemaname", view.schema())
+                      .with("viewname", view.name())
+                      .with("viewowner", user)
+                      .with("definition", view.query()));
       case "pg_database" -> database();
-      case "pg_roles" -> row().with("oid", Catalog.OWNER).with("rolname", user).with("rolcanlogin", true).with("rolinherit", true).with("rolconnlimit", -1);
+      case "pg_roles" ->
+          row()
+              .with("oid", Catalog.OWNER)
+              .with("rolname", user)
+              .with("rolcanlogin", true)
+              .with("rolinherit", true)
+              .with("rolconnlimit", -1);
       case "pg_user" -> row().with("usesysid", Catalog.OWNER).with("usename", user);
       case "pg_am" -> row().with("oid", HEAP).with("amname", "heap").with("amtype", "t");
-      case "pg_tablespace" -> row().with("oid", DEFAULT_TABLESPACE).with("spcname", "pg_default").with("spcowner", Catalog.OWNER);
-      case "pg_collation" -> row().with("oid", DEFAULT_COLLATION).with("collname", "default").with("collnamespace", Catalog.SCHEMAS.get(Catalog.SYSTEM));
-      case "pg_settings" -> catalog.client.settings().forEach((name, value) -> row().with("name", name).with("setting", value).with("vartype", "string"));
-      case "pg_timezone_names" -> new TreeSet<>(ZoneId.getAvailableZoneIds()).forEach(zone -> row().with("name", zone));
-      case "schemata" -> Catalog.SCHEMAS.keySet().forEach(name -> row().with("catalog_name", database).with("schema_name", name).with("schema_owner", user));
-      case "tables" -> catalog.entries().forEach(table -> rowOf(table).with("table_type", table.view() ? "VIEW" : "BASE TABLE").with("is_typed", "NO"));
-      case "views" -> catalog.entries().filter(Catalog.Entry::view).forEach(view -> rowOf(view).with("view_definition", view.query()).with("is_updatable", "NO"));
+      case "pg_tablespace" ->
+          row()
+              .with("oid", DEFAULT_TABLESPACE)
+              .with("spcname", "pg_default")
+              .with("spcowner", Catalog.OWNER);
+      case "pg_collation" ->
+          row()
+              .with("oid", DEFAULT_COLLATION)
+              .with("collname", "default")
+              .with("collnamespace", Catalog.SCHEMAS.get(Catalog.SYSTEM));
+      case "pg_settings" ->
+          catalog
+              .client
+              .settings()
+              .forEach((name, value) ->
+                  row().with("name", name).with("setting", value).with("vartype", "string"));
+      case "pg_timezone_names" ->
+          new TreeSet<>(ZoneId.getAvailableZoneIds()).forEach(zone -> row().with("name", zone));
+      case "schemata" ->
+          Catalog.SCHEMAS
+              .keySet()
+              .forEach(name ->
+                  row()
+                      .with("catalog_name", database)
+                      .with("schema_name", name)
+                      .with("schema_owner", user));
+      case "tables" ->
+          catalog
+              .entries()
+              .forEach(table ->
+                  rowOf(table)
+                      .with("table_type", table.view() ? "VIEW" : "BASE TABLE")
+                      .with("is_typed", "NO"));
+      case "views" ->
+          catalog
+              .entries()
+              .filter(Catalog.Entry::view)
+              .forEach(view ->
+                  rowOf(view).with("view_definition", view.query()).with("is_updatable", "NO"));
       case "columns" -> forEachColumn(this::column);
       default -> {}
     }
@@ -94,18 +151,25 @@ final class CatalogRows {
   }
 
   private void forEachColumn(ObjIntConsumer<Catalog.Entry> action) {
-    catalog.entries().forEach(table -> IntStream.range(0, table.fields().size()).forEach(i -> action.accept(table, i)));
+    catalog
+        .entries()
+        .forEach(table ->
+            IntStream.range(0, table.fields().size()).forEach(i -> action.accept(table, i)));
   }
 
   private void database() {
     row().with("oid", DATABASE).with("datname", database).with("datdba", Catalog.OWNER);
-    with("encoding", UTF8).with("datlocprovider", "c").with("datcollate", "C").with("datctype", "C");
+    with("encoding", UTF8)
+        .with("datlocprovider", "c")
+        .with("datcollate", "C")
+        .with("datctype", "C");
     with("datallowconn", true).with("datconnlimit", -1).with("dattablespace", DEFAULT_TABLESPACE);
   }
 
   private void relation(Catalog.Entry table) {
     row().with("oid", table.oid()).with("relname", table.name()).with("relowner", Catalog.OWNER);
-    with("relnamespace", Catalog.SCHEMAS.get(table.schema())).with("relnatts", table.fields().size());
+    with("relnamespace", Catalog.SCHEMAS.get(table.schema()))
+        .with("relnatts", table.fields().size());
     with("relkind", table.view() ? "v" : "r").with("relam", table.view() ? 0 : HEAP);
     with("relpersistence", "p").with("relreplident", table.view() ? "n" : "d");
     with("reltuples", -1.0).with("relispopulated", true);
@@ -122,7 +186,9 @@ final class CatalogRows {
   }
 
   private static long collationOf(PgType type) {
-    return type == PgType.TEXT || type == PgType._TEXT || type == PgType.VARCHAR ? DEFAULT_COLLATION : 0;
+    return type == PgType.TEXT || type == PgType._TEXT || type == PgType.VARCHAR
+        ? DEFAULT_COLLATION
+        : 0;
   }
 
   private static String storageOf(PgType type) {
@@ -136,8 +202,10 @@ final class CatalogRows {
     with("typtype", type == PgType.UNKNOWN ? "p" : "b").with("typcategory", categoryOf(type));
     with("typelem", type.element == null ? 0 : type.element.oid);
     with("typarray", type.array() instanceof PgType array ? array.oid : 0);
-    with("typinput", Catalog.function(stem + "in")).with("typoutput", Catalog.function(stem + "out"));
-    with("typreceive", Catalog.function(stem + "recv")).with("typsend", Catalog.function(stem + "send"));
+    with("typinput", Catalog.function(stem + "in"))
+        .with("typoutput", Catalog.function(stem + "out"));
+    with("typreceive", Catalog.function(stem + "recv"))
+        .with("typsend", Catalog.function(stem + "send"));
     with("typisdefined", true).with("typdelim", ",").with("typtypmod", -1);
     with("typstorage", storageOf(type)).with("typcollation", collationOf(type));
   }
@@ -154,7 +222,10 @@ final class CatalogRows {
   }
 
   private CatalogRows rowOf(Catalog.Entry table) {
-    return row().with("table_catalog", database).with("table_schema", table.schema()).with("table_name", table.name());
+    return row()
+        .with("table_catalog", database)
+        .with("table_schema", table.schema())
+        .with("table_name", table.name());
   }
 
   private void column(Catalog.Entry table, int index) {
@@ -163,13 +234,17 @@ final class CatalogRows {
     rowOf(table).with("column_name", field.name()).with("ordinal_position", index + 1);
     with("is_nullable", table.required().contains(field.name()) ? "NO" : "YES");
     with("data_type", type.element == null ? type.sqlName : "ARRAY");
-    with("udt_catalog", database).with("udt_schema", Catalog.SYSTEM).with("udt_name", type.shortName());
+    with("udt_catalog", database)
+        .with("udt_schema", Catalog.SYSTEM)
+        .with("udt_name", type.shortName());
     with("is_identity", "NO").with("is_generated", "NEVER").with("is_updatable", "NO");
     if (field.hasDigits()) {
       with("numeric_precision", field.precision()).with("numeric_scale", field.scale());
       with("numeric_precision_radix", 10);
     } else if (type == PgType.INT8) {
-      with("numeric_precision", Long.SIZE).with("numeric_scale", 0).with("numeric_precision_radix", 2);
+      with("numeric_precision", Long.SIZE)
+          .with("numeric_scale", 0)
+          .with("numeric_precision_radix", 2);
     } else if (type == PgType.FLOAT8) {
       with("numeric_precision", Double.PRECISION).with("numeric_precision_radix", 2);
     } else if (type == PgType.TIMESTAMPTZ) {

@@ -1,7 +1,7 @@
 package io.varve.router.postgres.catalog;
 
-import java.util.Map;
 import java.time.ZoneId;
+import java.util.Map;
 
 /** What a query on the catalog can learn of its session. */
 public interface Client {

@@ -1,30 +1,30 @@
 package io.varve.router.postgres.catalog;
 
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Syntax.Aggregate;
-import java.util.ArrayList;
 import io.varve.router.postgres.catalog.Syntax.Call;
 import io.varve.router.postgres.catalog.Syntax.Case;
 import io.varve.router.postgres.catalog.Syntax.Cast;
 import io.varve.router.postgres.catalog.Syntax.Expr;
-import java.util.List;
 import io.varve.router.postgres.catalog.Syntax.Literal;
 import io.varve.router.postgres.catalog.Syntax.Name;
 import io.varve.router.postgres.catalog.Syntax.Order;
 import io.varve.router.postgres.catalog.Syntax.Parameter;
-import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.catalog.Syntax.Quantified;
 import io.varve.router.postgres.catalog.Syntax.Query;
-import java.util.Set;
-import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Syntax.Star;
 import io.varve.router.postgres.catalog.Syntax.Subquery;
-import java.util.function.Supplier;
-import io.varve.router.postgres.types.TextValues;
-import io.varve.router.postgres.dialect.Token;
-import io.varve.router.postgres.dialect.TokenReader;
 import io.varve.router.postgres.catalog.Syntax.Use;
 import io.varve.router.postgres.catalog.Syntax.Windowed;
+import io.varve.router.postgres.dialect.Token;
+import io.varve.router.postgres.dialect.TokenReader;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.TextValues;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** Parses expressions in Postgres's dialect, with a method for each level of precedence. */
 final class ExprParser {
@@ -40,7 +40,8 @@ final class ExprParser {
       Token.words(
           """
           current_catalog current_schema current_user current_role session_user user
-          current_timestamp""");
+          current_timestamp\
+          """);
 
   private final TokenReader in;
   private final QueryParser queries;
@@ -124,7 +125,8 @@ final class ExprParser {
       Expr low = operations();
       in.expect("and");
       return not(
-          negated, new Call("and", new Call(">=", value, low), new Call("<=", value, operations())));
+          negated,
+          new Call("and", new Call(">=", value, low), new Call("<=", value, operations())));
     }
     if (in.take("in", "(")) {
       return not(negated, new Quantified("=", false, value, arrayOf(true)));
@@ -231,7 +233,9 @@ final class ExprParser {
       return closed(new Subquery(Use.SCALAR, queries.query()));
     }
     List<Expr> values = in.list(this::expr);
-    if (values.size() == 1 && values.getFirst() instanceof Subquery(Use use, Query first) && use == Use.SCALAR) {
+    if (values.size() == 1
+        && values.getFirst() instanceof Subquery(Use use, Query first)
+        && use == Use.SCALAR) {
       return closed(new Subquery(use, queries.after(first)));
     }
     return closed(values.size() == 1 ? values.getFirst() : new Call("row", values));
@@ -315,6 +319,8 @@ final class ExprParser {
     String function = in.take("leading") ? "ltrim" : in.take("trailing") ? "rtrim" : "btrim";
     var _ = in.take("both", "from") || in.take("both") || in.take("from");
     List<Expr> first = in.list(this::expr);
-    return in.take("from") ? new Call(function, expr(), first.getFirst()) : new Call(function, first);
+    return in.take("from")
+        ? new Call(function, expr(), first.getFirst())
+        : new Call(function, first);
   }
 }

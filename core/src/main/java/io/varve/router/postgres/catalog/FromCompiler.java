@@ -1,33 +1,34 @@
 package io.varve.router.postgres.catalog;
 
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Syntax.Alias;
-import java.util.ArrayList;
 import io.varve.router.postgres.catalog.Syntax.Call;
-import java.util.Collections;
 import io.varve.router.postgres.catalog.Syntax.Derived;
-import java.util.EnumSet;
 import io.varve.router.postgres.catalog.Syntax.Expr;
-import io.varve.router.postgres.types.Field;
 import io.varve.router.postgres.catalog.Syntax.From;
 import io.varve.router.postgres.catalog.Syntax.Generated;
-import java.util.HashSet;
 import io.varve.router.postgres.catalog.Syntax.Join;
-import java.util.List;
 import io.varve.router.postgres.catalog.Syntax.Name;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.catalog.Syntax.Query;
-import java.util.Set;
-import io.varve.query.sql.parse.SqlErrors;
-import java.util.stream.Stream;
 import io.varve.router.postgres.catalog.Syntax.Table;
+import io.varve.router.postgres.types.Field;
+import io.varve.router.postgres.types.PgType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the FROM and WHERE clauses of one SELECT into a {@link Scan}, and fills its scope. */
 record FromCompiler(QueryCompiler queries, Scope scope) {
   private static final int MAX_RANGES = 64;
 
   Scan compile(@Nullable From from, @Nullable Expr where) {
-    Scan scan = from == null ? range("", new Relation(List.of(), FromCompiler::oneRow)) : scan(from);
+    Scan scan =
+        from == null ? range("", new Relation(List.of(), FromCompiler::oneRow)) : scan(from);
     if (where != null) {
       require(scan, where, scope);
     }

@@ -1,16 +1,16 @@
 package io.varve.router.postgres.catalog;
 
-import java.util.function.Consumer;
-import java.util.function.Function;
+import io.varve.router.postgres.dialect.Token;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.TextValues;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.varve.router.postgres.types.PgType;
-import io.varve.router.postgres.types.TextValues;
-import io.varve.router.postgres.dialect.Token;
-import java.time.ZoneOffset;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The functions and operators of queries on the catalog. */
 final class Functions {

@@ -1,29 +1,5 @@
 package io.varve.router.postgres.catalog;
 
-import io.varve.router.postgres.catalog.Functions.Arguments;
-import java.util.ArrayList;
-import java.util.Collections;
-import io.varve.router.postgres.catalog.Functions.Definition;
-import java.util.function.DoubleBinaryOperator;
-import java.util.HashSet;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.function.LongBinaryOperator;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import io.varve.router.postgres.types.PgType;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.apache.commons.lang3.StringUtils;
-import io.varve.router.postgres.dialect.Token;
-import java.util.TreeSet;
 import static io.varve.router.postgres.types.PgType.BOOL;
 import static io.varve.router.postgres.types.PgType.FLOAT8;
 import static io.varve.router.postgres.types.PgType.INT4;
@@ -33,6 +9,31 @@ import static io.varve.router.postgres.types.PgType.OID;
 import static io.varve.router.postgres.types.PgType.TEXT;
 import static io.varve.router.postgres.types.PgType.UNKNOWN;
 import static io.varve.router.postgres.types.PgType._TEXT;
+
+import io.varve.router.postgres.catalog.Functions.Arguments;
+import io.varve.router.postgres.catalog.Functions.Definition;
+import io.varve.router.postgres.dialect.Token;
+import io.varve.router.postgres.types.PgType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.IntPredicate;
+import java.util.function.LongBinaryOperator;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Operators, and the functions of text, numbers and arrays that clients use on the catalog. */
 final class GeneralFunctions {
@@ -47,7 +48,8 @@ final class GeneralFunctions {
     patterns(all);
     texts(all);
     arrays(all);
-    all.add(".", UNKNOWN, in -> in.get(0) instanceof Map<?, ?> fields ? fields.get(in.text(1)) : null);
+    all.add(
+        ".", UNKNOWN, in -> in.get(0) instanceof Map<?, ?> fields ? fields.get(in.text(1)) : null);
     all.add("row", new Definition(_ -> UNKNOWN, false, Arguments::values));
     all.add("to_json to_jsonb", JSON, in -> in.catalog().json(in.get(0)));
     all.add("json_build_object", new Definition(_ -> JSON, false, GeneralFunctions::object));
@@ -65,9 +67,16 @@ final class GeneralFunctions {
     signs.forEach((name, test) -> all.add(name, BOOL, in -> test.test(sign(in))));
     all.add("is", new Definition(_ -> BOOL, false, in -> sign(in) == 0));
     all.add("not", BOOL, in -> !(Boolean) in.present(0));
-    all.add("nullif", new Definition(List::getFirst, false, in -> sign(in) == 0 ? null : in.get(0)));
-    all.add("least", new Definition(Term::commonType, false, in -> present(in).min(Values::compare).orElse(null)));
-    all.add("greatest", new Definition(Term::commonType, false, in -> present(in).max(Values::compare).orElse(null)));
+    all.add(
+        "nullif", new Definition(List::getFirst, false, in -> sign(in) == 0 ? null : in.get(0)));
+    all.add(
+        "least",
+        new Definition(
+            Term::commonType, false, in -> present(in).min(Values::compare).orElse(null)));
+    all.add(
+        "greatest",
+        new Definition(
+            Term::commonType, false, in -> present(in).max(Values::compare).orElse(null)));
   }
 
   private static int sign(Arguments in) {
@@ -156,18 +165,27 @@ final class GeneralFunctions {
     all.add("ltrim", TEXT, in -> StringUtils.stripStart(in.text(0), in.text(1, " ")));
     all.add("rtrim", TEXT, in -> StringUtils.stripEnd(in.text(0), in.text(1, " ")));
     all.add("left", TEXT, in -> StringUtils.substring(in.text(0), 0, in.small(1)));
-    all.add("right", TEXT, in -> in.small(1) == 0 ? "" : StringUtils.substring(in.text(0), -in.small(1)));
+    all.add(
+        "right",
+        TEXT,
+        in -> in.small(1) == 0 ? "" : StringUtils.substring(in.text(0), -in.small(1)));
     all.add("strpos", INT4, in -> in.text(0).indexOf(in.text(1)) + 1L);
     all.add("starts_with", BOOL, in -> in.text(0).startsWith(in.text(1)));
     all.add("substring substr", TEXT, GeneralFunctions::substring);
     all.add("replace", TEXT, in -> in.catalog().joined(split(in), in.text(2)));
-    all.add("split_part", TEXT, in -> Objects.requireNonNullElse(element(split(in), in.whole(2)), ""));
+    all.add(
+        "split_part", TEXT, in -> Objects.requireNonNullElse(element(split(in), in.whole(2)), ""));
     all.add("string_to_array", _TEXT, in -> in.text(0).isEmpty() ? List.of() : split(in));
     all.add("quote_ident", TEXT, in -> quotedName(in.text(0)));
     all.add("quote_literal", TEXT, in -> "'" + in.text(0).replace("'", "''") + "'");
     all.add("parse_ident", _TEXT, in -> Catalog.partsOf(in.text(0)));
     all.add("concat", new Definition(_ -> TEXT, false, in -> in.catalog().joined(in.values(), "")));
-    all.add("concat_ws", new Definition(_ -> TEXT, false, in -> in.catalog().joined(in.values().subList(1, in.count()), in.text(0))));
+    all.add(
+        "concat_ws",
+        new Definition(
+            _ -> TEXT,
+            false,
+            in -> in.catalog().joined(in.values().subList(1, in.count()), in.text(0))));
     all.add("format", new Definition(_ -> TEXT, false, GeneralFunctions::format));
   }
 
@@ -195,7 +213,8 @@ final class GeneralFunctions {
     long from = in.small(1) - 1L;
     int start = Math.clamp(from, 0, text.length());
     return text.substring(
-        start, in.count() > 2 ? Math.clamp(from + in.small(2), start, text.length()) : text.length());
+        start,
+        in.count() > 2 ? Math.clamp(from + in.small(2), start, text.length()) : text.length());
   }
 
   private static String format(Arguments in) {
@@ -221,16 +240,38 @@ final class GeneralFunctions {
   }
 
   private static void arrays(Functions all) {
-    all.add("array", new Definition(types -> Term.commonType(types).arrayOrTexts(), false, Arguments::values));
-    all.add("[]", new Definition(GeneralFunctions::elementType, true, in -> element(in.list(0), in.whole(1))));
+    all.add(
+        "array",
+        new Definition(types -> Term.commonType(types).arrayOrTexts(), false, Arguments::values));
+    all.add(
+        "[]",
+        new Definition(
+            GeneralFunctions::elementType, true, in -> element(in.list(0), in.whole(1))));
     all.add("[:]", new Definition(List::getFirst, true, GeneralFunctions::slice));
-    all.add("|| array_cat array_append array_prepend", new Definition(GeneralFunctions::concatenatedType, true, GeneralFunctions::concatenated));
-    all.add("array_length array_upper", INT4, in -> in.list(0).isEmpty() ? null : Long.valueOf(in.list(0).size()));
+    all.add(
+        "|| array_cat array_append array_prepend",
+        new Definition(GeneralFunctions::concatenatedType, true, GeneralFunctions::concatenated));
+    all.add(
+        "array_length array_upper",
+        INT4,
+        in -> in.list(0).isEmpty() ? null : Long.valueOf(in.list(0).size()));
     all.add("array_lower", INT4, in -> in.list(0).isEmpty() ? null : Long.valueOf(1));
     all.add("cardinality", INT4, in -> (long) in.list(0).size());
     all.add("array_to_string", TEXT, in -> in.catalog().joined(in.list(0), in.text(1)));
-    all.add("array_position", INT4, in -> in.list(0).contains(in.get(1)) ? Long.valueOf(in.list(0).indexOf(in.get(1)) + 1L) : null);
-    all.add("array_remove", new Definition(List::getFirst, true, in -> in.list(0).stream().filter(each -> Values.compare(each, in.get(1)) != 0).toList()));
+    all.add(
+        "array_position",
+        INT4,
+        in ->
+            in.list(0).contains(in.get(1))
+                ? Long.valueOf(in.list(0).indexOf(in.get(1)) + 1L)
+                : null);
+    all.add(
+        "array_remove",
+        new Definition(
+            List::getFirst,
+            true,
+            in ->
+                in.list(0).stream().filter(each -> Values.compare(each, in.get(1)) != 0).toList()));
     all.add("@>", BOOL, in -> new HashSet<>(in.list(0)).containsAll(in.list(1)));
     all.add("<@", BOOL, in -> new HashSet<>(in.list(1)).containsAll(in.list(0)));
     all.add("&&", BOOL, in -> !Collections.disjoint(new HashSet<>(in.list(0)), in.list(1)));
@@ -266,9 +307,25 @@ final class GeneralFunctions {
 
   static void defineSets(Functions all) {
     all.add("unnest", new Definition(GeneralFunctions::elementType, true, in -> in.list(0)));
-    all.add("generate_series", new Definition(Term::commonType, true, in -> series(in, in.whole(0), in.whole(1), in.count() > 2 ? in.whole(2) : 1)));
+    all.add(
+        "generate_series",
+        new Definition(
+            Term::commonType,
+            true,
+            in -> series(in, in.whole(0), in.whole(1), in.count() > 2 ? in.whole(2) : 1)));
     all.add("generate_subscripts", INT4, in -> series(in, 1, in.list(0).size(), 1));
-    all.add("_pg_expandarray", UNKNOWN, in -> IntStream.range(0, in.list(0).size()).mapToObj(i -> Map.of("x", Objects.<Object>requireNonNullElse(in.list(0).get(i), ""), "n", i + 1L)).toList());
+    all.add(
+        "_pg_expandarray",
+        UNKNOWN,
+        in ->
+            IntStream.range(0, in.list(0).size())
+                .mapToObj(i ->
+                    Map.of(
+                        "x",
+                        Objects.<Object>requireNonNullElse(in.list(0).get(i), ""),
+                        "n",
+                        i + 1L))
+                .toList());
     all.add("pg_get_keywords", TEXT, _ -> List.copyOf(new TreeSet<>(Token.RESERVED)));
     all.add("pg_partition_ancestors", OID, _ -> List.of());
   }

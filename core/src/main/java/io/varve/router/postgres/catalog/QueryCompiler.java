@@ -1,32 +1,32 @@
 package io.varve.router.postgres.catalog;
 
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Syntax.Alias;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReference;
 import io.varve.router.postgres.catalog.Syntax.Body;
 import io.varve.router.postgres.catalog.Syntax.Combination;
-import java.util.Deque;
 import io.varve.router.postgres.catalog.Syntax.Derived;
 import io.varve.router.postgres.catalog.Syntax.Expr;
-import io.varve.router.postgres.types.Field;
 import io.varve.router.postgres.catalog.Syntax.From;
-import java.util.HashSet;
-import java.time.Instant;
-import java.util.stream.IntStream;
 import io.varve.router.postgres.catalog.Syntax.Item;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.varve.router.postgres.catalog.Syntax.Order;
 import io.varve.router.postgres.catalog.Syntax.Query;
 import io.varve.router.postgres.catalog.Syntax.Select;
-import java.util.Set;
-import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Syntax.Star;
-import java.util.function.Supplier;
 import io.varve.router.postgres.catalog.Syntax.With;
+import io.varve.router.postgres.types.Field;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a query and its subqueries into {@link Relation}s, for one run. */
 final class QueryCompiler {
@@ -98,7 +98,9 @@ final class QueryCompiler {
   }
 
   private static int count(Term term, int otherwise, int most) {
-    return term.value() instanceof Object value ? Math.clamp(Values.whole(value), 0, most) : otherwise;
+    return term.value() instanceof Object value
+        ? Math.clamp(Values.whole(value), 0, most)
+        : otherwise;
   }
 
   private Relation ordered(Body body, List<Order> order, Scope scope) {
@@ -111,20 +113,27 @@ final class QueryCompiler {
     var rows = new Query(List.of(), body, List.of(), null, null);
     From from = new Derived(rows, new Alias("", List.of()));
     return ordered(
-        new Select(null, List.of(new Item(new Star(null), null)), from, null, List.of(), null), order, scope);
+        new Select(null, List.of(new Item(new Star(null), null)), from, null, List.of(), null),
+        order,
+        scope);
   }
 
   private Relation unordered(Body body, Scope scope) {
     return switch (body) {
       case Select select -> ordered(select, List.of(), scope);
       case Query query -> query(query, scope);
-      case Syntax.Values(List<List<Expr>> rows) -> concatenated(rows.stream().map(row -> row(row, scope)).toList());
-      case Combination set -> combined(set, unordered(set.left(), scope), unordered(set.right(), scope));
+      case Syntax.Values(List<List<Expr>> rows) ->
+          concatenated(rows.stream().map(row -> row(row, scope)).toList());
+      case Combination set ->
+          combined(set, unordered(set.left(), scope), unordered(set.right(), scope));
     };
   }
 
   private Relation row(List<Expr> values, Scope scope) {
-    List<Item> items = IntStream.range(0, values.size()).mapToObj(i -> new Item(values.get(i), "column" + (i + 1))).toList();
+    List<Item> items =
+        IntStream.range(0, values.size())
+            .mapToObj(i -> new Item(values.get(i), "column" + (i + 1)))
+            .toList();
     return unordered(new Select(null, items, null, null, List.of(), null), scope);
   }
 
@@ -134,7 +143,10 @@ final class QueryCompiler {
       throw SqlErrors.invalid("Rows that are combined must have the same number of columns");
     }
     return IntStream.range(0, first.size())
-        .mapToObj(i -> new Field(first.get(i).name(), Term.commonType(parts.stream().map(part -> part.fields().get(i).type()).toList())))
+        .mapToObj(i ->
+            new Field(
+                first.get(i).name(),
+                Term.commonType(parts.stream().map(part -> part.fields().get(i).type()).toList())))
         .toList();
   }
 
@@ -177,7 +189,8 @@ final class QueryCompiler {
               if (!union) {
                 Set<Object> others = new HashSet<>();
                 rowsAs(both.fields(), right).forEach(row -> others.add(keyOf(row)));
-                rows.removeIf(row -> others.contains(keyOf(row)) == set.operator().equals("except"));
+                rows.removeIf(
+                    row -> others.contains(keyOf(row)) == set.operator().equals("except"));
               }
               Set<Object> seen = new HashSet<>();
               rows.removeIf(row -> !seen.add(keyOf(row)));
@@ -219,7 +232,9 @@ final class QueryCompiler {
         () -> {
           List<@Nullable Object[]> all = new ArrayList<>();
           Set<Object> seen = new HashSet<>();
-          for (List<@Nullable Object[]> rows = rowsAs(fields, first); !rows.isEmpty(); rows = rowsAs(fields, next)) {
+          for (List<@Nullable Object[]> rows = rowsAs(fields, first);
+              !rows.isEmpty();
+              rows = rowsAs(fields, next)) {
             rows.removeIf(row -> !union.all() && !seen.add(keyOf(row)));
             all.addAll(rows);
             latest.set(rows);

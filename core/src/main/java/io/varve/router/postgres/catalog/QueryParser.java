@@ -1,5 +1,6 @@
 package io.varve.router.postgres.catalog;
 
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Syntax.Alias;
 import io.varve.router.postgres.catalog.Syntax.Body;
 import io.varve.router.postgres.catalog.Syntax.Call;
@@ -10,18 +11,17 @@ import io.varve.router.postgres.catalog.Syntax.From;
 import io.varve.router.postgres.catalog.Syntax.Generated;
 import io.varve.router.postgres.catalog.Syntax.Item;
 import io.varve.router.postgres.catalog.Syntax.Join;
-import java.util.List;
 import io.varve.router.postgres.catalog.Syntax.Order;
 import io.varve.router.postgres.catalog.Syntax.Query;
 import io.varve.router.postgres.catalog.Syntax.Select;
-import java.util.Set;
-import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Syntax.Table;
+import io.varve.router.postgres.catalog.Syntax.Values;
+import io.varve.router.postgres.catalog.Syntax.With;
 import io.varve.router.postgres.dialect.Token;
 import io.varve.router.postgres.dialect.TokenReader;
 import io.varve.router.postgres.dialect.Tokens;
-import io.varve.router.postgres.catalog.Syntax.Values;
-import io.varve.router.postgres.catalog.Syntax.With;
+import java.util.List;
+import java.util.Set;
 
 /** Parses the clauses of a SELECT in Postgres's dialect. */
 final class QueryParser {
@@ -179,7 +179,8 @@ final class QueryParser {
   private From source() {
     var _ = in.take("lateral") || in.take("only");
     if (in.take("(")) {
-      From inside = atQuery() ? new Derived(query(), new Alias("", List.of())) : exprs.nested(this::joins);
+      From inside =
+          atQuery() ? new Derived(query(), new Alias("", List.of())) : exprs.nested(this::joins);
       if (inside instanceof Derived(Query first, Alias alias) && alias.name().isEmpty()) {
         return new Derived(closed(after(first)), alias(""));
       }

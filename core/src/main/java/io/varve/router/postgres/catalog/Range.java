@@ -1,13 +1,13 @@
 package io.varve.router.postgres.catalog;
 
-import java.util.ArrayList;
 import io.varve.router.postgres.types.Field;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One entry of a FROM clause, with the row of it that expressions now read. */
 final class Range implements Scan {

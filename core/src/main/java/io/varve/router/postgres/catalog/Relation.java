@@ -1,11 +1,11 @@
 package io.varve.router.postgres.catalog;
 
-import java.util.ArrayList;
-import io.varve.router.postgres.types.Field;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.varve.query.sql.parse.SqlErrors;
+import io.varve.router.postgres.types.Field;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows that a query can read. Their columns' types are known without them.

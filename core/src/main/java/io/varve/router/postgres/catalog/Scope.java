@@ -1,12 +1,12 @@
 package io.varve.router.postgres.catalog;
 
+import io.varve.router.postgres.types.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import io.varve.router.postgres.types.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /** The names that a part of a query can see, inside those of the parts around it. */
 final class Scope {

@@ -1,34 +1,34 @@
 package io.varve.router.postgres.catalog;
 
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Syntax.Aggregate;
-import java.util.ArrayList;
 import io.varve.router.postgres.catalog.Syntax.Call;
 import io.varve.router.postgres.catalog.Syntax.Case;
 import io.varve.router.postgres.catalog.Syntax.Cast;
-import java.util.Comparator;
 import io.varve.router.postgres.catalog.Syntax.Expr;
-import io.varve.router.postgres.types.Field;
-import java.util.HashMap;
-import java.util.HashSet;
 import io.varve.router.postgres.catalog.Syntax.Item;
-import java.util.LinkedHashMap;
-import java.util.List;
 import io.varve.router.postgres.catalog.Syntax.Literal;
-import java.util.Locale;
-import java.util.Map;
 import io.varve.router.postgres.catalog.Syntax.Name;
-import org.jspecify.annotations.Nullable;
 import io.varve.router.postgres.catalog.Syntax.Order;
-import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.catalog.Syntax.Query;
 import io.varve.router.postgres.catalog.Syntax.Select;
-import java.util.Set;
-import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Syntax.Star;
-import java.util.stream.Stream;
 import io.varve.router.postgres.catalog.Syntax.Subquery;
 import io.varve.router.postgres.catalog.Syntax.Use;
 import io.varve.router.postgres.catalog.Syntax.Windowed;
+import io.varve.router.postgres.types.Field;
+import io.varve.router.postgres.types.PgType;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One SELECT with its ORDER BY. It collects the combinations of rows that pass WHERE, and groups
@@ -86,7 +86,10 @@ final class Selection {
       boolean isInput = key instanceof Name name && Scope.find(scope.ranges, name.parts()) != null;
       groupKeys.add(isInput ? ofRows.compile(key) : outputOr(key, ofRows).term());
     }
-    having = select.having() == null ? Term.constant(true, PgType.BOOL) : ofGroups.compile(select.having());
+    having =
+        select.having() == null
+            ? Term.constant(true, PgType.BOOL)
+            : ofGroups.compile(select.having());
     grouped |= !groupKeys.isEmpty() || select.having() != null;
     order.forEach(each -> sortKeys.add(outputOr(each.key(), ofGroups)));
     if (select.distinctOn() != null) {
@@ -125,9 +128,13 @@ final class Selection {
       case Call call when call.name().matches("(?!(and|or|not|is)$)\\w+") -> call.name();
       case Aggregate aggregate -> aggregate.call().name();
       case Windowed window -> window.name();
-      case Cast cast -> nameOf(cast.value()) instanceof String name && !name.equals(unnamed) ? name : cast.type().name();
+      case Cast cast ->
+          nameOf(cast.value()) instanceof String name && !name.equals(unnamed)
+              ? name
+              : cast.type().name();
       case Case _ -> "case";
-      case Subquery(Use use, Query query) when use == Use.SCALAR && query.body() instanceof Select inner -> {
+      case Subquery(Use use, Query query)
+          when use == Use.SCALAR && query.body() instanceof Select inner -> {
         Item first = inner.items().getFirst();
         yield first.alias() == null ? nameOf(first.value()) : first.alias();
       }
@@ -154,8 +161,10 @@ final class Selection {
     String name = syntax.call().name();
     List<Term> arguments = ofRows.all(syntax.call().arguments());
     List<Term> keys = keysOf(syntax.order());
-    List<Term> filters = syntax.filter() == null ? List.of() : List.of(ofRows.compile(syntax.filter()));
-    PgType type = Aggregates.typeOf(name, arguments.isEmpty() ? PgType.UNKNOWN : arguments.getFirst().type());
+    List<Term> filters =
+        syntax.filter() == null ? List.of() : List.of(ofRows.compile(syntax.filter()));
+    PgType type =
+        Aggregates.typeOf(name, arguments.isEmpty() ? PgType.UNKNOWN : arguments.getFirst().type());
     return new Term(
         type,
         () -> {
@@ -172,7 +181,8 @@ final class Selection {
             }
           }
           enter(current);
-          return Aggregates.of(name, type, sorted(rows, syntax.order()).map(Keyed::value).toList(), catalog);
+          return Aggregates.of(
+              name, type, sorted(rows, syntax.order()).map(Keyed::value).toList(), catalog);
         });
   }
 
@@ -197,7 +207,8 @@ final class Selection {
   }
 
   private <T> Stream<Keyed<T>> sorted(List<Keyed<T>> items, List<Order> orders) {
-    return items.stream().sorted(Comparator.comparing(Keyed::keys, Values.inOrder(orders, catalog.work)));
+    return items.stream()
+        .sorted(Comparator.comparing(Keyed::keys, Values.inOrder(orders, catalog.work)));
   }
 
   private void enter(Tuple tuple) {
@@ -283,7 +294,9 @@ final class Selection {
       List<Keyed<Group>> rows = sorted(partition, window.syntax().order()).toList();
       long rank = 0;
       for (int i = 0; i < rows.size(); i++) {
-        if (i == 0 || function.equals("row_number") || !rows.get(i).keys().equals(rows.get(i - 1).keys())) {
+        if (i == 0
+            || function.equals("row_number")
+            || !rows.get(i).keys().equals(rows.get(i - 1).keys())) {
           rank = function.equals("dense_rank") ? rank + 1 : i + 1;
         }
         rows.get(i).value().ranks()[index] = rank;

@@ -1,9 +1,9 @@
 package io.varve.router.postgres.catalog;
 
+import io.varve.router.postgres.dialect.TokenReader;
+import io.varve.router.postgres.types.PgType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.PgType;
-import io.varve.router.postgres.dialect.TokenReader;
 
 /** The tree of a query on the catalog. */
 final class Syntax {
@@ -85,6 +85,7 @@ final class Syntax {
   record Generated(Call call, boolean numbered, Alias alias) implements From {}
 
   /** An outer one keeps the rows of its left side, or if {@code swapped} those of its right. */
-  record Join(From left, From right, boolean outer, boolean swapped, @Nullable Expr on, List<String> using)
+  record Join(
+      From left, From right, boolean outer, boolean swapped, @Nullable Expr on, List<String> using)
       implements From {}
 }

@@ -1,20 +1,20 @@
 package io.varve.router.postgres.catalog;
 
-import java.util.ArrayList;
-import io.varve.timeline.Entry;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.router.postgres.types.Field;
-import java.util.HashSet;
+import io.varve.router.postgres.types.PgType;
 import java.io.IOException;
-import org.apache.commons.io.IOUtils;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.varve.router.postgres.types.PgType;
 import java.util.Set;
-import java.io.UncheckedIOException;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** The definitions of the relations in pg_catalog and information_schema, from a resource. */
 final class SystemRelations {
@@ -56,6 +56,12 @@ final class SystemRelations {
     }
     String[] name = words.getFirst().split("\\.", -1);
     return new Catalog.Entry(
-        Long.parseLong(words.get(1)), name[0], name[1], words.get(2).equals("v"), fields, required, null);
+        Long.parseLong(words.get(1)),
+        name[0],
+        name[1],
+        words.get(2).equals("v"),
+        fields,
+        required,
+        null);
   }
 }

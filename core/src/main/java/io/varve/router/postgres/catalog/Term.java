@@ -1,9 +1,9 @@
 package io.varve.router.postgres.catalog;
 
+import io.varve.router.postgres.types.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.PgType;
 
 /** An expression that is ready to run on the current rows of its query's {@link Range}s. */
 record Term(PgType type, Code code) {

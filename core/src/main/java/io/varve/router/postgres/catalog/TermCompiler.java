@@ -1,33 +1,33 @@
 package io.varve.router.postgres.catalog;
 
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.router.postgres.catalog.Functions.Definition;
 import io.varve.router.postgres.catalog.Syntax.Aggregate;
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.varve.router.postgres.catalog.Syntax.Call;
 import io.varve.router.postgres.catalog.Syntax.Case;
 import io.varve.router.postgres.catalog.Syntax.Cast;
-import java.util.Collections;
-import io.varve.router.postgres.catalog.Functions.Definition;
 import io.varve.router.postgres.catalog.Syntax.Expr;
-import java.util.function.Function;
-import java.util.List;
 import io.varve.router.postgres.catalog.Syntax.Literal;
 import io.varve.router.postgres.catalog.Syntax.Name;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.varve.router.postgres.catalog.Syntax.Parameter;
-import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.catalog.Syntax.Quantified;
 import io.varve.router.postgres.catalog.Syntax.Query;
-import java.util.Set;
-import io.varve.query.sql.parse.SqlErrors;
-import io.varve.router.postgres.types.SqlState;
 import io.varve.router.postgres.catalog.Syntax.Star;
 import io.varve.router.postgres.catalog.Syntax.Subquery;
-import io.varve.router.postgres.dialect.Token;
-import io.varve.router.postgres.dialect.TokenReader;
 import io.varve.router.postgres.catalog.Syntax.Use;
 import io.varve.router.postgres.catalog.Syntax.Windowed;
+import io.varve.router.postgres.dialect.Token;
+import io.varve.router.postgres.dialect.TokenReader;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.SqlState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the expressions of one clause into {@link Term}s.
@@ -81,7 +81,9 @@ record TermCompiler(QueryCompiler queries, Scope scope, @Nullable Selection sele
   /** Gives those that have no type the one of the others. */
   List<Term> unified(List<Term> terms) {
     PgType common = commonType(terms);
-    return terms.stream().map(term -> term.type() == PgType.UNKNOWN ? cast(term, common) : term).toList();
+    return terms.stream()
+        .map(term -> term.type() == PgType.UNKNOWN ? cast(term, common) : term)
+        .toList();
   }
 
   private static PgType commonType(List<Term> terms) {
@@ -202,7 +204,8 @@ record TermCompiler(QueryCompiler queries, Scope scope, @Nullable Selection sele
     boolean untyped = array.type().elementOrUnknown().kind == PgType.Kind.TEXT;
     PgType wanted = untyped && left.type().kind != PgType.Kind.TEXT ? left.type() : PgType.UNKNOWN;
     Term elements = array.type() == PgType.UNKNOWN ? cast(array, PgType._TEXT) : array;
-    Term sought = unified(List.of(left, Term.constant(null, array.type().elementOrUnknown()))).getFirst();
+    Term sought =
+        unified(List.of(left, Term.constant(null, array.type().elementOrUnknown()))).getFirst();
     return new Term(
         PgType.BOOL,
         () -> {
@@ -211,7 +214,8 @@ record TermCompiler(QueryCompiler queries, Scope scope, @Nullable Selection sele
               ? logic(
                   test.all(),
                   list,
-                  each -> invoke(operator, Arrays.asList(value, Values.cast(each, wanted, catalog()))))
+                  each ->
+                      invoke(operator, Arrays.asList(value, Values.cast(each, wanted, catalog()))))
               : null;
         });
   }
@@ -232,7 +236,8 @@ record TermCompiler(QueryCompiler queries, Scope scope, @Nullable Selection sele
           relation.rows().get().forEach(row -> values.add(single ? row[0] : Arrays.asList(row)));
           var _ = catalog().work.made(values);
           if (use == Use.SCALAR && values.size() > 1) {
-            throw SqlState.CARDINALITY.failure("A subquery that stands for a value gave several rows");
+            throw SqlState.CARDINALITY.failure(
+                "A subquery that stands for a value gave several rows");
           }
           return use == Use.ARRAY ? values : values.isEmpty() ? null : values.getFirst();
         });

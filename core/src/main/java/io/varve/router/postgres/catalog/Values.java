@@ -1,17 +1,17 @@
 package io.varve.router.postgres.catalog;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.util.Comparator;
-import java.time.Instant;
-import java.util.List;
 import io.varve.router.postgres.types.Named;
-import org.jspecify.annotations.Nullable;
 import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.types.SqlState;
 import io.varve.router.postgres.types.TextValues;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Compares and converts the values of a query on the catalog. */
 final class Values {
@@ -46,7 +46,8 @@ final class Values {
       case Instant one when right instanceof Instant other -> one.compareTo(other);
       case List<?> one when right instanceof List<?> other ->
           Arrays.compare(one.toArray(), other.toArray(), Values::compare);
-      default -> throw SqlState.NO_FUNCTION.failure("Values of two types cannot be compared: cast one");
+      default ->
+          throw SqlState.NO_FUNCTION.failure("Values of two types cannot be compared: cast one");
     };
   }
 
@@ -81,7 +82,10 @@ final class Values {
       return value;
     }
     return switch (type.kind) {
-      case TEXT -> value instanceof Boolean || value instanceof String ? value.toString() : catalog.spell(value);
+      case TEXT ->
+          value instanceof Boolean || value instanceof String
+              ? value.toString()
+              : catalog.spell(value);
       case WHOLE -> whole(value);
       case NAMED -> catalog.named(type, value);
       case TRUTH -> value instanceof Long whole ? whole != 0 : parsed(value, type, catalog);

@@ -1,10 +1,10 @@
 package io.varve.router.postgres.catalog;
 
 import io.varve.query.exec.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.parse.SqlErrors;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a query on the catalog to its time and memory. It has a thread that others need. */
 final class Work {

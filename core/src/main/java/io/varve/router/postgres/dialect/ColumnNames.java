@@ -1,8 +1,8 @@
 package io.varve.router.postgres.dialect;
 
-import java.util.ArrayList;
-import io.varve.schema.Column;
 import io.varve.router.postgres.types.Field;
+import io.varve.schema.Column;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 

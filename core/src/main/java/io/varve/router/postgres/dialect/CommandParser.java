@@ -1,12 +1,12 @@
 package io.varve.router.postgres.dialect;
 
 import io.varve.query.sql.parse.DdlParser;
+import io.varve.query.sql.parse.SqlErrors;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import io.varve.query.sql.parse.SqlErrors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the statements that concern a session, and tells queries from changes. */
 public final class CommandParser {
@@ -47,7 +47,8 @@ public final class CommandParser {
         in.expect("transaction");
         yield new Command.Begin("START TRANSACTION", modes(""));
       }
-      case "commit", "end", "rollback", "abort" -> end(first.equals("commit") || first.equals("end"));
+      case "commit", "end", "rollback", "abort" ->
+          end(first.equals("commit") || first.equals("end"));
       case "savepoint" -> new Command.Savepoint(in.name());
       case "release" -> new Command.Release(savepoint());
       case "set" -> set();

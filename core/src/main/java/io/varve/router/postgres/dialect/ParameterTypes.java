@@ -1,16 +1,16 @@
 package io.varve.router.postgres.dialect;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.util.Collections;
-import java.util.function.Function;
-import java.time.Instant;
-import java.util.List;
-import java.time.LocalDate;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.varve.router.postgres.types.PgType;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Types for the parameters that a client has left open and asks about. Each takes that of its cast,
@@ -18,7 +18,8 @@ import java.util.Set;
  * place needs.
  */
 public final class ParameterTypes {
-  private static final Set<String> OPERATORS = Token.words("= <> != < <= > >= + - * / % between in");
+  private static final Set<String> OPERATORS =
+      Token.words("= <> != < <= > >= + - * / % between in");
   static final Set<String> COUNTS = Token.words("limit offset first next");
 
   private final Tokens tokens;

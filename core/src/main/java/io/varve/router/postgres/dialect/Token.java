@@ -21,7 +21,8 @@ public record Token(Kind kind, String text, int start, int end) {
           leading left like limit localtime localtimestamp natural not notnull null offset on only
           or order outer overlaps placing primary references returning right select session_user
           similar some symmetric table tablesample then to trailing true union unique user using
-          variadic verbose when where window with""");
+          variadic verbose when where window with\
+          """);
 
   /** What a token is. */
   public enum Kind {

@@ -1,13 +1,13 @@
 package io.varve.router.postgres.dialect;
 
-import java.util.ArrayList;
 import io.varve.base.ErrorCode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.PgType;
-import java.util.function.Supplier;
 import io.varve.base.Texts;
 import io.varve.base.VarveException;
+import io.varve.router.postgres.types.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A parser's place in a statement. */
 public final class TokenReader {

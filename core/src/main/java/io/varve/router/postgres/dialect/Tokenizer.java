@@ -1,13 +1,13 @@
 package io.varve.router.postgres.dialect;
 
-import java.util.ArrayList;
 import io.varve.base.ErrorCode;
+import io.varve.base.Texts;
+import io.varve.base.VarveException;
+import io.varve.query.sql.parse.SqlErrors;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import io.varve.query.sql.parse.SqlErrors;
-import io.varve.base.Texts;
-import io.varve.base.VarveException;
 
 /** Splits text into statements and tokens, by the rules of Postgres. */
 public final class Tokenizer {
@@ -16,11 +16,13 @@ public final class Tokenizer {
 
   private static final int MAX_PARAMETER = 65_535;
   private static final String OPERATOR_PARTS = "+-*/<>=~!@#%^&|`?";
-  private static final Pattern NUMBER = Pattern.compile("(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
+  private static final Pattern NUMBER =
+      Pattern.compile("(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
   private static final Pattern DOLLAR =
       Pattern.compile("\\$(?:(\\d++)|(?:[\\p{L}_][\\p{L}\\d_]*+)?\\$)");
   private static final Pattern ESCAPE =
-      Pattern.compile("(?s)\\\\(?:([0-7]{1,3})|(x\\p{XDigit}{1,2}|u\\p{XDigit}{4}|U\\p{XDigit}{8})|.)");
+      Pattern.compile(
+          "(?s)\\\\(?:([0-7]{1,3})|(x\\p{XDigit}{1,2}|u\\p{XDigit}{4}|U\\p{XDigit}{8})|.)");
 
   private final String sql;
   private int at;

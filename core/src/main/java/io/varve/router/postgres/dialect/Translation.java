@@ -1,20 +1,20 @@
 package io.varve.router.postgres.dialect;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
-import io.varve.schema.ColumnType;
-import java.time.Instant;
-import io.varve.query.sql.parse.Lexer;
-import java.util.List;
-import java.time.LocalDate;
-import org.jspecify.annotations.Nullable;
-import io.varve.router.postgres.types.PgType;
-import io.varve.query.sql.parse.SqlErrors;
-import io.varve.router.postgres.types.TextValues;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.parse.Lexer;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.TextValues;
+import io.varve.schema.ColumnType;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A statement in Varve's SQL, with gaps for its parameters. */
 public record Translation(String text, List<Slot> slots) {
@@ -64,7 +64,8 @@ public record Translation(String text, List<Slot> slots) {
   }
 
   /** Only a literal can hold a time that is finer than a millisecond. */
-  private static void add(@Nullable Object value, ZoneId zone, StringBuilder sql, List<Value> values) {
+  private static void add(
+      @Nullable Object value, ZoneId zone, StringBuilder sql, List<Value> values) {
     if (values.size() >= Lexer.MAX_LENGTH) {
       throw SqlErrors.pastLimit("number of values", Lexer.MAX_LENGTH);
     }

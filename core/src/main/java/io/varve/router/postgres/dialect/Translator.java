@@ -1,13 +1,13 @@
 package io.varve.router.postgres.dialect;
 
+import io.varve.query.sql.relation.Source;
+import io.varve.router.postgres.types.PgType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.varve.router.postgres.types.PgType;
 import java.util.Set;
-import io.varve.query.sql.relation.Source;
 import org.apache.calcite.sql.parser.SqlAbstractParserImpl;
 import org.apache.calcite.sql.parser.SqlParser;
 
@@ -22,7 +22,8 @@ public final class Translator {
       Token.words(
           """
           select distinct by where having and or not on when then else case between from join in like
-          ilike qualify , ( [ + - * / % = <> != < <= > >= ||""");
+          ilike qualify , ( [ + - * / % = <> != < <= > >= ||\
+          """);
   private static final Set<String> AFTER_OPERAND = Token.words("between nulls qualify");
   private static final Set<String> STARTS_QUERY = Token.words("select with values");
   private static final Set<String> TAKES_UNIT = Token.words("extract timestampadd timestampdiff");
@@ -207,7 +208,8 @@ public final class Translator {
       return !token.isAny(STARTS_QUERY);
     }
     boolean opensBrackets = before.is("(");
-    if (opensBrackets && (callerOf(at).isAny(TAKES_UNIT) || token.is("rows") || token.is("range"))) {
+    if (opensBrackets
+        && (callerOf(at).isAny(TAKES_UNIT) || token.is("rows") || token.is("range"))) {
       return false;
     }
     boolean endsOperand =

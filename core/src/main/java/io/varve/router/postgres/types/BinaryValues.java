@@ -1,22 +1,22 @@
 package io.varve.router.postgres.types;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.time.temporal.ChronoUnit;
+import io.varve.base.Texts;
+import io.varve.query.sql.parse.SqlErrors;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
-import java.util.List;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.varve.query.sql.parse.SqlErrors;
-import io.varve.base.Texts;
-import java.util.UUID;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Values in the protocol's binary format. */
 public final class BinaryValues {

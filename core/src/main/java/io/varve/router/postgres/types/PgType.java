@@ -3,8 +3,8 @@ package io.varve.router.postgres.types;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The types that Varve sends or takes, with the numbers that Postgres gives them. */
 public enum PgType {

@@ -1,16 +1,16 @@
 package io.varve.router.postgres.types;
 
-import java.util.Arrays;
+import io.varve.base.Mappers;
+import io.varve.query.plan.Rational;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
-import java.time.Instant;
-import java.util.List;
-import io.varve.base.Mappers;
 import io.varve.schema.Nested;
-import org.jspecify.annotations.Nullable;
-import io.varve.query.plan.Rational;
 import io.varve.segment.column.RowBatch;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A whole result. Each value is held as its type's {@link PgType.Kind} says. */
 public interface Rows {

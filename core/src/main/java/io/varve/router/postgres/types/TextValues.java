@@ -1,23 +1,23 @@
 package io.varve.router.postgres.types;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
-import java.time.DateTimeException;
+import io.varve.base.Texts;
 import io.varve.query.function.ExactNumbers;
+import io.varve.query.function.Times;
+import io.varve.query.sql.parse.SqlErrors;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.time.Instant;
-import java.util.List;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import io.varve.query.sql.parse.SqlErrors;
-import io.varve.base.Texts;
-import io.varve.query.function.Times;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Values in the protocol's text format. */
 public final class TextValues {
@@ -37,7 +37,9 @@ public final class TextValues {
       case Instant time -> time(time, zone);
       case Named named -> named.name();
       case List<?> array ->
-          array.stream().map(each -> element(each, zone)).collect(Collectors.joining(",", "{", "}"));
+          array.stream()
+              .map(each -> element(each, zone))
+              .collect(Collectors.joining(",", "{", "}"));
       default -> value.toString();
     };
   }
@@ -106,14 +108,16 @@ public final class TextValues {
         case TRUTH -> truth(text);
         case WHOLE -> Long.parseLong(text.strip());
         case REAL -> real(text);
-        case DECIMAL -> ExactNumbers.parse(text) instanceof BigDecimal exact ? exact : special(text);
+        case DECIMAL ->
+            ExactNumbers.parse(text) instanceof BigDecimal exact ? exact : special(text);
         case TIME -> type == PgType.DATE ? date(text) : instant(text, zone);
         case ARRAY -> array(text.strip(), type.elementOrUnknown(), zone);
         case OTHER -> throw SqlErrors.unsupported("A value of the type " + type.sqlName);
       };
     } catch (IllegalArgumentException | DateTimeException | IndexOutOfBoundsException e) {
       throw SqlState.INVALID_TEXT.failure(
-          "'%s' is not a value of the type %s".formatted(Texts.abbreviate(text, 100), type.sqlName));
+          "'%s' is not a value of the type %s"
+              .formatted(Texts.abbreviate(text, 100), type.sqlName));
     }
   }
 
