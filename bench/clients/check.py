@@ -165,7 +165,7 @@ def check_superset(api, uri, schema):
     assert series(api, virtual, "PT1H") == hourly
     lab = api("POST", "sqllab/execute/", {"database_id": database, "sql": f"SELECT COUNT(*) AS n FROM {TABLE}"})
     assert lab["data"] == [{"n": len(ROWS)}]
-    save_chart(api, dataset)
+    return dataset
 
 
 def save_chart(api, dataset):
@@ -183,8 +183,9 @@ def main(router_port, superset_port, stay):
     check_sqlalchemy(uri)
     print("pydruid and SQLAlchemy work", flush=True)
     with superset(superset_port) as api:
-        check_superset(api, uri, "druid")
-        check_superset(api, f"postgresql://me@127.0.0.1:{router_port + 2}/varve", "public")
+        # On SQLite, Superset keeps only one dataset of a name.
+        api("DELETE", "dataset/%d" % check_superset(api, uri, "druid"))
+        save_chart(api, check_superset(api, f"postgresql://me@127.0.0.1:{router_port + 2}/varve", "public"))
         print("Superset works over both protocols", flush=True)
         if stay:
             threading.Event().wait()

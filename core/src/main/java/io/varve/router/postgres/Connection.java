@@ -79,9 +79,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     ByteBuf in = (ByteBuf) bytes;
     try {
-      while (!ended
-          && frames.next(in, startup != null, session == null ? null : session.account)
-              instanceof Message message) {
+      while (!ended) {
+        Message message = frames.next(in, startup != null, session == null ? null : session.account);
+        if (message == null) {
+          break;
+        }
         if (session != null) {
           backlog.add(message);
         } else if (startup != null) {
