@@ -80,7 +80,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ByteBuf in = (ByteBuf) bytes;
     try {
       while (!ended) {
-        Message message = frames.next(in, startup != null, session == null ? null : session.account);
+        Message message =
+            frames.next(in, startup != null, session == null ? null : session.account);
         if (message == null) {
           break;
         }
