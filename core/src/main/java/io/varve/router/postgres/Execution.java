@@ -75,9 +75,7 @@ final class Execution {
     return switch (command) {
       case Command.Show(String name) ->
           name == null ? ALL_SETTINGS : List.of(new Field(name, PgType.TEXT));
-      case Command.Fetch fetch
-          when !fetch.moves() && portals.find(fetch.cursor()) instanceof Portal source ->
-          source.cursor == null ? null : source.cursor.rows.fields();
+      case Command.Fetch fetch when !fetch.moves() -> { Portal source = portals.find(fetch.cursor()); yield source == null || source.cursor == null ? null : source.cursor.rows.fields(); }
       default -> null;
     };
   }
@@ -106,11 +104,8 @@ final class Execution {
 
   /** A FETCH takes the formats of its cursor, unless it has its own. */
   private IntPredicate formatsOf(Portal portal) {
-    return !portal.hasFormats()
-            && portal.statement.command instanceof Command.Fetch fetch
-            && portals.find(fetch.cursor()) instanceof Portal source
-        ? source::isBinary
-        : portal::isBinary;
+    Portal source = !portal.hasFormats() && portal.statement.command instanceof Command.Fetch fetch ? portals.find(fetch.cursor()) : null;
+ return Objects.requireNonNullElse(source, portal)::isBinary;
   }
 
   /** Runs a portal's query, unless it has run. */
@@ -138,12 +133,9 @@ final class Execution {
     if (!shedder.admits(session.loop)) {
       throw statements.shed();
     }
+    long bytes = portal.statement.tokens().source().length() + portal.parameterBytes;
     CompletableFuture<Queries.Answer> answer =
-        session
-            .inTurn(
-                portal.statement.tokens().source().length() + portal.parameterBytes,
-                () -> queries.run(portal, caller))
-            .thenCompose(started -> started);
+        Session.DONE.thenComposeAsync(_ -> queries.run(portal, caller), session.threadsFor(bytes));
     return session
         .onLoop(answer)
         .whenComplete((found, failure) -> {
@@ -287,72 +279,68 @@ final class Execution {
 
   /** Carries out a command that changes only the session, and gives its tag. */
   private String apply(Command command) {
-    switch (command) {
+    return switch (command) {
       case Command.Begin(String tag, Map<String, String> modes) -> {
         transaction.begin();
         modes.forEach((name, value) -> settings.set(name, value, true));
-        return tag;
+        yield tag;
       }
       case Command.End(boolean commits) -> {
         portals.closePortals(portal -> !portal.lasting);
-        return transaction.end(commits) ? "COMMIT" : "ROLLBACK";
+        yield transaction.end(commits) ? "COMMIT" : "ROLLBACK";
       }
       case Command.Savepoint(String name) -> {
         transaction.savepoint(name);
-        return "SAVEPOINT";
+        yield "SAVEPOINT";
       }
       case Command.Release(String name) -> {
         transaction.release(name);
-        return "RELEASE";
+        yield "RELEASE";
       }
       case Command.RollBackTo(String name) -> {
         transaction.rollBackTo(name);
-        return "ROLLBACK";
+        yield "ROLLBACK";
       }
       case Command.Assign(Map<String, String> values, boolean local) -> {
         values.forEach((name, value) -> settings.set(name, value, local));
-        return "SET";
+        yield "SET";
       }
       case Command.Reset(String name, String tag, boolean local) -> {
         settings.reset(name, local);
-        return tag;
+        yield tag;
       }
-      default -> {
-        return discard(command);
-      }
-    }
+      default -> discard(command);
+    };
   }
 
   private String discard(Command command) {
-    switch (command) {
+    return switch (command) {
       case Command.Close(String name) when name != null -> {
         var _ = portals.portal(name);
         portals.closePortal(name);
-        return "CLOSE CURSOR";
+        yield "CLOSE CURSOR";
       }
       case Command.Close _ -> {
         portals.closePortals(_ -> true);
-        return "CLOSE CURSOR ALL";
+        yield "CLOSE CURSOR ALL";
       }
       case Command.Deallocate(String name) when name != null -> {
         var _ = portals.statement(name);
         portals.closeStatement(name);
-        return "DEALLOCATE";
+        yield "DEALLOCATE";
       }
       case Command.Deallocate _ -> {
         portals.closeStatements();
-        return "DEALLOCATE ALL";
+        yield "DEALLOCATE ALL";
       }
       case Command.DiscardAll _ -> {
         portals.closePortals(_ -> true);
         portals.closeStatements();
         settings.reset(null, false);
-        return "DISCARD ALL";
+        yield "DISCARD ALL";
       }
-      default -> {
-        return ((Command.Nothing) command).tag();
-      }
-    }
+      default -> ((Command.Nothing) command).tag();
+    };
   }
 
   private CompletableFuture<Void> send(Cursor cursor, int count, IntPredicate binary) {

@@ -39,7 +39,8 @@ final class Portals {
   }
 
   void closeStatement(String name) {
-    if (statements.remove(name) instanceof Kept kept) {
+    Kept kept = statements.remove(name);
+    if (kept != null) {
       kept.memory.close();
     }
   }
@@ -72,7 +73,8 @@ final class Portals {
   }
 
   void closePortal(String name) {
-    if (portals.remove(name) instanceof Portal portal) {
+    Portal portal = portals.remove(name);
+    if (portal != null) {
       portal.close();
     }
   }

@@ -1,5 +1,7 @@
 package io.varve.router.postgres;
 
+import java.util.concurrent.Executor;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -102,14 +104,13 @@ final class Session implements AutoCloseable {
     return moved;
   }
 
-  /**
-   * Does work on so many bytes at once if they are few, and else in the caller's share of cores.
-   */
-  <T> CompletableFuture<T> inTurn(long bytes, Supplier<T> work) {
-    return bytes <= MAX_INLINE_BYTES
-        ? DONE.thenApply(_ -> work.get())
-        : onLoop(
-            CompletableFuture.supplyAsync(work, server.sql.statements().coresOf(caller().grant())));
+  /** Work on few bytes is done at once, and any other in the caller's share of the cores. */
+  Executor threadsFor(long bytes) {
+    return bytes <= MAX_INLINE_BYTES ? Runnable::run : server.sql.statements().coresOf(caller().grant());
+  }
+
+  private <T> CompletableFuture<T> inTurn(long bytes, Supplier<T> work) {
+    return onLoop(CompletableFuture.supplyAsync(work, threadsFor(bytes)));
   }
 
   /** It fails only if the connection must close. */

@@ -1,5 +1,7 @@
 package io.varve.router.postgres;
 
+import java.util.Objects;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,9 +75,7 @@ final class CatalogQueryTest {
         .mapToObj(row ->
             IntStream.range(0, rows.fields().size())
                 .mapToObj(i ->
-                    rows.value(row, i) instanceof Object cell
-                        ? TextValues.spell(cell, ZoneOffset.UTC)
-                        : "null")
+                    TextValues.spell(Objects.requireNonNullElse(rows.value(row, i), "null"), ZoneOffset.UTC))
                 .collect(Collectors.joining(" ")))
         .collect(Collectors.joining("; "));
   }

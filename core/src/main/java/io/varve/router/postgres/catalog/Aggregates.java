@@ -37,7 +37,7 @@ final class Aggregates {
     List<@Nullable Object> all = new ArrayList<>();
     List<Object> present = new ArrayList<>();
     for (List<@Nullable Object> row : rows) {
-      Object first = row.isEmpty() ? Boolean.TRUE : row.getFirst();
+      Object first = row.isEmpty() ? "" : row.getFirst();
       all.add(first);
       if (first != null) {
         present.add(first);

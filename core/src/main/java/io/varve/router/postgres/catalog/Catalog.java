@@ -1,5 +1,7 @@
 package io.varve.router.postgres.catalog;
 
+import java.util.Optional;
+
 import io.varve.base.Digests;
 import io.varve.base.Mappers;
 import io.varve.query.sql.parse.SqlErrors;
@@ -162,7 +164,7 @@ final class Catalog {
     List<String> parts = partsOf(name);
     Long oid =
         switch (type) {
-          case REGCLASS -> find(parts) instanceof Entry entry ? Long.valueOf(entry.oid()) : null;
+          case REGCLASS -> Optional.ofNullable(find(parts)).map(Entry::oid).orElse(null);
           case REGNAMESPACE -> SCHEMAS.get(parts.getLast());
           case REGROLE -> parts.getLast().equals(client.user()) ? Long.valueOf(OWNER) : null;
           default -> null;
@@ -178,12 +180,9 @@ final class Catalog {
 
   private @Nullable String nameOf(PgType type, long oid) {
     return switch (type) {
-      case REGTYPE -> PgType.withOid(oid) instanceof PgType found ? found.sqlName : null;
+      case REGTYPE -> Optional.ofNullable(PgType.withOid(oid)).map(it -> it.sqlName).orElse(null);
       case REGCLASS ->
-          withOid(oid) instanceof Entry entry
-              ? (isVisible(oid) ? "" : entry.schema() + ".")
-                  + GeneralFunctions.quotedName(entry.name())
-              : null;
+          Optional.ofNullable(withOid(oid)).map(it -> (isVisible(oid) ? "" : it.schema() + ".") + GeneralFunctions.quotedName(it.name())).orElse(null);
       case REGNAMESPACE ->
           SCHEMAS.entrySet().stream()
               .filter(each -> each.getValue() == oid)

@@ -56,8 +56,8 @@ public final class CatalogQuery {
         return true;
       }
       asksSession |= token.isAny(KEYWORD_FUNCTIONS) && !before.is("as");
-      asksSession |=
-          PgType.named(token.text()) instanceof PgType type && type.kind == PgType.Kind.NAMED;
+      PgType type = PgType.named(token.text());
+asksSession |= type != null && type.kind == PgType.Kind.NAMED;
     }
     return asksSession && !hasFrom;
   }

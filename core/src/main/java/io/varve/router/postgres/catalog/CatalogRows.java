@@ -201,7 +201,8 @@ final class CatalogRows {
     with("typnamespace", Catalog.SCHEMAS.get(Catalog.SYSTEM)).with("typowner", Catalog.OWNER);
     with("typtype", type == PgType.UNKNOWN ? "p" : "b").with("typcategory", categoryOf(type));
     with("typelem", type.element == null ? 0 : type.element.oid);
-    with("typarray", type.array() instanceof PgType array ? array.oid : 0);
+    PgType array = type.array();
+with("typarray", array == null ? 0 : array.oid);
     with("typinput", Catalog.function(stem + "in"))
         .with("typoutput", Catalog.function(stem + "out"));
     with("typreceive", Catalog.function(stem + "recv"))

@@ -98,9 +98,8 @@ final class QueryCompiler {
   }
 
   private static int count(Term term, int otherwise, int most) {
-    return term.value() instanceof Object value
-        ? Math.clamp(Values.whole(value), 0, most)
-        : otherwise;
+    Object value = term.value();
+return value == null ? otherwise : Math.clamp(Values.whole(value), 0, most);
   }
 
   private Relation ordered(Body body, List<Order> order, Scope scope) {

@@ -129,9 +129,7 @@ final class Selection {
       case Aggregate aggregate -> aggregate.call().name();
       case Windowed window -> window.name();
       case Cast cast ->
-          nameOf(cast.value()) instanceof String name && !name.equals(unnamed)
-              ? name
-              : cast.type().name();
+          { String name = nameOf(cast.value()); yield name.equals(unnamed) ? cast.type().name() : name; }
       case Case _ -> "case";
       case Subquery(Use use, Query query)
           when use == Use.SCALAR && query.body() instanceof Select inner -> {

@@ -131,9 +131,8 @@ record TermCompiler(QueryCompiler queries, Scope scope, @Nullable Selection sele
   }
 
   private static @Nullable Definition definitionOf(String name) {
-    return Functions.GENERAL.find(name) instanceof Definition general
-        ? general
-        : Functions.OF_SESSION.find(name);
+    Definition general = Functions.GENERAL.find(name);
+return general == null ? Functions.OF_SESSION.find(name) : general;
   }
 
   private Term applied(Definition definition, List<Term> arguments) {
@@ -151,7 +150,8 @@ record TermCompiler(QueryCompiler queries, Scope scope, @Nullable Selection sele
 
   private static @Nullable Object firstPresent(List<Term> terms) {
     for (Term term : terms) {
-      if (term.value() instanceof Object value) {
+      Object value = term.value();
+if (value != null) {
         return value;
       }
     }

@@ -1,5 +1,7 @@
 package io.varve.router.postgres.dialect;
 
+import java.time.temporal.ChronoUnit;
+
 import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.Lexer;
 import io.varve.query.sql.parse.SqlErrors;
@@ -19,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** A statement in Varve's SQL, with gaps for its parameters. */
 public record Translation(String text, List<Slot> slots) {
   private static final String NO_ROWS = "SELECT NULL LIMIT 0";
-  private static final int NANOS_A_MILLI = 1_000_000;
 
   /** What a statement does with a parameter. */
   public enum Use {
@@ -69,7 +70,7 @@ public record Translation(String text, List<Slot> slots) {
     if (values.size() >= Lexer.MAX_LENGTH) {
       throw SqlErrors.pastLimit("number of values", Lexer.MAX_LENGTH);
     }
-    if (value instanceof Instant time && time.getNano() % NANOS_A_MILLI != 0) {
+    if (value instanceof Instant time && !time.truncatedTo(ChronoUnit.MILLIS).equals(time)) {
       sql.append(" TIMESTAMP '").append(time).append("' ");
       return;
     }

@@ -1,5 +1,7 @@
 package io.varve.router.postgres.types;
 
+import java.util.Objects;
+
 import io.varve.base.Texts;
 import io.varve.query.function.ExactNumbers;
 import io.varve.query.function.Times;
@@ -72,7 +74,7 @@ public final class TextValues {
 
   private static String time(Instant instant, ZoneId zone) {
     ZoneOffset offset = zone.getRules().getOffset(instant);
-    LocalDateTime time = LocalDateTime.ofEpochSecond(instant.getEpochSecond(), 0, offset);
+    LocalDateTime time = LocalDateTime.ofInstant(instant, offset);
     var out = new StringBuilder(32);
     padded(out, time.getYear() > 0 ? time.getYear() : 1 - time.getYear(), 4).append('-');
     padded(out, time.getMonthValue(), 2).append('-');
@@ -80,8 +82,8 @@ public final class TextValues {
     padded(out, time.getHour(), 2).append(':');
     padded(out, time.getMinute(), 2).append(':');
     padded(out, time.getSecond(), 2);
-    if (instant.getNano() >= 1_000) {
-      padded(out.append('.'), instant.getNano() / 1_000, 6);
+    if (time.getNano() >= 1_000) {
+      padded(out.append('.'), time.getNano() / 1_000, 6);
       while (out.charAt(out.length() - 1) == '0') {
         out.setLength(out.length() - 1);
       }
@@ -109,7 +111,7 @@ public final class TextValues {
         case WHOLE -> Long.parseLong(text.strip());
         case REAL -> real(text);
         case DECIMAL ->
-            ExactNumbers.parse(text) instanceof BigDecimal exact ? exact : special(text);
+            Objects.<Number>requireNonNullElseGet(ExactNumbers.parse(text), () -> special(text));
         case TIME -> type == PgType.DATE ? date(text) : instant(text, zone);
         case ARRAY -> array(text.strip(), type.elementOrUnknown(), zone);
         case OTHER -> throw SqlErrors.unsupported("A value of the type " + type.sqlName);
