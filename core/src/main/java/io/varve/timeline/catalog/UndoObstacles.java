@@ -20,13 +20,18 @@ record UndoObstacles(State state) {
           ? Optional.of("Another table is named " + past.name() + " now: drop that first")
           : Optional.empty();
     }
-    return retention(state.table(past.name()), revision).or(() -> lock(past.name(), revision));
+    return ofRows(state.table(past.name()), revision).or(() -> lock(past.name(), revision));
+  }
+
+  /** Those that may arise while a unique table's undo waits as a job. */
+  Optional<String> ofRows(TableView table, Revision revision) {
+    return retention(table, revision).or(() -> DimensionRules.whyNoUndo(table, revision.commit()));
   }
 
   /**
    * Retention would drop the rows again at its next step, or has left an archive in their place.
    */
-  Optional<String> retention(TableView table, Revision revision) {
+  private Optional<String> retention(TableView table, Revision revision) {
     for (Bucket bucket : revision.before()) {
       for (StoredRollup rollup : table.rollups().over(bucket.start())) {
         if (rollup.isArchive() && rollup.archivedIn() != revision.commit()) {
