@@ -342,23 +342,39 @@ final class PostgresTest {
   }
 
   @Test
-  void aRepeatableReadGivesOneCommitsFiguresOrFails() throws Exception {
+  void aTransactionReadsOneCommitOrFails() throws Exception {
+    String insert = "INSERT INTO bills VALUES (TIMESTAMP '2027-01-05', 5)";
     try (Connection writer = connect(ADMIN);
-        Connection reader = connect(ADMIN)) {
+        Connection reader = connect(ADMIN);
+        Connection settled = connect(ADMIN)) {
       run(writer, "CREATE TABLE bills (__time TIMESTAMP, n BIGINT)");
       run(writer, "CREATE VIEW billed AS SELECT COUNT(*) AS n FROM bills");
       reader.setAutoCommit(false);
-      reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-      assertThat(run(reader, "SELECT n FROM billed")).isEqualTo("0");
-      assertThat(run(writer, "INSERT INTO bills VALUES (?, ?)", Timestamp.from(START), 5))
-          .isEqualTo("1");
-      assertThat(run(reader, "SELECT COUNT(*) FROM sys.servers WHERE FALSE")).isEqualTo("0");
-      assertFails("40001", () -> run(reader, "SELECT n FROM billed"));
-      assertFails("25P02", () -> run(reader, "SELECT 1"));
-      reader.rollback();
+      settled.setAutoCommit(false);
+      assertThat(run(settled, "SELECT COUNT(*) FROM words")).isEqualTo("" + ROWS);
+      assertThat(run(reader, "SELECT 1")).isEqualTo("1");
+      assertThat(run(writer, insert)).isEqualTo("1");
       assertThat(run(reader, "SELECT n FROM billed")).isEqualTo("1");
-      run(writer, "CREATE TABLE unrelated (__time TIMESTAMP, n BIGINT)");
-      assertThat(run(reader, "SELECT COUNT(*) FROM words WHERE advertiser = 1")).isEqualTo("4000");
+      run(writer, insert);
+      assertThat(run(reader, "SELECT SUM(n) FROM bills")).isEqualTo("5");
+      assertThat(run(reader, "SELECT COUNT(*) FROM clicks JOIN bills ON id = n")).isEqualTo("1");
+      assertFails(
+          "40001",
+          () -> {
+            for (long end = System.nanoTime() + PATIENCE.toNanos();
+                System.nanoTime() < end;
+                Thread.sleep(200)) {
+              assertThat(run(reader, "SELECT n FROM billed")).isEqualTo("1");
+            }
+          });
+      assertFails("25P02", () -> run(reader, "SELECT 1"));
+      assertThat(run(settled, "SELECT COUNT(*) FROM words")).isEqualTo("" + ROWS);
+      assertFails("40001", () -> run(settled, "SELECT n FROM billed"));
+      reader.rollback();
+      reader.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      assertThat(run(reader, "SELECT n FROM billed")).isEqualTo("2");
+      run(writer, insert);
+      assertThat(run(reader, "SELECT n FROM billed")).isEqualTo("3");
     }
   }
 

@@ -10,9 +10,11 @@ import io.varve.router.postgres.types.Field;
 import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.types.Rows;
 import io.varve.router.postgres.types.SqlState;
+import io.varve.router.scatter.HeldCommit;
 import io.varve.router.sql.SqlResult;
 import io.varve.router.sql.SqlRoutes;
 import io.varve.router.sql.Statements;
+import io.varve.timeline.Timeline;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +45,7 @@ final class Execution {
     this.settings = session.settings;
     this.transaction = session.transaction;
     this.portals = session.portals;
-    this.queries = new Queries(sql, settings, transaction);
+    this.queries = new Queries(sql, settings);
   }
 
   CompletableFuture<Void> describe(Prepared statement) {
@@ -75,7 +77,10 @@ final class Execution {
     return switch (command) {
       case Command.Show(String name) ->
           name == null ? ALL_SETTINGS : List.of(new Field(name, PgType.TEXT));
-      case Command.Fetch fetch when !fetch.moves() -> { Portal source = portals.find(fetch.cursor()); yield source == null || source.cursor == null ? null : source.cursor.rows.fields(); }
+      case Command.Fetch fetch when !fetch.moves() -> {
+        Portal source = portals.find(fetch.cursor());
+        yield source == null || source.cursor == null ? null : source.cursor.rows.fields();
+      }
       default -> null;
     };
   }
@@ -104,8 +109,11 @@ final class Execution {
 
   /** A FETCH takes the formats of its cursor, unless it has its own. */
   private IntPredicate formatsOf(Portal portal) {
-    Portal source = !portal.hasFormats() && portal.statement.command instanceof Command.Fetch fetch ? portals.find(fetch.cursor()) : null;
- return Objects.requireNonNullElse(source, portal)::isBinary;
+    Portal source =
+        !portal.hasFormats() && portal.statement.command instanceof Command.Fetch fetch
+            ? portals.find(fetch.cursor())
+            : null;
+    return Objects.requireNonNullElse(source, portal)::isBinary;
   }
 
   /** Runs a portal's query, unless it has run. */
@@ -133,14 +141,27 @@ final class Execution {
     if (!shedder.admits(session.loop)) {
       throw statements.shed();
     }
+    OneCommit reads =
+        portal.statement.onTables == null || settings.readsThePast() ? null : transaction.reads();
+    HeldCommit held = reads == null ? null : reads.held();
     long bytes = portal.statement.tokens().source().length() + portal.parameterBytes;
     CompletableFuture<Queries.Answer> answer =
-        Session.DONE.thenComposeAsync(_ -> queries.run(portal, caller), session.threadsFor(bytes));
+        Session.DONE.thenComposeAsync(
+            _ -> queries.run(portal, caller, held), session.threadsFor(bytes));
     return session
         .onLoop(answer)
         .whenComplete((found, failure) -> {
           shedder.noteHandled(
               failure != null && VarveException.of(failure).code() == ErrorCode.OVERLOADED);
+          if (failure == null && reads != null) {
+            Timeline latest = queries.sql().inspections().serving();
+            reads.check(
+                found.marks(),
+                held,
+                settings.minCommit(),
+                latest,
+                () -> Queries.namesIn(portal, caller.grant()));
+          }
           if (failure == null && portal.statement.onTables != null) {
             note(found.marks());
           }

@@ -17,13 +17,12 @@ import io.varve.router.postgres.dialect.Translation;
 import io.varve.router.postgres.types.Field;
 import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.types.Rows;
+import io.varve.router.scatter.HeldCommit;
 import io.varve.router.sql.Inspections;
 import io.varve.router.sql.Listed;
-import io.varve.router.sql.QueryContext;
 import io.varve.router.sql.SqlResult;
 import io.varve.router.sql.SqlRoutes;
 import io.varve.router.sql.Statements;
-import io.varve.timeline.Timeline;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +34,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs and describes one session's queries and changes. Its futures may end on any thread. */
-record Queries(SqlRoutes.Installed sql, Settings settings, Transaction transaction) {
+record Queries(SqlRoutes.Installed sql, Settings settings) {
   /** {@code marks} tells what the rows came from. */
   record Answer(Rows rows, SqlResult marks) {}
 
@@ -44,42 +43,34 @@ record Queries(SqlRoutes.Installed sql, Settings settings, Transaction transacti
 
   record Description(List<PgType> parameters, @Nullable List<Field> fields) {}
 
-  CompletableFuture<Answer> run(Portal portal, Caller caller) {
+  CompletableFuture<Answer> run(Portal portal, Caller caller, @Nullable HeldCommit held) {
     Prepared statement = portal.statement;
     Prepared.OnTables onTables = statement.onTables;
     if (onTables == null) {
       CatalogQuery query = Objects.requireNonNull(statement.onCatalog);
       return sql.inspections()
           .run(
-              callOf(statement.tokens().text(), List.of(), settings.context(), caller),
+              callOf(statement.tokens().text(), List.of(), caller, null),
               (tables, limits) ->
                   query.run(statement.parameters, portal.parameters, tables, settings, limits),
               Rows::count)
           .thenApply(found -> new Answer(found.value(), found.marks()));
     }
     Translation.Filled filled = onTables.translation().fill(portal.parameters, settings.zone());
-    Timeline before = transaction.isRepeatable() ? sql.inspections().serving() : null;
     return sql.statements()
         .run(
-            callOf(filled.sql(), filled.values(), transaction.contextOfRead(), caller),
+            callOf(filled.sql(), filled.values(), caller, held),
             (result, _) -> {
               requireWhole(result, settings);
-              if (before != null) {
-                transaction.requireRepeated(
-                    result.commit(),
-                    before,
-                    sql.inspections().serving(),
-                    namesIn(portal, caller.grant));
-              }
               List<Field> fields = onTables.names().fieldsOf(result.columns());
               return new Answer(new Rows.Batch(fields, result.columns(), result.rows()), result);
             });
   }
 
-  private static Statements.Call callOf(
-      String text, List<Value> values, QueryContext context, Caller caller) {
-    SqlQuery query = context.query(text, values, System.currentTimeMillis());
-    return Statements.Call.of(query, context, caller.grant, caller.cancellation);
+  private Statements.Call callOf(
+      String text, List<Value> values, Caller caller, @Nullable HeldCommit held) {
+    SqlQuery query = settings.context().query(text, values, System.currentTimeMillis());
+    return Statements.Call.of(query, settings.context(), caller.grant, caller.cancellation, held);
   }
 
   static void requireWhole(SqlResult result, Settings settings) {
@@ -92,7 +83,7 @@ record Queries(SqlRoutes.Installed sql, Settings settings, Transaction transacti
   }
 
   /** All that could name a table which the caller may read. LOOKUP takes one as a string. */
-  private static Stream<String> namesIn(Portal portal, Grant grant) {
+  static Stream<String> namesIn(Portal portal, Grant grant) {
     Tenant tenant = grant.tenant();
     return Stream.concat(
             portal.statement.tokens().list().stream().map(Token::text),
@@ -104,7 +95,7 @@ record Queries(SqlRoutes.Installed sql, Settings settings, Transaction transacti
   CompletableFuture<Description> describe(Prepared statement, Caller caller) {
     return sql.inspections()
         .runUnlogged(
-            callOf("", List.of(), settings.context(), caller),
+            callOf("", List.of(), caller, null),
             (tables, limits) -> described(statement, tables, limits, caller),
             _ -> 0)
         .thenCompose(Inspections.Found::value);
@@ -127,7 +118,7 @@ record Queries(SqlRoutes.Installed sql, Settings settings, Transaction transacti
       return CompletableFuture.completedFuture(new Description(types, fields));
     }
     Translation.Filled filled = onTables.translation().fill(open.samples(types), settings.zone());
-    Statements.Call call = callOf(filled.sql(), filled.values(), settings.context(), caller);
+    Statements.Call call = callOf(filled.sql(), filled.values(), caller, null);
     QueryMemory memory = sql.memory().open();
     return CompletableFuture.completedFuture(call)
         .thenCompose(_ -> sql.statements().columnsOf(call, memory))

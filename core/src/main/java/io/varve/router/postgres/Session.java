@@ -1,7 +1,5 @@
 package io.varve.router.postgres;
 
-import java.util.concurrent.Executor;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -20,6 +18,7 @@ import io.varve.router.postgres.types.TextValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,7 +68,7 @@ final class Session implements AutoCloseable {
     this.replies = replies;
     this.token = token;
     this.settings = settings;
-    this.transaction = new Transaction(settings);
+    this.transaction = new Transaction(settings, loop);
     this.execution = new Execution(this, server.sql);
     this.account = server.holdings.open(caller().grant().tenant());
   }
@@ -106,7 +105,9 @@ final class Session implements AutoCloseable {
 
   /** Work on few bytes is done at once, and any other in the caller's share of the cores. */
   Executor threadsFor(long bytes) {
-    return bytes <= MAX_INLINE_BYTES ? Runnable::run : server.sql.statements().coresOf(caller().grant());
+    return bytes <= MAX_INLINE_BYTES
+        ? Runnable::run
+        : server.sql.statements().coresOf(caller().grant());
   }
 
   private <T> CompletableFuture<T> inTurn(long bytes, Supplier<T> work) {
@@ -351,6 +352,7 @@ final class Session implements AutoCloseable {
   @Override
   public void close() {
     cancel();
+    transaction.close();
     account.close();
   }
 }

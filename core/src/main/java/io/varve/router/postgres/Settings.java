@@ -73,7 +73,7 @@ final class Settings implements Client {
           datestyle=ISO, MDY
           standard_conforming_strings=on
           search_path=public
-          default_transaction_isolation=read committed
+          default_transaction_isolation=repeatable read
           default_transaction_read_only=off
           varve.allowpartial=off
           varve.report=off
@@ -318,6 +318,15 @@ final class Settings implements Client {
 
   QueryContext context() {
     return now.context;
+  }
+
+  long minCommit() {
+    return Long.parseLong(now.all.getOrDefault("varve.mincommit", "0"));
+  }
+
+  /** Whether the session itself says which commit its queries read. */
+  boolean readsThePast() {
+    return now.all.containsKey("varve.snapshot") || now.all.containsKey("varve.replace");
   }
 
   boolean isSet(String flag) {

@@ -1,25 +1,20 @@
 package io.varve.router.postgres;
 
+import io.netty.channel.EventLoop;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.dialect.Command;
 import io.varve.router.postgres.types.SqlState;
-import io.varve.router.sql.QueryContext;
-import io.varve.timeline.Timeline;
-import io.varve.timeline.View;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A session's transaction block. It holds no write, so only settings are ever rolled back.
  *
- * <p>At READ COMMITTED, each statement reads one commit of its own, as in Postgres. At a higher
- * level, all read the tables as they were at the first one's commit, or are refused.
+ * <p>Its queries read {@link OneCommit}, unless the client asks for READ COMMITTED.
  */
-final class Transaction {
+final class Transaction implements AutoCloseable {
   private static final int MAX_SAVEPOINTS = 256;
 
   /** With the letter that tells a client so. */
@@ -37,19 +32,18 @@ final class Transaction {
 
   private record Savepoint(String name, Settings.State settings) {}
 
-  /** A query's commit, and a timeline from before that query. */
-  private record FirstRead(long commit, Timeline before) {}
-
   private final Settings settings;
+  private final EventLoop loop;
 
   /** The first stands for the block's start. */
   private final List<Savepoint> savepoints = new ArrayList<>();
 
   private Status status = Status.IDLE;
   private boolean hasRead;
-  private @Nullable FirstRead first;
+  private @Nullable OneCommit reads;
 
-  Transaction(Settings settings) {
+  Transaction(Settings settings, EventLoop loop) {
+    this.loop = loop;
     this.settings = settings;
   }
 
@@ -57,15 +51,10 @@ final class Transaction {
     return status;
   }
 
-  /** Its modes are fixed here, so that a later change of their defaults does not reach it. */
   void begin() {
     if (status == Status.IDLE) {
       status = Status.OPEN;
       savepoints.add(new Savepoint("", settings.state()));
-      if (isRepeatable() || settings.isSet(Settings.READ_ONLY)) {
-        Stream.of(Settings.ISOLATION, Settings.READ_ONLY)
-            .forEach(mode -> settings.set(mode, settings.setting(mode), true));
-      }
     }
   }
 
@@ -79,7 +68,7 @@ final class Transaction {
     savepoints.clear();
     status = Status.IDLE;
     hasRead = false;
-    first = null;
+    close();
     return committed;
   }
 
@@ -142,46 +131,20 @@ final class Transaction {
     return place;
   }
 
-  boolean isRepeatable() {
-    return status != Status.IDLE && !settings.setting(Settings.ISOLATION).startsWith("read ");
+  /** Call it before each query on tables. It is null if that is to read a commit of its own. */
+  @Nullable OneCommit reads() {
+    if (status != Status.IDLE && !hasRead) {
+      hasRead = true;
+      reads = settings.setting(Settings.ISOLATION).startsWith("read ") ? null : new OneCommit(loop);
+    }
+    return reads;
   }
 
-  /** Live rows belong to no commit, so a repeatable read leaves them out. */
-  QueryContext contextOfRead() {
-    hasRead = status != Status.IDLE;
-    if (!isRepeatable()) {
-      return settings.context();
+  @Override
+  public void close() {
+    if (reads != null) {
+      reads.close();
+      reads = null;
     }
-    Map<String, @Nullable Object> values = new HashMap<>(settings.context().values());
-    values.put("live", "false");
-    return new QueryContext(values);
-  }
-
-  /**
-   * Refuses an answer that may differ from the one at the first query's commit.
-   *
-   * @param names include those of the tables and views that the query names
-   */
-  void requireRepeated(long commit, Timeline before, Timeline after, Stream<String> names) {
-    FirstRead known = first;
-    if (known == null) {
-      first = new FirstRead(commit, before);
-    } else if (commit != known.commit
-        && (commit < known.before.commit()
-            || known.commit < known.before.commit()
-            || names.anyMatch(name -> differs(name, known.before, after)))) {
-      throw SqlState.SERIALIZATION.failure(
-          "A table has changed since this transaction's first query. Start it again, or read a named snapshot with SET varve.snapshot");
-    }
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Timelines share what has not changed.
-  private static boolean differs(String name, Timeline then, Timeline now) {
-    View view = then.views().find(name);
-    if (view == null) {
-      return then.table(name) != now.table(name) || now.views().find(name) != null;
-    }
-    return !view.equals(now.views().find(name))
-        || view.inputs().stream().anyMatch(input -> differs(input.names().getFirst(), then, now));
   }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot the name of a snapshot to read instead of the latest commit
  * @param tenant any name; when stores are short of time, each tenant gets an equal share
  * @param maxAge the oldest answer that will do
+ * @param held the commit that it shares with other queries
  */
 public record QueryOptions(
     long minCommit,
@@ -28,7 +29,8 @@ public record QueryOptions(
     QueryMemory memory,
     @Nullable String snapshot,
     String tenant,
-    @Nullable Duration maxAge) {
+    @Nullable Duration maxAge,
+    @Nullable HeldCommit held) {
 
   public QueryOptions(
       long minCommit,
@@ -47,6 +49,7 @@ public record QueryOptions(
         QueryMemory.UNCOUNTED,
         null,
         "",
+        null,
         null);
   }
 
@@ -61,17 +64,38 @@ public record QueryOptions(
         account,
         snapshot,
         tenant,
-        maxAge);
+        maxAge,
+        held);
   }
 
   public QueryOptions withTimeout(Duration other) {
     return new QueryOptions(
-        minCommit, live, replace, other, fastPaths, cancellation, memory, snapshot, tenant, maxAge);
+        minCommit,
+        live,
+        replace,
+        other,
+        fastPaths,
+        cancellation,
+        memory,
+        snapshot,
+        tenant,
+        maxAge,
+        held);
   }
 
   public QueryOptions withSnapshot(@Nullable String name) {
     return new QueryOptions(
-        minCommit, live, replace, timeout, fastPaths, cancellation, memory, name, tenant, maxAge);
+        minCommit,
+        live,
+        replace,
+        timeout,
+        fastPaths,
+        cancellation,
+        memory,
+        name,
+        tenant,
+        maxAge,
+        held);
   }
 
   /** Whether it reads committed rows of an earlier commit, which stores no longer follow. */
@@ -81,12 +105,52 @@ public record QueryOptions(
 
   public QueryOptions withTenant(String name) {
     return new QueryOptions(
-        minCommit, live, replace, timeout, fastPaths, cancellation, memory, snapshot, name, maxAge);
+        minCommit,
+        live,
+        replace,
+        timeout,
+        fastPaths,
+        cancellation,
+        memory,
+        snapshot,
+        name,
+        maxAge,
+        held);
   }
 
   public QueryOptions withMaxAge(@Nullable Duration age) {
     return new QueryOptions(
-        minCommit, live, replace, timeout, fastPaths, cancellation, memory, snapshot, tenant, age);
+        minCommit,
+        live,
+        replace,
+        timeout,
+        fastPaths,
+        cancellation,
+        memory,
+        snapshot,
+        tenant,
+        age,
+        held);
+  }
+
+  public QueryOptions holding(@Nullable HeldCommit commit) {
+    return new QueryOptions(
+        minCommit,
+        live,
+        replace,
+        timeout,
+        fastPaths,
+        cancellation,
+        memory,
+        snapshot,
+        tenant,
+        maxAge,
+        commit);
+  }
+
+  /** The snapshot that an earlier query has settled for this one, if any has. */
+  HeldCommit.@Nullable Choice settled() {
+    return held == null || readsThePast() ? null : held.fixed();
   }
 
   public static QueryOptions within(Duration timeout) {

@@ -150,6 +150,9 @@ public final class Scatter implements QueryRunner {
       QueryOptions options,
       Function<ScanPlan, CompletableFuture<Answer>> now,
       Function<CompletableFuture<Void>, CompletableFuture<Answer>> later) {
+    if (options.settled() != null) {
+      return now.apply(plan).thenApply(found -> requireAccepted(found, plan.demand()));
+    }
     if (!plan.snapshot().olderMarks().applyTo(plan.table())
         && ages.worthWaiting(plan.chosen().served(), plan.table(), plan.demand(), plan.age())) {
       return later.apply(
@@ -166,6 +169,14 @@ public final class Scatter implements QueryRunner {
           ? later.apply(CompletableFuture.completedFuture(null))
           : answer;
     });
+  }
+
+  private static Answer requireAccepted(Answer answer, Demand demand) {
+    if (!demand.accepts(answer.age())) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "The transaction's commit is older than maxAgeMillis allows.");
+    }
+    return answer;
   }
 
   /**
@@ -203,7 +214,7 @@ public final class Scatter implements QueryRunner {
     ChosenSnapshot chosen = choose(first, options, deadline);
     Demand demand = demandOf(options, false, deadline);
     Age age = chosen.served().ageAt(demand.askedAtNanos());
-    return demand.accepts(age)
+    return demand.accepts(age) || options.settled() != null
         ? CompletableFuture.completedFuture(new Pinned(chosen, age, options, deadline))
         : unlessCancelled(ages.await(null, demand, Duration.ZERO), options)
             .thenCompose(_ -> pin(first, options, deadline));
@@ -428,21 +439,31 @@ public final class Scatter implements QueryRunner {
   }
 
   private ChosenSnapshot choose(Snapshot first, QueryOptions options, long deadline) {
+    HeldCommit.Choice settled = options.settled();
+    if (settled != null) {
+      return settled.chosen();
+    }
     long askedAt = deadline - options.timeout().toNanos();
     // Asked before the snapshot is taken, which can then only be newer.
     boolean stale = snapshots.freshness().staleFor(askedAt);
     long currentAt = snapshots.freshness().confirmedAtNanos();
     Snapshot latest = snapshots.serving();
-    return latest == null || options.readsThePast()
-        ? new ChosenSnapshot(first, false, Served.NEVER)
-        : new ChosenSnapshot(latest, stale, currentAt);
+    if (latest == null || options.readsThePast()) {
+      return new ChosenSnapshot(first, false, Served.NEVER);
+    }
+    var chosen = new ChosenSnapshot(latest, stale, currentAt);
+    if (options.held() != null) {
+      options.held().note(chosen, askedAt, context.stores()::pin);
+    }
+    return chosen;
   }
 
   /** A query keeps a quarter of its time for running. */
   private static Demand demandOf(QueryOptions options, boolean live, long deadline) {
     long timeout = options.timeout().toNanos();
-    return new Demand(
-        deadline - timeout, deadline - timeout / 4, live, options.maxAge(), options.tenant());
+    HeldCommit.Choice settled = options.settled();
+    long askedAt = settled == null ? deadline - timeout : settled.askedAtNanos();
+    return new Demand(askedAt, deadline - timeout / 4, live, options.maxAge(), options.tenant());
   }
 
   private ScanPlan plan(

@@ -37,7 +37,7 @@ final class Stores {
   private static final Duration STATUS_SPACING = Duration.ofMillis(4);
 
   /** A pinned commit keeps its fresh rows on the stores' heaps, beside all that came since. */
-  private static final Duration MAX_PIN = Duration.ofSeconds(20);
+  static final Duration MAX_PIN = Duration.ofSeconds(20);
 
   private static final Duration TIMELINE_WAIT = Duration.ofSeconds(20);
 

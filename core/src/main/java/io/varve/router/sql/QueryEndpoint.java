@@ -88,7 +88,8 @@ final class QueryEndpoint {
             defines ? request.givenRequestId() : null,
             http.grant(),
             id,
-            cancellation);
+            cancellation,
+            null);
     QueryCopies.Asked repeatable =
         defines || call.options().readsThePast() ? null : QueryCopies.Asked.of(http);
     CompletableFuture<HttpResponse> response =

@@ -7,6 +7,7 @@ import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.parse.Ddl;
 import io.varve.query.sql.parse.DdlParser;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.router.scatter.HeldCommit;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.Refusal;
 import io.varve.schema.Column;
@@ -37,6 +38,7 @@ public final class Statements {
    *
    * @param id names it in the query log
    * @param cancellation completes if the client stops waiting
+   * @param held the commit of its transaction
    */
   public record Call(
       SqlQuery query,
@@ -44,16 +46,21 @@ public final class Statements {
       @Nullable String requestId,
       Grant grant,
       String id,
-      CompletableFuture<Void> cancellation) {
+      CompletableFuture<Void> cancellation,
+      @Nullable HeldCommit held) {
 
     public static Call of(
-        SqlQuery query, QueryContext context, Grant grant, CompletableFuture<Void> cancellation) {
+        SqlQuery query,
+        QueryContext context,
+        Grant grant,
+        CompletableFuture<Void> cancellation,
+        @Nullable HeldCommit held) {
       String id = Objects.requireNonNullElseGet(context.queryId(), QueryEndpoint::newQueryId);
-      return new Call(query, context, null, grant, id, cancellation);
+      return new Call(query, context, null, grant, id, cancellation, held);
     }
 
     QueryOptions options() {
-      return context.options(cancellation);
+      return context.options(cancellation).holding(held);
     }
   }
 

@@ -69,7 +69,8 @@ final class SystemTables {
     return Stream.of(
             timeline.tables().stream()
                 .map(table ->
-                    new Listed(CATALOG, table.name(), "TABLE", table.schema().listedColumns(), null)),
+                    new Listed(
+                        CATALOG, table.name(), "TABLE", table.schema().listedColumns(), null)),
             timeline.views().stream()
                 .map(view -> new Listed(CATALOG, view.name(), "VIEW", view.columns(), view.sql())),
             TABLES.values().stream()

@@ -1,7 +1,5 @@
 package io.varve.router.postgres;
 
-import java.util.Objects;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,7 @@ import io.varve.schema.Nested;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,7 +74,8 @@ final class CatalogQueryTest {
         .mapToObj(row ->
             IntStream.range(0, rows.fields().size())
                 .mapToObj(i ->
-                    TextValues.spell(Objects.requireNonNullElse(rows.value(row, i), "null"), ZoneOffset.UTC))
+                    TextValues.spell(
+                        Objects.requireNonNullElse(rows.value(row, i), "null"), ZoneOffset.UTC))
                 .collect(Collectors.joining(" ")))
         .collect(Collectors.joining("; "));
   }

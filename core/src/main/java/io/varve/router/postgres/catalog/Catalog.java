@@ -1,7 +1,5 @@
 package io.varve.router.postgres.catalog;
 
-import java.util.Optional;
-
 import io.varve.base.Digests;
 import io.varve.base.Mappers;
 import io.varve.query.sql.parse.SqlErrors;
@@ -21,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -182,7 +181,11 @@ final class Catalog {
     return switch (type) {
       case REGTYPE -> Optional.ofNullable(PgType.withOid(oid)).map(it -> it.sqlName).orElse(null);
       case REGCLASS ->
-          Optional.ofNullable(withOid(oid)).map(it -> (isVisible(oid) ? "" : it.schema() + ".") + GeneralFunctions.quotedName(it.name())).orElse(null);
+          Optional.ofNullable(withOid(oid))
+              .map(it ->
+                  (isVisible(oid) ? "" : it.schema() + ".")
+                      + GeneralFunctions.quotedName(it.name()))
+              .orElse(null);
       case REGNAMESPACE ->
           SCHEMAS.entrySet().stream()
               .filter(each -> each.getValue() == oid)

@@ -57,7 +57,7 @@ public final class CatalogQuery {
       }
       asksSession |= token.isAny(KEYWORD_FUNCTIONS) && !before.is("as");
       PgType type = PgType.named(token.text());
-asksSession |= type != null && type.kind == PgType.Kind.NAMED;
+      asksSession |= type != null && type.kind == PgType.Kind.NAMED;
     }
     return asksSession && !hasFrom;
   }

@@ -202,7 +202,7 @@ final class CatalogRows {
     with("typtype", type == PgType.UNKNOWN ? "p" : "b").with("typcategory", categoryOf(type));
     with("typelem", type.element == null ? 0 : type.element.oid);
     PgType array = type.array();
-with("typarray", array == null ? 0 : array.oid);
+    with("typarray", array == null ? 0 : array.oid);
     with("typinput", Catalog.function(stem + "in"))
         .with("typoutput", Catalog.function(stem + "out"));
     with("typreceive", Catalog.function(stem + "recv"))

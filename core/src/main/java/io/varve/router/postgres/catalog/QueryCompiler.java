@@ -99,7 +99,7 @@ final class QueryCompiler {
 
   private static int count(Term term, int otherwise, int most) {
     Object value = term.value();
-return value == null ? otherwise : Math.clamp(Values.whole(value), 0, most);
+    return value == null ? otherwise : Math.clamp(Values.whole(value), 0, most);
   }
 
   private Relation ordered(Body body, List<Order> order, Scope scope) {

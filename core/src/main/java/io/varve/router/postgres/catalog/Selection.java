@@ -128,8 +128,10 @@ final class Selection {
       case Call call when call.name().matches("(?!(and|or|not|is)$)\\w+") -> call.name();
       case Aggregate aggregate -> aggregate.call().name();
       case Windowed window -> window.name();
-      case Cast cast ->
-          { String name = nameOf(cast.value()); yield name.equals(unnamed) ? cast.type().name() : name; }
+      case Cast cast -> {
+        String name = nameOf(cast.value());
+        yield name.equals(unnamed) ? cast.type().name() : name;
+      }
       case Case _ -> "case";
       case Subquery(Use use, Query query)
           when use == Use.SCALAR && query.body() instanceof Select inner -> {

@@ -1,7 +1,5 @@
 package io.varve.router.postgres.catalog;
 
-import io.varve.timeline.Entry;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.router.postgres.types.Field;

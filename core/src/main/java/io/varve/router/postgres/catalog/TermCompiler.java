@@ -132,7 +132,7 @@ record TermCompiler(QueryCompiler queries, Scope scope, @Nullable Selection sele
 
   private static @Nullable Definition definitionOf(String name) {
     Definition general = Functions.GENERAL.find(name);
-return general == null ? Functions.OF_SESSION.find(name) : general;
+    return general == null ? Functions.OF_SESSION.find(name) : general;
   }
 
   private Term applied(Definition definition, List<Term> arguments) {
@@ -151,7 +151,7 @@ return general == null ? Functions.OF_SESSION.find(name) : general;
   private static @Nullable Object firstPresent(List<Term> terms) {
     for (Term term : terms) {
       Object value = term.value();
-if (value != null) {
+      if (value != null) {
         return value;
       }
     }

@@ -1,7 +1,5 @@
 package io.varve.router.postgres.dialect;
 
-import java.time.temporal.ChronoUnit;
-
 import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.Lexer;
 import io.varve.query.sql.parse.SqlErrors;
@@ -13,6 +11,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

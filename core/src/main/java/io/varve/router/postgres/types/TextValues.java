@@ -1,7 +1,5 @@
 package io.varve.router.postgres.types;
 
-import java.util.Objects;
-
 import io.varve.base.Texts;
 import io.varve.query.function.ExactNumbers;
 import io.varve.query.function.Times;
@@ -16,6 +14,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
