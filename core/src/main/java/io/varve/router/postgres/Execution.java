@@ -144,7 +144,7 @@ final class Execution {
     OneCommit reads =
         portal.statement.onTables == null || settings.readsThePast() ? null : transaction.reads();
     HeldCommit held = reads == null ? null : reads.held();
-    long bytes = portal.statement.tokens().source().length() + portal.parameterBytes;
+    long bytes = (long) portal.statement.tokens().source().length() + portal.parameterBytes;
     CompletableFuture<Queries.Answer> answer =
         Session.DONE.thenComposeAsync(
             _ -> queries.run(portal, caller, held), session.threadsFor(bytes));

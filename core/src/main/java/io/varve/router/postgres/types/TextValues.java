@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -81,8 +82,9 @@ public final class TextValues {
     padded(out, time.getHour(), 2).append(':');
     padded(out, time.getMinute(), 2).append(':');
     padded(out, time.getSecond(), 2);
-    if (time.getNano() >= 1_000) {
-      padded(out.append('.'), time.getNano() / 1_000, 6);
+    int micros = time.get(ChronoField.MICRO_OF_SECOND);
+    if (micros > 0) {
+      padded(out.append('.'), micros, 6);
       while (out.charAt(out.length() - 1) == '0') {
         out.setLength(out.length() - 1);
       }
