@@ -42,6 +42,7 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.View;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -240,6 +241,11 @@ public final class SqlPlanner {
     Lexed lexed = Lexed.ofJob(query).within(Limits.within(CHECKING_TIME).chargedTo(memory));
     Binding binding = Binding.of(lexed, Coercion.Use.WRITE);
     var _ = binding.plan(bound(parse(lexed).statement, binding, schemas), false);
+  }
+
+  /** See {@link InsertBinder#requireGiven}. */
+  public static void requireGiven(TableSchema schema, Collection<String> names) {
+    InsertBinder.requireGiven(schema, names);
   }
 
   /** See {@link InsertBinder#values}. */

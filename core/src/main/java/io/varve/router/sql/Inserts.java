@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.query.sql.bind.InsertBinder;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi;
@@ -99,7 +98,7 @@ record Inserts(
         throw SqlErrors.invalid("The INSERT names the column " + name + " twice");
       }
     }
-    InsertBinder.requireGiven(schema, names);
+    SqlPlanner.requireGiven(schema, names);
     return names.stream().map(name -> schema.columns().get(schema.indexOf(name))).toList();
   }
 
