@@ -139,7 +139,9 @@ record Inserts(
             .map(column ->
                 given.contains(column)
                     ? rows.column(given.indexOf(column))
-                    : column.equals(Column.TIME) ? Vector.of(column.type(), new long[rows.rows()]) : Vector.ofNulls(column.type(), rows.rows()))
+                    : column.equals(Column.TIME)
+                        ? Vector.of(column.type(), new long[rows.rows()])
+                        : Vector.ofNulls(column.type(), rows.rows()))
             .toList();
     var withoutGaps =
         new TableSchema(table.time(), all, table.segmentGranularity(), List.of(), List.of(), null);
