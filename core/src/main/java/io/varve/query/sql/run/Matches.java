@@ -25,7 +25,7 @@ final class Matches {
   private final Executor executor;
 
   /** Each column that a statement sets has a copy of the match. */
-  private final Map<RowBatch, List<RowBatch>> layers = new IdentityHashMap<>();
+  private final IdentityHashMap<RowBatch, List<RowBatch>> layers = new IdentityHashMap<>();
 
   Matches(Executor executor) {
     this.executor = executor;
