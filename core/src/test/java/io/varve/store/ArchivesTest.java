@@ -97,6 +97,7 @@ final class ArchivesTest {
     assertThat(table().buckets().getFirst().start()).isGreaterThanOrEqualTo(daysAgo(30) * HOUR);
     CHARTS.forEach(this::assertRight);
     OF_ROWS.forEach(sql -> assertThat(ask(sql)).as(sql).isEqualTo(REFUSED));
+    assertRight("SELECT * FROM t LIMIT 0");
     rig.reads.clear();
     assertRight(CHART);
     assertThat(Set.copyOf(rig.reads)).as("months stand for most days").hasSizeLessThan(110);
@@ -128,6 +129,18 @@ final class ArchivesTest {
     pass(30);
     assertThat(rig.entries()).isEmpty();
     assertRight(CHART);
+  }
+
+  @Test
+  void rowsBesideARollupHoldItsDayUntilItHasThem() {
+    fill(7);
+    pass(30);
+    rig.append(20, daysAgo(7) + 3);
+    define(1, BY_KEY, BY_TEXT, PASSING);
+    pass(15);
+
+    assertThat(archives()).hasSize(6);
+    CHARTS.forEach(this::assertRight);
   }
 
   @Test

@@ -356,4 +356,9 @@ public final class SqlPlanner {
   private static String quoted(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
+
+  /** See {@link InsertBinder#requireGiven}. */
+  public static void requireGiven(TableSchema table, Collection<String> names) {
+    InsertBinder.requireGiven(table, names);
+  }
 }

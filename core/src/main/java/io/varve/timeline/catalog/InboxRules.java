@@ -100,6 +100,7 @@ record InboxRules(State state, FileRules files) {
     for (StoredSegment segment : segments) {
       var _ = buckets.bucketOf(segment);
       requireIdentities(table.schema(), segment);
+      ArchiveRules.requireComparable(table, segment);
       entries.add(take(segment, 0));
     }
     Inbox inbox =
