@@ -243,11 +243,6 @@ public final class SqlPlanner {
     var _ = binding.plan(bound(parse(lexed).statement, binding, schemas), false);
   }
 
-  /** See {@link InsertBinder#requireGiven}. */
-  public static void requireGiven(TableSchema schema, Collection<String> names) {
-    InsertBinder.requireGiven(schema, names);
-  }
-
   /** See {@link InsertBinder#values}. */
   public static RowBatch insertedValues(SqlQuery values, List<Column> targets, QueryMemory memory) {
     return inserting(values, targets, memory).values();
