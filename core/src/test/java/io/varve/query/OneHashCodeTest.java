@@ -115,7 +115,8 @@ final class OneHashCodeTest {
     RowBatch rows = builder.build();
     return () -> {
       var index = new KeyIndex(rows, 1);
-      check(i -> index.find(rows, i) == i);
+      int[] found = index.findAll(rows);
+      check(i -> found[i] == i);
     };
   }
 

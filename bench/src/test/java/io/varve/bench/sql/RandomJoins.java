@@ -86,17 +86,38 @@ final class RandomJoins {
           "$A.k AS c1, $B.u AS c2, COUNT(*) AS c3 @ GROUP BY CUBE($A.k, $B.u)",
           "$A.id AS c1, $B.id AS c2, $A.n + $B.k AS c3 @");
 
+  /** The right side of an ASOF join, and a comparison in which no two of its rows tie. */
+  private static final List<List<String>> NEAREST =
+      List.of(
+          List.of("$T", "$A.id $O $B.id"),
+          List.of("$T", "$A.k = $B.k AND $A.id $O $B.id"),
+          List.of("$T", "$B.id $O $A.n AND $B.k = $A.k AND $A.u = $B.u"),
+          List.of("(SELECT $C FROM $T WHERE $P)", "$A.k + 1 = $B.k AND $A.n $O $B.id - 20"),
+          List.of("(SELECT $C FROM $T WHERE $P)", "$A.x = $B.k AND $A.id $O $B.id"),
+          List.of("(SELECT $C FROM $T WHERE $P)", "LOWER($A.u) = $B.u AND $A.id $O $B.id"),
+          List.of(
+              "(SELECT MIN(id) AS id, k, n, MAX(x) AS x, MIN(u) AS u, TRUE AS b FROM $R GROUP BY k, n)",
+              "$A.k = $B.k AND $A.n $O $B.n"),
+          List.of(
+              "(SELECT MIN(id) AS id, MAX(k) AS k, COUNT(*) AS n, x, u, TRUE AS b FROM $R GROUP BY u, x)",
+              "$A.u = $B.u AND $A.x $O $B.x"));
+
   private static final Pattern MARK = Pattern.compile("\\$.");
 
   private final Random random;
 
-  RandomJoins(long seed) {
+  private final boolean singleMatches;
+  private int subqueries;
+
+  /** {@code singleMatches} adds ASOF joins and correlated EXISTS. */
+  RandomJoins(long seed, boolean singleMatches) {
     random = new Random(seed);
+    this.singleMatches = singleMatches;
   }
 
   /** It has three columns, c1 to c3, and no order. */
   String next() {
-    int count = random.nextInt(2, 5);
+    int count = random.nextInt(2, singleMatches ? 4 : 5);
     StringBuilder from = new StringBuilder("FROM " + relation(2) + " t0");
     List<String> where = new ArrayList<>();
     for (int i = 1; i < count; i++) {
@@ -110,7 +131,9 @@ final class RandomJoins {
                 earlier,
                 own));
       }
-      if (random.nextInt(6) == 0) {
+      if (singleMatches && random.nextInt(3) > 0) {
+        from.append(asof(earlier, own));
+      } else if (random.nextInt(6) == 0) {
         from.append(" CROSS JOIN %s %s".formatted(relation(1), own));
         where.addAll(on);
       } else {
@@ -122,9 +145,49 @@ final class RandomJoins {
     while (random.nextInt(5) < 3) {
       where.add(between(oneOf(TERMS), "t" + random.nextInt(count), "t" + random.nextInt(count)));
     }
+    while (singleMatches && random.nextBoolean()) {
+      String exists = exists("t" + random.nextInt(count), 1);
+      where.add(
+          random.nextInt(where.size() + 1),
+          random.nextInt(4) > 0 ? exists : "(%s OR t0.k = 1)".formatted(exists));
+    }
     from.append(where.isEmpty() ? "" : " WHERE " + String.join(" AND ", where));
-    return "SELECT "
-        + between(oneOf(RESULTS), "t0", "t" + random.nextInt(1, count)).replace("@", from);
+    if (singleMatches && random.nextInt(5) == 0) {
+      return "SELECT t0.k AS c1, %s AS c2, t1.id AS c3 %s".formatted(exists("t1", 1), from);
+    }
+    if (singleMatches && random.nextInt(10) == 0) {
+      return "SELECT t0.k AS c1, COUNT(*) AS c2, MAX(t1.id) AS c3 %s GROUP BY t0.k HAVING EXISTS (SELECT 1 FROM middle e WHERE e.%s t0.k)"
+          .formatted(from, oneOf(List.of("k =", "n <", "k = t0.k AND e.id >")));
+    }
+    return "SELECT " + between(oneOf(RESULTS), "t0", "t" + random.nextInt(1, count)).replace("@", from);
+  }
+
+  private String asof(String earlier, String own) {
+    List<String> form = NEAREST.get(random.nextInt(NEAREST.size()));
+    return " ASOF %s %s %s ON %s"
+        .formatted(
+            oneOf(List.of("JOIN", "LEFT JOIN")),
+            filled(form.getFirst(), 1),
+            own,
+            filled(form.getLast().replace("$A", earlier).replace("$B", own), 0));
+  }
+
+  private String exists(String outer, int depth) {
+    String own = "e" + subqueries++;
+    List<String> terms = new ArrayList<>(List.of(between(oneOf(KEYS), outer, own)));
+    while (random.nextBoolean()) {
+      terms.add(
+          depth > 0 && random.nextInt(6) == 0
+              ? exists(own, depth - 1)
+              : between(oneOf(TERMS), outer, own));
+    }
+    return "%sEXISTS (SELECT %s FROM %s %s WHERE %s)"
+        .formatted(
+            oneOf(List.of("", "NOT ")),
+            oneOf(List.of("1", "*")),
+            relation(1),
+            own,
+            String.join(" AND ", terms));
   }
 
   private String between(String template, String one, String other) {
@@ -146,6 +209,7 @@ final class RandomJoins {
               case "$C" -> COLUMNS;
               case "$N" -> Integer.toString(random.nextInt(1, 6));
               case "$J" -> oneOf(List.of("JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"));
+              case "$O" -> oneOf(List.of(">=", ">", "<=", "<"));
               case "$P" -> filled(oneOf(TERMS).replaceAll("\\$[AB]\\.", ""), 0);
               case "$T" -> relation(0);
               default -> relation(depth);

@@ -1,5 +1,28 @@
 package io.varve.bench.sql;
 
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import io.varve.worker.rewrite.BinPacking;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import io.varve.worker.join.Flows;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.Random;
+import io.varve.worker.join.Room;
+import io.varve.worker.rewrite.RowWriter;
+import io.varve.worker.env.ScratchFolder;
+import io.varve.query.plan.Select;
+import io.varve.query.function.Shares;
+import java.util.function.Supplier;
+import io.varve.worker.join.Tables;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.varve.worker.env.WorkerPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
@@ -43,8 +66,19 @@ class RandomJoinsTest implements Schemas {
   private final SqlPlanner planner = new SqlPlanner();
   private int repeating;
 
-  @Test
-  void agreesWithDuckDb() throws SQLException {
+  private final ExecutorService threads = Executors.newFixedThreadPool(3);
+  private int shared;
+  private int large;
+  @TempDir Path scratch;
+
+  @AfterEach
+  void stopThreads() {
+    threads.shutdownNow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void agreesWithDuckDb(boolean singleMatches) throws SQLException {
     List<List<Object>> all = Events.rows(7, 128);
     int first = Integer.getInteger("sql.first", 0);
     int count = Integer.getInteger("sql.shapes", 400);
@@ -59,30 +93,97 @@ class RandomJoinsTest implements Schemas {
         segments.put(table.getKey(), RandomSqlTest.write(schema, all.subList(0, table.getValue())));
       }
       for (int seed = first; seed < first + count; seed++) {
-        String sql = new RandomJoins(seed * 0x9E3779B97F4A7C15L).next();
+        String sql = new RandomJoins(seed * 0x9E3779B97F4A7C15L, singleMatches).next();
         List<String> expected = sorted(duck.rows(sql).stream());
-        assertThat(run(sql, Limits.NONE)).as("seed %d: %s", seed, sql).isEqualTo(expected);
-        try {
-          assertThat(run(sql, TIGHT))
-              .as("seed %d, with few rows: %s", seed, sql)
-              .isEqualTo(expected);
-        } catch (VarveException refused) {
-          assertThat(refused.code()).as("%s in %s", refused, sql).isEqualTo(ErrorCode.TOO_LARGE);
-        }
+        assertThat(run(sql, Limits.NONE, null)).as("seed %d: %s", seed, sql).isEqualTo(expected);
+        assertThat(run(sql, Limits.NONE.withoutFastPaths(), null))
+            .as("seed %d, without fast paths: %s", seed, sql)
+            .isEqualTo(expected);
+        Random random = new Random(seed);
+        agreesIfItFits(seed, sql, TIGHT, null, expected);
+        agreesIfItFits(seed, sql, withRows(random.nextInt(15, 60)), null, expected);
+        agreesIfItFits(seed, sql, withRows(random.nextInt(2, 20)), worker(random), expected);
       }
     }
     assertThat(repeating).as("scans that repeated rows").isGreaterThan(count / 5);
+    assertThat(shared).as("scans of a share of a join").isGreaterThan(count / 5);
+    assertThat(large).as("joins that a worker carried out").isGreaterThan(count / 5);
+    assertThat(scratch).isEmptyDirectory();
   }
 
-  private List<String> run(String sql, Limits limits) {
+  private void agreesIfItFits(
+      int seed, String sql, Limits limits, Flows worker, List<String> expected) {
+    try {
+      assertThat(run(sql, limits, worker))
+          .as("seed %d, with %d rows, on %s: %s", seed, limits.maxRows(), worker, sql)
+          .isEqualTo(expected);
+    } catch (VarveException refused) {
+      assertThat(refused.code()).as("%s in %s", refused, sql).isEqualTo(ErrorCode.TOO_LARGE);
+    }
+  }
+
+  private static Limits withRows(int rows) {
+    return new Limits(Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, rows, () -> false, true);
+  }
+
+  /** Its threads hold from less than a row to all of them, so joins spill, and go in chunks. */
+  private Flows worker(Random random) {
+    Limits limits = random.nextInt(4) == 0 ? Limits.NONE.withoutFastPaths() : Limits.NONE;
+    Room room =
+        new Room(
+            new WorkerPool(threads, 3),
+            new ScratchFolder(scratch, () -> 1L << 30, 1 << 20),
+            1L << random.nextInt(6, 16),
+            1L << random.nextInt(6, 16),
+            limits,
+            random.nextBoolean() ? limits : withRows(10));
+    boolean atOnce = random.nextInt(4) > 0;
+    Tables tables =
+        new Tables() {
+          @Override
+          public int keyColumn(PlannedQuery scan) {
+            return Events.COLUMNS.stream().map(Column::name).toList().indexOf("k");
+          }
+
+          @Override
+          public long rows(PlannedQuery scan) {
+            return approximateRows(scan.source());
+          }
+
+          @Override
+          public void inPasses(PlannedQuery scan, Consumer<List<Segment>> pass) {
+            BinPacking.of(segmentsOf(scan), _ -> 1, 4).forEach(pass);
+          }
+
+          @Override
+          public boolean atOnce(
+              PlannedQuery left, PlannedQuery right, BiConsumer<List<Segment>, List<Segment>> use) {
+            if (atOnce) {
+              use.accept(segmentsOf(left), segmentsOf(right));
+            }
+            return atOnce;
+          }
+        };
+    return new Flows(room, tables, _ -> {});
+  }
+
+  private List<String> run(String sql, Limits limits, Flows worker) {
     PlanRunner runner =
         new PlanRunner() {
           @Override
           public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
-            return CompletableFuture.completedFuture(
-                plan.source() instanceof Source.Table
-                    ? scanned(Regrouping.of(plan), limits)
-                    : LocalStages.runAll(plan, limits));
+            
+            return switch (plan.source()) {
+              case Source.Joined _ -> worker.gather(plan, limits).whenComplete((_, _) -> large++);
+              case Source.Table _ ->
+                  CompletableFuture.completedFuture(scanned(Regrouping.of(plan), limits));
+              default -> CompletableFuture.completedFuture(LocalStages.runAll(plan, limits));
+            };
+          }
+
+          @Override
+          public boolean joinsLargeSides() {
+            return worker != null;
           }
 
           @Override
@@ -90,21 +191,61 @@ class RandomJoinsTest implements Schemas {
             return limits;
           }
         };
-    Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
-    RowBatch rows = runner.run(planner.resolve(query, this, runner), false).join();
+    if (Boolean.getBoolean("dbg")) System.out.println(sql);
+ Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
+    PlannedQuery last = planner.resolve(query, this, runner);
+    List<RowBatch> result =
+        last.source() instanceof Source.Joined
+            ? written(worker, last)
+            : List.of(runner.run(last, false).join());
     return sorted(
-        IntStream.range(0, rows.rows())
-            .mapToObj(row ->
-                IntStream.range(0, rows.width())
-                    .mapToObj(column -> rows.value(column, row))
-                    .toList()));
+        result.stream()
+            .flatMap(rows ->
+                IntStream.range(0, rows.rows())
+                    .mapToObj(row ->
+                        IntStream.range(0, rows.width())
+                            .mapToObj(column -> rows.value(column, row))
+                            .toList())));
+  }
+
+  private List<RowBatch> written(Flows worker, PlannedQuery plan) {
+    large++;
+    List<RowBatch> all = new CopyOnWriteArrayList<>();
+    Supplier<RowWriter> writers =
+        () ->
+            new RowWriter() {
+              final List<RowBatch> held = new ArrayList<>();
+
+              @Override
+              public void addPacked(RowBatch batch) {
+                held.add(batch);
+              }
+
+              @Override
+              public void flush() {
+                all.addAll(held);
+                held.clear();
+              }
+            };
+    try {
+      worker.write(plan, writers).join();
+    } catch (CompletionException failure) {
+      throw VarveException.of(failure);
+    }
+    return all;
   }
 
   private RowBatch scanned(PlannedQuery plan, Limits limits) {
-    repeating += Positions.of(plan.stages().getFirst()).isEmpty() ? 0 : 1;
+    Select first = plan.stages().getFirst();
+    repeating += Positions.of(first).isEmpty() ? 0 : 1;
+    shared += String.valueOf(first.filter()).contains(Shares.NAME) ? 1 : 0;
     Scan scan = plan.first().open(plan.params(), limits);
-    segments.get(plan.source().toString()).forEach(scan::add);
+    segmentsOf(plan).forEach(scan::add);
     return LocalStages.run(plan, 1, scan.finish(), limits);
+  }
+
+  private List<Segment> segmentsOf(PlannedQuery plan) {
+    return segments.get(plan.source().toString());
   }
 
   private static List<String> sorted(Stream<List<Object>> rows) {

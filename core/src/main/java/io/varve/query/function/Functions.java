@@ -32,6 +32,7 @@ public final class Functions {
               MixedDivision.all(),
               Lookups.all(),
               RangeStarts.all(),
+              Shares.all(),
               OnlyMatch.all(),
               ThetaSketches.all(),
               Failures.all())

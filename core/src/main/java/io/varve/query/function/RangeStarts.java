@@ -1,5 +1,8 @@
 package io.varve.query.function;
 
+import io.varve.query.plan.ScalarFunction.Arguments;
+import io.varve.query.exec.kernel.Doubles;
+import io.varve.query.plan.ScalarFunction.Result;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.query.rows.KeyIndex;
 import io.varve.query.rows.LookupTable;
@@ -13,6 +16,9 @@ import java.util.Objects;
  */
 public final class RangeStarts implements ScalarFunction {
   public static final String NAME = "$RANGE_START";
+
+  /** {@code $ORDINAL(x)}: a long that is ordered among others as a double is. */
+  public static final String ORDINAL = "$ORDINAL";
 
   private record Table(KeyIndex index, int[] repeats, long[] starts, long heapBytes) {
     static Table decode(String encoded) {
@@ -30,7 +36,13 @@ public final class RangeStarts implements ScalarFunction {
   private RangeStarts() {}
 
   static List<Overload> all() {
-    return List.of(Overload.stateful(NAME, ColumnType.LONG, List.of(), RangeStarts::new));
+    return List.of(
+        Overload.stateful(NAME, ColumnType.LONG, List.of(), RangeStarts::new),
+        Overload.of(
+            ORDINAL,
+            ColumnType.LONG,
+            List.of(ColumnType.DOUBLE),
+            (in, out) -> out.setLong(Doubles.toOrdered(in.getLong(0)))));
   }
 
   @Override

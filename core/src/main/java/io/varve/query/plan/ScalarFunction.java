@@ -33,6 +33,15 @@ public interface ScalarFunction {
 
     /** The string that a value stands for. */
     String text(long value);
+
+    /** The value that stands for a string. */
+    long valueOf(String text);
+
+    /** Makes the result of a row null. */
+    void setNull(int row);
+
+    /** The arguments of one of the rows. */
+    Arguments at(int row);
   }
 
   /** A view of one row's arguments, valid during the call. */

@@ -16,6 +16,13 @@ public final class Batches {
     return IntStream.range(from, to).mapToObj(rows::column).toList();
   }
 
+  /** Some rows, without the strings of the others. */
+  public static RowBatch copied(RowBatch source, int[] rows) {
+    return RowBatch.of(
+        rows.length,
+        columns(source.take(rows), 0, source.width()).stream().map(Vector::compacted).toList());
+  }
+
   /** The values of some rows, with null for a row that is negative. */
   static Vector picked(Vector source, int[] rows) {
     long[] values = new long[rows.length];

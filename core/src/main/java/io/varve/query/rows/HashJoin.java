@@ -1,68 +1,145 @@
 package io.varve.query.rows;
 
-import io.varve.base.ErrorCode;
-import io.varve.base.VarveException;
-import io.varve.query.exec.Limits;
-import io.varve.segment.column.RowBatch;
-import io.varve.segment.column.Vector;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
+import io.varve.schema.ColumnType;
+import java.util.function.Consumer;
+import io.varve.base.ErrorCode;
+import io.varve.query.plan.Expr;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntUnaryOperator;
+import io.varve.query.exec.Limits;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-
+import io.varve.segment.column.RowBatch;
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+import io.varve.base.VarveException;
+import io.varve.segment.column.Vector;
 /**
- * Joins two batches whose first columns are their keys. A joined row has the other columns of the
- * left one, and then those of the right.
- *
- * @param keepsLeft whether a left row that has no match is joined with nulls
+ * Joins one side, which it holds, with the other, which comes in batches. The first columns of both
+ * are their keys. A joined row has the other columns of the left one, and then those of the right.
+ * One thread may use it.
  */
-public record HashJoin(
-    RowBatch left, RowBatch right, int keys, boolean keepsLeft, boolean keepsRight, Limits limits) {
+public final class HashJoin {
+  /** So many pairs are tested or handed on at once. */
+  private static final int STEP_ROWS = 1 << 14;
+
   /**
-   * {@code condition}, if any, takes the joined rows and gives one column: whether each is a match.
+   * What a join gives.
+   *
+   * @param order for {@link Match#NEAREST}, how the left column after the keys must compare with
+   *     the right one
+   * @param keepsLeft whether a left row that has no match is joined with nulls
+   * @param keepsPairs false to give only the rows that have no match
    */
-  public RowBatch run(@Nullable UnaryOperator<RowBatch> condition) {
-    Pairs pairs = withEqualKeys();
-    if (condition != null) {
-      pairs = pairs.where(condition.apply(rows(pairs)).column(0));
-    }
-    if (keepsLeft) {
-      addUnmatched(pairs.lefts, pairs.rights, left.rows());
-    }
-    if (keepsRight) {
-      addUnmatched(pairs.rights, pairs.lefts, right.rows());
-    }
-    return rows(pairs);
-  }
-
-  private record Pairs(IntArrayList lefts, IntArrayList rights) {
-    Pairs() {
-      this(new IntArrayList(), new IntArrayList());
+  public record Shape(
+      List<ColumnType> left,
+      List<ColumnType> right,
+      int keys,
+      Match match,
+      Expr.Compare.Op order,
+      boolean keepsLeft,
+      boolean keepsRight,
+      boolean keepsPairs) {
+    public List<ColumnType> columns() {
+      return Stream.concat(left.stream().skip(keys), right.stream().skip(keys)).toList();
     }
 
-    Pairs where(Vector matches) {
-      Pairs kept = new Pairs();
-      for (int i = 0; i < lefts.size(); i++) {
-        if (matches.values()[i] != 0) {
-          kept.lefts.add(lefts.getInt(i));
-          kept.rights.add(rights.getInt(i));
-        }
+    public Shape keeping(boolean lefts, boolean rights, boolean pairs) {
+      return new Shape(left, right, keys, match, order, lefts, rights, pairs);
+    }
+
+    /** About what a join needs for each row that it holds, besides that row. */
+    public long bytesBeside(boolean holdsLeft) {
+      if (match != Match.NEAREST) {
+        return KeyIndex.BYTES_A_ROW;
       }
-      return kept;
+      return Nearest.BYTES_A_ROW + (holdsLeft ? Long.BYTES * (1L + right.size()) : 0);
     }
   }
 
-  private Pairs withEqualKeys() {
+  private final Shape shape;
+  private final RowBatch held;
+  private final boolean holdsLeft;
+  private final @Nullable UnaryOperator<RowBatch> condition;
+  private final Limits limits;
+  private final Consumer<RowBatch> out;
+  private final Consumer<RowBatch> strategy;
+  private final @Nullable NearestCandidates candidates;
+  private final boolean[] heldMatched;
+
+  /** The batch that is being joined, and its pairs that have not been handed on. */
+  private RowBatch streamed;
+
+  private boolean[] streamedMatched = {};
+  private final IntArrayList heldRows = new IntArrayList();
+  private final IntArrayList streamedRows = new IntArrayList();
+
+  /** {@code condition}, if any, takes joined rows and gives one column: whether each is a match. */
+  public HashJoin(
+      Shape shape,
+      RowBatch held,
+      boolean holdsLeft,
+      @Nullable UnaryOperator<RowBatch> condition,
+      Limits limits,
+      Consumer<RowBatch> out) {
+    this.shape = shape;
+    this.held = held;
+    this.holdsLeft = holdsLeft;
+    this.condition = condition;
+    this.limits = limits;
+    this.out = out;
+    streamed = RowBatch.empty(holdsLeft ? shape.right : shape.left);
+    heldMatched = new boolean[held.rows()];
+    boolean nearest = shape.match == Match.NEAREST;
+    candidates =
+        nearest && holdsLeft
+            ? new NearestCandidates(held, shape.right, shape.keys, shape.order, limits)
+            : null;
+    if (candidates != null) {
+      strategy = candidates::add;
+    } else if (nearest) {
+      Nearest index = new Nearest(held, shape.keys, shape.order);
+      strategy = rows -> pair(rows, index.findAll(rows), _ -> KeyIndex.NONE);
+    } else {
+      KeyIndex index = new KeyIndex(held, shape.keys);
+      strategy = rows -> pair(rows, index.findAll(rows), index::next);
+    }
+  }
+
+  /** Joins two batches into one, within the limits on a result. */
+  public static RowBatch of(
+      Shape shape,
+      RowBatch left,
+      RowBatch right,
+      @Nullable UnaryOperator<RowBatch> condition,
+      Limits limits) {
+    if (shape.match == Match.ALL) {
+      requireFewPairs(left, right, shape.keys, limits);
+    }
+    List<RowBatch> pieces = new ArrayList<>(List.of(RowBatch.empty(shape.columns())));
+    long[] rows = {0};
+    Consumer<RowBatch> keep =
+        piece -> {
+          rows[0] += piece.rows();
+          Batches.checkSize(rows[0], piece.width(), limits);
+          limits.memory().hold((long) piece.rows() * piece.width() * Long.BYTES);
+          pieces.add(piece);
+        };
+    HashJoin join = new HashJoin(shape, right, false, condition, limits, keep);
+    join.add(left);
+    join.finish();
+    return pieces.size() == 2 ? pieces.getLast() : RowBatch.concat(pieces);
+  }
+
+  private static void requireFewPairs(RowBatch left, RowBatch right, int keys, Limits limits) {
     KeyIndex index = new KeyIndex(right, keys);
-    Pairs pairs = new Pairs();
-    for (int row = 0; row < left.rows(); row++) {
-      for (int match = index.find(left, row); match != KeyIndex.NONE; match = index.next(match)) {
-        pairs.lefts.add(row);
-        pairs.rights.add(match);
+    long pairs = 0;
+    for (int first : index.findAll(left)) {
+      for (int row = first; row != KeyIndex.NONE; row = index.next(row)) {
+        pairs++;
       }
-      if (pairs.lefts.size() > limits.maxRows()) {
+      if (pairs > limits.maxRows()) {
         throw new VarveException(
             ErrorCode.TOO_LARGE,
             "A join gives more than "
@@ -70,29 +147,126 @@ public record HashJoin(
                 + " rows: join ON columns that are unique in the smaller table, or narrow the filter");
       }
     }
-    return pairs;
+    
   }
 
-  private static void addUnmatched(IntArrayList side, IntArrayList other, int rows) {
-    BitSet matched = new BitSet(rows);
-    side.intStream().filter(row -> row != KeyIndex.NONE).forEach(matched::set);
-    for (int row = matched.nextClearBit(0); row < rows; row = matched.nextClearBit(row + 1)) {
-      side.add(row);
-      other.add(KeyIndex.NONE);
+  /** Takes rows of the side that it does not hold. */
+  public void add(RowBatch rows) {
+    strategy.accept(rows);
+  }
+
+  /** Hands on the rows that could only be known at the end. */
+  public void finish() {
+    if (candidates != null) {
+      new HashJoin(shape, candidates.rows(), false, condition, limits, out).add(held);
+    } else if (holdsLeft ? shape.keepsLeft : shape.keepsRight) {
+      addUnmatched(heldMatched, heldRows, streamedRows);
     }
   }
 
-  private RowBatch rows(Pairs pairs) {
-    int width = left.width() + right.width() - 2 * keys;
-    Batches.checkSize(pairs.lefts.size(), width, limits);
-    limits.memory().hold((long) pairs.lefts.size() * width * Long.BYTES);
-    List<Vector> columns = new ArrayList<>();
-    int[] lefts = pairs.lefts.toIntArray();
-    int[] rights = pairs.rights.toIntArray();
-    Batches.columns(left, keys, left.width())
-        .forEach(column -> columns.add(Batches.picked(column, lefts)));
-    Batches.columns(right, keys, right.width())
-        .forEach(column -> columns.add(Batches.picked(column, rights)));
-    return RowBatch.of(lefts.length, columns);
+  private void pair(RowBatch rows, int[] firsts, IntUnaryOperator next) {
+    streamed = rows;
+    streamedMatched = new boolean[firsts.length];
+    for (int row = 0; row < firsts.length; row++) {
+      if (firsts[row] == KeyIndex.NONE) {
+        continue;
+      }
+      if (shape.match == Match.ANY) {
+        pairUntilMatched(row, firsts[row], next);
+        continue;
+      }
+      for (int match = firsts[row]; match != KeyIndex.NONE; match = next.applyAsInt(match)) {
+        addPair(match, row);
+      }
+    }
+    testPairs();
+    if (holdsLeft ? shape.keepsRight : shape.keepsLeft) {
+      addUnmatched(streamedMatched, streamedRows, heldRows);
+    }
+  }
+
+  /** Pairs are tested many at once, so some that need no test are made all the same. */
+  private void pairUntilMatched(int row, int first, IntUnaryOperator next) {
+    if (condition == null && hasMatch(first, row)) {
+      return; // An earlier row was a match for all that have this key.
+    }
+    for (int match = first; match != KeyIndex.NONE; match = next.applyAsInt(match)) {
+      if (!hasMatch(match, row)) {
+        addPair(match, row);
+      }
+      if (!holdsLeft && (condition == null || hasMatch(match, row))) {
+        return;
+      }
+    }
+    limits.checkWanted();
+  }
+
+  private void addPair(int heldRow, int streamedRow) {
+    heldRows.add(heldRow);
+    streamedRows.add(streamedRow);
+    if (heldRows.size() == STEP_ROWS) {
+      testPairs();
+    }
+  }
+
+  /** Whether the left one of two rows has a match already. */
+  private boolean hasMatch(int heldRow, int streamedRow) {
+    return holdsLeft ? heldMatched[heldRow] : streamedMatched[streamedRow];
+  }
+
+  private void testPairs() {
+    limits.checkWanted();
+    long[] passes =
+        condition == null || heldRows.isEmpty() ? null : condition.apply(rows()).column(0).values();
+    int kept = 0;
+    for (int pair = 0; pair < heldRows.size(); pair++) {
+      int heldRow = heldRows.getInt(pair);
+      int streamedRow = streamedRows.getInt(pair);
+      if ((passes == null || passes[pair] != 0)
+          && !(shape.match == Match.ANY && hasMatch(heldRow, streamedRow))) {
+        heldMatched[heldRow] = true;
+        streamedMatched[streamedRow] = true;
+        heldRows.set(kept, heldRow);
+        streamedRows.set(kept++, streamedRow);
+      }
+    }
+    heldRows.size(shape.keepsPairs ? kept : 0);
+    streamedRows.size(heldRows.size());
+    handOn();
+  }
+
+  private void addUnmatched(boolean[] matched, IntArrayList side, IntArrayList other) {
+    for (int row = 0; row < matched.length; row++) {
+      if (!matched[row]) {
+        side.add(row);
+        other.add(KeyIndex.NONE);
+        if (side.size() == STEP_ROWS) {
+          handOn();
+        }
+      }
+    }
+    handOn();
+  }
+
+  private void handOn() {
+    if (!heldRows.isEmpty()) {
+      out.accept(rows());
+      heldRows.clear();
+      streamedRows.clear();
+    }
+  }
+
+  private RowBatch rows() {
+    List<Vector> ofHeld = picked(held, heldRows.toIntArray());
+    List<Vector> ofStreamed = picked(streamed, streamedRows.toIntArray());
+    List<Vector> columns = new ArrayList<>(holdsLeft ? ofHeld : ofStreamed);
+    columns.addAll(holdsLeft ? ofStreamed : ofHeld);
+    return RowBatch.of(heldRows.size(), columns);
+  }
+
+  private List<Vector> picked(RowBatch side, int[] rows) {
+    return Batches.columns(side, shape.keys, side.width()).stream()
+        .map(column -> Batches.picked(column, rows))
+        .toList();
   }
 }

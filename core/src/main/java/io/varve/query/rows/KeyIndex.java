@@ -1,22 +1,27 @@
 package io.varve.query.rows;
 
-import io.varve.query.exec.kernel.Doubles;
-import io.varve.query.exec.kernel.StringPool;
+import java.util.Arrays;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.DictionaryBuilder;
+import io.varve.query.exec.kernel.Doubles;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
 import io.varve.segment.column.RowBatch;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-
+import io.varve.query.exec.kernel.StringPool;
 /**
  * Finds a batch's rows by the values of their first columns. A null key finds and is found by none.
+ * Thread-safe.
  */
 public final class KeyIndex {
   public static final int NONE = -1;
 
-  /** In a table that may be under half full. */
-  private static final int ENTRY_BYTES = 32;
+  /** The most that a row takes here, apart from the strings among its keys. */
+  public static final int BYTES_A_ROW = 24;
+
+  private static final int BYTES_A_STRING = 32;
+
+  /** The filter has eight bits for each place in the table. */
+  private static final int PLACES_A_WORD = 8;
 
   /** The values to look for, none of which is null. */
   public interface Keys {
@@ -26,79 +31,61 @@ public final class KeyIndex {
     String text(int key);
   }
 
-  private final Level[] levels;
-  private final int[] firstRows;
+  /** The values of many rows. */
+  public interface Columns {
+    long[] values(int key);
+
+    /** The string that a value stands for. */
+    String text(int key, long value);
+  }
+
+  private record OfBatch(RowBatch rows) implements Columns {
+    @Override
+    public long[] values(int key) {
+      return rows.column(key).values();
+    }
+
+    @Override
+    public String text(int key, long value) {
+      return rows.dictionary(key).get((int) value);
+    }
+  }
+
+  private final List<ColumnType> types;
+  private final DictionaryBuilder[] texts;
+
+  /** Each key's values, in a form in which equal ones have the same bits. */
+  private final long[][] values;
+
+  /** Open addressing, at most half full, with the first row of each key. */
+  private final int[] table;
+
+  /** Two bits for each hash. It turns most absent keys away without a branch or a cache miss. */
+  private final long[] filter;
+
   private final int[] nextRows;
   private final boolean unique;
 
-  /** Numbers the distinct values of one key, and their pairs with the number of the keys before. */
-  private static final class Level {
-    final ColumnType type;
-    final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
-    final DictionaryBuilder texts = new DictionaryBuilder();
-    final Long2IntOpenHashMap pairs = new Long2IntOpenHashMap();
-
-    Level(ColumnType type) {
-      this.type = type;
-      numbers.defaultReturnValue(NONE);
-      pairs.defaultReturnValue(NONE);
-    }
-
-    int number(Keys keys, int key, int before, boolean adding) {
-      int own;
-      if (type == ColumnType.STRING) {
-        String text = keys.text(key);
-        int known = texts.find(text);
-        own = known >= 0 ? known : adding ? texts.append(text) : NONE;
-      } else {
-        long bits = keys.bits(key);
-        own = number(numbers, type == ColumnType.DOUBLE ? Doubles.canonical(bits) : bits, adding);
-      }
-      return key == 0 || own == NONE
-          ? own
-          : number(pairs, (long) before << Integer.SIZE | own, adding);
-    }
-
-    long heapBytes() {
-      return (long) ENTRY_BYTES * (numbers.size() + texts.size() + pairs.size())
-          + IntStream.range(0, texts.size())
-              .mapToObj(texts::get)
-              .mapToLong(StringPool::bytesOf)
-              .sum();
-    }
-
-    private static int number(Long2IntOpenHashMap known, long value, boolean adding) {
-      if (adding) {
-        known.putIfAbsent(value, known.size());
-      }
-      return known.get(value);
-    }
-  }
-
-  private record RowKeys(RowBatch rows, int row) implements Keys {
-    @Override
-    public long bits(int key) {
-      return rows.get(key, row);
-    }
-
-    @Override
-    public String text(int key) {
-      return rows.dictionary(key).get((int) bits(key));
-    }
-  }
-
   public KeyIndex(RowBatch rows, int keys) {
-    levels =
-        IntStream.range(0, keys).mapToObj(key -> new Level(rows.type(key))).toArray(Level[]::new);
-    firstRows = new int[rows.rows() + 1];
-    nextRows = new int[rows.rows()];
-    Arrays.fill(firstRows, NONE);
+    int count = rows.rows();
+    types = rows.types().subList(0, keys);
+    texts = new DictionaryBuilder[keys];
+    Arrays.setAll(texts, _ -> new DictionaryBuilder());
+    boolean[] missing = withNulls(rows);
+    values = forms(new OfBatch(rows), count, missing, true);
+    table = new int[HashCommon.nextPowerOfTwo(Math.max(PLACES_A_WORD, 2 * count))];
+    filter = new long[table.length / PLACES_A_WORD];
+    nextRows = new int[count];
+    Arrays.fill(table, NONE);
+    Arrays.fill(nextRows, NONE);
+    long[] hashes = hashes(values, count);
     boolean repeats = false;
-    for (int row = rows.rows() - 1; row >= 0; row--) {
-      if (!hasNull(rows, row)) {
-        int number = number(new RowKeys(rows, row), true);
-        nextRows[row] = firstRows[number];
-        firstRows[number] = row;
+    for (int row = count - 1; row >= 0; row--) {
+      if (!missing[row]) {
+        int place = place(hashes[row], values, row);
+        nextRows[row] = table[place];
+        table[place] = row;
+        filter[wordOf(hashes[row])] |= KeyHashes.twoBitsOf(hashes[row]);
         repeats |= nextRows[row] != NONE;
       }
     }
@@ -106,8 +93,14 @@ public final class KeyIndex {
   }
 
   long heapBytes() {
-    return (long) Integer.BYTES * (firstRows.length + nextRows.length)
-        + Arrays.stream(levels).mapToLong(Level::heapBytes).sum();
+    long bytes = (long) Integer.BYTES * (table.length + nextRows.length) + table.length;
+    for (int key = 0; key < texts.length; key++) {
+      bytes += types.get(key) == ColumnType.LONG ? 0 : (long) Long.BYTES * nextRows.length;
+      for (int code = 0; code < texts[key].size(); code++) {
+        bytes += BYTES_A_STRING + StringPool.bytesOf(texts[key].get(code));
+      }
+    }
+    return bytes;
   }
 
   /** Whether no keys find two rows. */
@@ -118,10 +111,9 @@ public final class KeyIndex {
   /** For each row, how many earlier ones have its keys. */
   public int[] repeats() {
     int[] repeats = new int[nextRows.length];
-    for (int first : firstRows) {
-      int count = 0;
-      for (int row = first; row != NONE; row = nextRows[row]) {
-        repeats[row] = count++;
+    for (int row = 0; row < repeats.length; row++) {
+      if (nextRows[row] != NONE) {
+        repeats[nextRows[row]] = repeats[row] + 1;
       }
     }
     return repeats;
@@ -129,13 +121,54 @@ public final class KeyIndex {
 
   /** The first row with these keys, or {@link #NONE}. */
   public int find(Keys keys) {
-    int number = number(keys, false);
-    return number == NONE ? NONE : firstRows[number];
+    long hash = 0;
+    long[] wanted = new long[texts.length];
+    for (int key = 0; key < texts.length; key++) {
+      wanted[key] =
+          switch (types.get(key)) {
+            case STRING -> texts[key].find(keys.text(key));
+            case DOUBLE -> Doubles.canonical(keys.bits(key));
+            case LONG, TIMESTAMP, BOOLEAN -> keys.bits(key);
+          };
+      hash = KeyHashes.mix(hash, wanted[key]);
+    }
+    for (int place = (int) hash; ; place++) {
+      int row = table[place & (table.length - 1)];
+      int same = 0;
+      while (row != NONE && same < wanted.length && values[same][row] == wanted[same]) {
+        same++;
+      }
+      if (row == NONE || same == wanted.length) {
+        return row;
+      }
+    }
   }
 
-  /** Looks for the first columns of another batch's row. */
-  public int find(RowBatch other, int row) {
-    return hasNull(other, row) ? NONE : find(new RowKeys(other, row));
+  /** The same for the first columns of each row of another batch. */
+  public int[] findAll(RowBatch other) {
+    return findAll(new OfBatch(other), other.rows(), withNulls(other));
+  }
+
+  /** The same for so many rows, of which those that are {@code skipped} find none. */
+  public int[] findAll(Columns keys, int count, boolean[] skipped) {
+    long[][] wanted = forms(keys, count, skipped, false);
+    long[] hashes = hashes(wanted, count);
+    int[] likely = new int[count];
+    int passed = 0;
+    for (int row = 0; row < count; row++) {
+      likely[passed] = row;
+      long lacking = KeyHashes.twoBitsOf(hashes[row]) & ~filter[wordOf(hashes[row])];
+      passed += (int) ((lacking | -lacking) >>> 63) ^ 1;
+    }
+    int[] found = new int[count];
+    Arrays.fill(found, NONE);
+    for (int i = 0; i < passed; i++) {
+      int row = likely[i];
+      if (!skipped[row]) {
+        found[row] = table[place(hashes[row], wanted, row)];
+      }
+    }
+    return found;
   }
 
   /** The next row with this one's keys, or {@link #NONE}. */
@@ -143,20 +176,80 @@ public final class KeyIndex {
     return nextRows[row];
   }
 
-  private int number(Keys keys, boolean adding) {
-    int number = 0;
-    for (int key = 0; key < levels.length && number != NONE; key++) {
-      number = levels[key].number(keys, key, number, adding);
-    }
-    return number;
+  private int wordOf(long hash) {
+    return (int) (hash >>> 20) & (filter.length - 1);
   }
 
-  private boolean hasNull(RowBatch rows, int row) {
-    for (int key = 0; key < levels.length; key++) {
-      if (rows.isNull(key, row)) {
-        return true;
+  
+
+  /** Where the keys of a row are in the table, or else where they would go. */
+  private int place(long hash, long[][] wanted, int row) {
+    int place = (int) hash & (table.length - 1);
+    while (table[place] != NONE && !hasKeys(table[place], wanted, row)) {
+      place = (place + 1) & (table.length - 1);
+    }
+    return place;
+  }
+
+  private boolean hasKeys(int own, long[][] wanted, int row) {
+    for (int key = 0; key < values.length; key++) {
+      if (values[key][own] != wanted[key][row]) {
+        return false;
       }
     }
-    return false;
+    return true;
+  }
+
+  private static long[] hashes(long[][] keys, int count) {
+    long[] hashes = new long[count];
+    for (long[] key : keys) {
+      KeyHashes.mix(hashes, key, count);
+    }
+    return hashes;
+  }
+
+  private long[][] forms(Columns keys, int count, boolean[] skipped, boolean adding) {
+    long[][] forms = new long[texts.length][];
+    for (int key = 0; key < forms.length; key++) {
+      forms[key] =
+          switch (types.get(key)) {
+            case STRING -> numbers(keys, key, count, skipped, adding);
+            case DOUBLE -> Arrays.stream(keys.values(key), 0, count).map(Doubles::canonical).toArray();
+            case LONG, TIMESTAMP, BOOLEAN -> keys.values(key);
+          };
+    }
+    return forms;
+  }
+
+  /** A string that no row has gets a number that no row has. */
+  private long[] numbers(Columns keys, int key, int count, boolean[] skipped, boolean adding) {
+    long[] codes = keys.values(key);
+    long[] numbers = new long[count];
+    int last = NONE;
+    for (int row = 0; row < count; row++) {
+      if (skipped[row]) {
+        continue;
+      }
+      if (last != NONE && codes[last] == codes[row]) {
+        numbers[row] = numbers[last];
+      } else {
+        String text = keys.text(key, codes[row]);
+        int known = texts[key].find(text);
+        numbers[row] = known < 0 && adding ? texts[key].append(text) : known;
+        last = row;
+      }
+    }
+    return numbers;
+  }
+
+  private boolean[] withNulls(RowBatch rows) {
+    boolean[] any = new boolean[rows.rows()];
+    for (int key = 0; key < texts.length; key++) {
+      boolean[] nulls = rows.column(key).nulls();
+      for (int row = 0; nulls != null && row < any.length; row++) {
+        any[row] |= nulls[row];
+      }
+    }
+    return any;
   }
 }

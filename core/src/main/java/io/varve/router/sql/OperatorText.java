@@ -92,7 +92,13 @@ final class OperatorText {
         join.keepsLeft()
             ? (join.keepsRight() ? "FULL " : "LEFT ")
             : join.keepsRight() ? "RIGHT " : "";
-    return kind + "JOIN ON " + (terms.isEmpty() ? "TRUE" : text.of(new Expr.And(terms)));
+    String match =
+        switch (join.match()) {
+          case ALL -> "";
+          case ANY -> "EXISTS ";
+          case NEAREST -> "ASOF ";
+        };
+    return match + kind + "JOIN ON " + (terms.isEmpty() ? "TRUE" : text.of(new Expr.And(terms)));
   }
 
   private static String spelled(Window window, Operator input) {

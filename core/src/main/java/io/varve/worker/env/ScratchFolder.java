@@ -74,7 +74,7 @@ public final class ScratchFolder {
    * A name that no file has. The file must not be made ahead of its contents: ext4 sends a file to
    * the disk at once if it was truncated, and otherwise this one will be gone before its turn.
    */
-  Path newName() {
+  public Path newName() {
     return folder.resolve("segment-" + files.incrementAndGet());
   }
 

@@ -154,6 +154,9 @@ final class ExportQuery {
   }
 
   CompletableFuture<?> writeAll(Consumer<WorkerApi.ExportedFile> written) {
+    if (!isOrdered(query) && query.source() instanceof Source.Joined) {
+      return runner.flows().write(query, () -> filesTo(written));
+    }
     if (!isOrdered(query) && !PartitionedSource.keysOf(query).isEmpty()) {
       return new PartitionedSource(
               context, runner.tables(), _ -> filesTo(written), query, runner.cancelled())

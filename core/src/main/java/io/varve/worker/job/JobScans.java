@@ -1,5 +1,8 @@
 package io.varve.worker.job;
 
+import io.varve.worker.join.CommittedTables;
+import io.varve.worker.join.Room;
+import io.varve.worker.join.Flows;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
@@ -58,6 +61,15 @@ record JobScans(
         true);
   }
 
+  @Override
+  public boolean joinsLargeSides() {
+    return true;
+  }
+
+  Flows flows() {
+    return new Flows(Room.of(context, cancelled), new CommittedTables(context, tables), check);
+  }
+
   /** One part at a time, as each may take all the memory that those before have left. */
   @Override
   public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
@@ -79,6 +91,9 @@ record JobScans(
 
   CompletableFuture<RowBatch> start(PlannedQuery plan, Limits limits) {
     limits.check(heldBytes.get(), 0, 0);
+    if (plan.source() instanceof Source.Joined) {
+      return flows().gather(plan, limits.withMaxBytes(limits.maxBytes() - heldBytes.get()));
+    }
     if (!(plan.source() instanceof Source.Table(String name))) {
       return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits));
     }

@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.query.sql.relation.Source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -227,6 +228,10 @@ final class JobWork {
     PlannedQuery query = plan.rows().resolve(scans.schemas(), scans);
     read.resultNow().check(query);
     retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
+    if (query.source() instanceof Source.Joined) {
+      return new JoinedSource(
+          context, scans.flows(), query, tables.requireTable(spec.table()).schema(), writers(tables));
+    }
     return PartitionedSource.keysOf(query).isEmpty()
         ? new SqlSource(context, tables, spec, query, () -> cancelled)
         : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);

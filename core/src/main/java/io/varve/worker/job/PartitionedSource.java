@@ -109,24 +109,9 @@ final class PartitionedSource implements JobSource {
     stepRows = Math.clamp(share.maxBytes() / groupBytes, 1, outputRows);
   }
 
-  /**
-   * Those of the query's only GROUP BY, or else of its windows' PARTITION BY. There are none if it
-   * cannot be divided by them.
-   */
+  /** None unless it reads a table. */
   static List<Expr> keysOf(PlannedQuery query) {
-    Select first = query.stages().getFirst();
-    if (!(query.source() instanceof Source.Table)
-        || !Stages.keepsAll(first)
-        || !query.stages().stream().skip(1).allMatch(Stages::onlyProjects)) {
-      return List.of();
-    }
-    if (query.windows().isEmpty()) {
-      return first.groupBy();
-    }
-    List<Window> windows = query.windows().get(1);
-    return windows == null || query.windows().size() > 1 || first.grouped()
-        ? List.of()
-        : Window.commonPartition(windows).stream().map(first.outputs()::get).toList();
+    return query.source() instanceof Source.Table ? query.dividingKeys() : List.of();
   }
 
   @Override
@@ -290,7 +275,13 @@ final class PartitionedSource implements JobSource {
   }
 
   private CompletableFuture<List<StoredSegment>> write(Consumer<RowWriter> rows) {
-    return pool.supply(() -> {
+    return write(context, results, rows);
+  }
+
+  /** Makes and uploads one output, on one thread. */
+  static CompletableFuture<List<StoredSegment>> write(
+      WorkerContext context, Function<Packer, RowWriter> results, Consumer<RowWriter> rows) {
+    return context.jobs().supply(() -> {
       Packer packer = new Packer(context);
       RowWriter result = results.apply(packer);
       rows.accept(result);

@@ -44,6 +44,12 @@ public final class Passes {
     return splitter().cut(piece).size() <= 1;
   }
 
+  /** The same for a step that reads little at a time, so that only the disk's room counts. */
+  public boolean downloadsInOne(InputSplit piece) {
+    List<Inputs.Span> spans = Inputs.spans(piece.entries(), 0);
+    return Inputs.bytesOf(spans.stream().filter(this::needsDownload).toList()) <= splitter().most();
+  }
+
   public CompletableFuture<?> runInOne(InputSplit piece, Step step) {
     return run(piece, splitter().most(), step);
   }

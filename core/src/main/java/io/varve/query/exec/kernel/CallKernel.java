@@ -223,6 +223,23 @@ final class CallKernel
   }
 
   @Override
+  public long valueOf(String text) {
+    setString(text);
+    return result;
+  }
+
+  @Override
+  public void setNull(int row) {
+    out.writableNulls(rows)[row] = true;
+  }
+
+  @Override
+  public ScalarFunction.Arguments at(int row) {
+    currentRow = row;
+    return this;
+  }
+
+  @Override
   public int count() {
     return inputs.length;
   }

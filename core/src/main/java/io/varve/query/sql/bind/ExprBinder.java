@@ -164,7 +164,7 @@ record ExprBinder(
         && !input.has(parts)
         && !aliases.has(parts)) {
       throw SqlErrors.invalid(
-          "A correlated subquery is not supported, and this one reads %s of the query around it: write a JOIN or IN (SELECT ...)"
+          "A correlated subquery must be an EXISTS that only filters rows, and may read the query just around it only in its WHERE. This one reads %s otherwise: write a JOIN or IN (SELECT ...)"
               .formatted(String.join(".", parts)));
     }
     Scope table = input.qualified(parts.subList(0, parts.size() - 1));

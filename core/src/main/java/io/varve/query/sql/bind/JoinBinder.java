@@ -1,5 +1,6 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.rows.Match;
 import io.varve.query.plan.Expr;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlAsofJoin;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -27,54 +29,19 @@ final class JoinBinder {
   private final QueryBinder queries;
   private final Coercion coercion;
   private final SqlJoin join;
-  private final Side left;
-  private final Side right;
-  private final List<Join.Key> keys = new ArrayList<>();
-  private final List<Expr> conditions = new ArrayList<>();
-
-  /**
-   * A side computes nothing that may fail, since the join may drop the row.
-   *
-   * @param matched its names in a pair that ON sees
-   * @param joined its names in the join's rows, which may lack this side
-   */
-  private record Side(Stage rows, Scope matched, Scope joined) {
-    static Side of(Relation from, int first, boolean optional) {
-      List<Expr> given = from.scope().reachable();
-      Deferred columns = Deferred.of(given);
-      Deferred padded = columns.orMissing();
-      List<Expr> matched = new ArrayList<>(columns.from(first));
-      List<Expr> missing = new ArrayList<>(padded.from(first));
-      Expr present =
-          new Expr.ColumnRef(first + padded.early().indexOf(Exprs.of(1)), ColumnType.LONG);
-      for (int i = 0; i < given.size(); i++) {
-        if (!Exprs.readsRow(given.get(i))) {
-          matched.set(i, given.get(i));
-        }
-        // A written number stays in sight, so that it is checked wherever it becomes a time.
-        if (given.get(i).type() == ColumnType.LONG && Exprs.isOwnConstant(given.get(i))) {
-          missing.set(i, Exprs.unlessNull(present, given.get(i)));
-        }
-      }
-      Scope names =
-          from.scope()
-              .withTime(from.scope().exprs().stream().map(from::storedAt).toList().indexOf(0));
-      return new Side(
-          from.giving(padded.early()),
-          names.with(matched),
-          optional ? names.optional().with(missing) : names.with(matched));
-    }
-
-    int width() {
-      return rows.select().outputs().size();
-    }
-  }
+  private final JoinSide left;
+  private final JoinSide right;
+  private final boolean asof;
+  private final boolean keepsLeft;
 
   JoinBinder(QueryBinder queries, SqlJoin join, Relation left, Relation right) {
     this.queries = queries;
     this.coercion = queries.binding().coercion();
     this.join = join;
     JoinType type = join.getJoinType();
+    if (join instanceof SqlAsofJoin) {
+      throw SqlErrors.invalid("Write the comparison of an ASOF JOIN in ON, without MATCH_CONDITION");
+    }
     if (join.isNatural()
         || !EnumSet.of(
                 JoinType.INNER,
@@ -82,61 +49,49 @@ final class JoinBinder {
                 JoinType.RIGHT,
                 JoinType.FULL,
                 JoinType.CROSS,
-                JoinType.COMMA)
+                JoinType.COMMA,
+                JoinType.ASOF,
+                JoinType.LEFT_ASOF)
             .contains(type)) {
       throw SqlErrors.unsupported((join.isNatural() ? "NATURAL" : type.name()) + " JOIN");
     }
-    this.left = Side.of(left, 0, type.generatesNullsOnLeft());
-    this.right = Side.of(right, this.left.width(), type.generatesNullsOnRight());
+    asof = type == JoinType.ASOF || type == JoinType.LEFT_ASOF;
+    keepsLeft = type == JoinType.LEFT_ASOF || type.generatesNullsOnRight();
+    this.left = JoinSide.of(left, 0, type.generatesNullsOnLeft(), asof);
+    this.right = JoinSide.of(right, this.left.width(), keepsLeft, asof);
   }
 
   Relation bind() {
     SqlNode condition = join.getCondition();
     JoinType type = join.getJoinType();
+    JoinTerms terms = new JoinTerms(coercion, left.width());
     if (condition instanceof SqlNodeList) {
-      shared()
-          .forEach(name -> addEquality(left.matched.require(name), right.matched.require(name)));
+      List<String> names = shared();
+      for (int i = 0; i < names.size(); i++) {
+        terms.add(
+            asof && i == names.size() - 1 ? Expr.Compare.Op.GE : Expr.Compare.Op.EQ,
+            left.matched().require(names.get(i)),
+            right.matched().require(names.get(i)));
+      }
     } else if (condition != null) {
-      addTerm(condition, ExprBinder.ofRows(queries, "ON", scope(left.matched, right.matched)));
+      terms.add(condition, ExprBinder.ofRows(queries, "ON", scope(left.matched(), right.matched())));
     } else if (type != JoinType.CROSS && type != JoinType.COMMA) {
       throw SqlErrors.invalid("A JOIN needs ON or USING");
     }
     return Relation.of(
-        new Join(
-            left.rows,
-            right.rows,
-            List.copyOf(keys),
-            Exprs.andIfAny(Exprs.map(conditions, TimePredicates::simplify)),
-            type.generatesNullsOnRight(),
-            type.generatesNullsOnLeft()),
-        scope(left.joined, right.joined));
+        terms.join(
+            left.rows(),
+            right.rows(),
+            keepsLeft,
+            type.generatesNullsOnLeft(),
+            asof ? Match.NEAREST : Match.ALL),
+        scope(left.joined(), right.joined()));
   }
 
   private List<String> shared() {
     return join.getCondition() instanceof SqlNodeList names
         ? names.stream().map(name -> ((SqlIdentifier) name).names.getLast()).toList()
         : List.of();
-  }
-
-  private void addTerm(SqlNode node, ExprBinder exprs) {
-    if (node.getKind() == SqlKind.AND) {
-      OperatorBinder.terms((SqlCall) node).forEach(term -> addTerm(term, exprs));
-    } else if (node.getKind() == SqlKind.EQUALS) {
-      List<Expr> sides = new OperatorBinder(exprs).sides((SqlCall) node);
-      addEquality(sides.getFirst(), sides.getLast());
-    } else {
-      conditions.add(exprs.condition(node));
-    }
-  }
-
-  private void addEquality(Expr one, Expr other) {
-    Join.Key key = Join.Key.of(one, other, left.width());
-    if (key == null) {
-      conditions.add(coercion.compare(Expr.Compare.Op.EQ, one, other));
-    } else {
-      Expr _ = new Comparisons(coercion).asKeyFor(key.right(), key.left()); // Checks their types.
-      keys.add(key);
-    }
   }
 
   /**

@@ -82,12 +82,7 @@ public record QueryBinder(
     binding.size().enter();
     BoundQuery bound =
         switch (query) {
-          case SqlSelect select -> {
-            Relation from = from(select.getFrom());
-            yield new SelectBinder(
-                    this, from, select.getWindowList(), ConstantKeys.of(select, from.scope()))
-                .bind(select, ending);
-          }
+          case SqlSelect select -> select(select, from(select.getFrom()), ending);
           case SqlWith with -> with(with).bind(with.body, ending);
           case SqlOrderBy ordered when ending == null -> bind(ordered.query, ordered);
           case SqlOrderBy ordered ->
@@ -100,6 +95,13 @@ public record QueryBinder(
       throw SqlErrors.pastLimit("number of nested queries", MAX_STAGES);
     }
     return bound;
+  }
+
+  BoundQuery select(SqlSelect select, Relation from, @Nullable SqlOrderBy ending) {
+    BoundQuery query =
+        new SelectBinder(this, from, select.getWindowList(), ConstantKeys.of(select, from.scope()))
+            .bind(select, ending);
+    return new BoundQuery(Correlations.joined(query.last(), from.rows()), query.names());
   }
 
   private BoundQuery union(SqlCall union, @Nullable SqlOrderBy ending) {
@@ -167,7 +169,7 @@ public record QueryBinder(
     return new QueryBinder(binding, schemas, named, true, around, sharing);
   }
 
-  private Relation from(@Nullable SqlNode from) {
+  Relation from(@Nullable SqlNode from) {
     if (from == null) {
       return Relation.of(new Scan(new Source.Nothing(), List.of()), Scope.EMPTY);
     }

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
 
-/** Binds the expressions that read another query's rows. None may refer to the query around it. */
+/** Binds the expressions that read another query's rows. Only EXISTS may refer to the query around it. */
 record SubqueryBinder(ExprBinder exprs) {
   Expr scalar(SqlNode node) {
     BoundQuery query = oneColumn(node);
@@ -36,12 +36,7 @@ record SubqueryBinder(ExprBinder exprs) {
   }
 
   Expr exists(SqlNode node) {
-    Stage any = subquery(node).asRelation(List.of()).giving(List.of(Exprs.of(1)));
-    return new Subquery(
-        Subquery.Kind.EXISTS,
-        new BoundQuery(any, List.of("")).limitedTo(1).last(),
-        List.of(),
-        ColumnType.BOOLEAN);
+    return new ExistsBinder(exprs).bind(node);
   }
 
   Expr in(SqlNode tested, SqlNode node) {

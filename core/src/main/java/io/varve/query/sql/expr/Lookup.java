@@ -24,7 +24,7 @@ public final class Lookup {
   public static final long MAX_BYTES_A_JOIN = Runtime.getRuntime().maxMemory() / 16;
 
   /** Up to so many keys become an IN list, by which stores can skip slots and rows. */
-  private static final int MAX_LISTED = 1000;
+  public static final int MAX_LISTED = 1000;
 
   /**
    * By batch, and then by the number of keys. The rows of a table that has not changed are the very

@@ -41,6 +41,17 @@ public final class Positions {
         Repeater.POSITION, ColumnType.LONG, Exprs.of(0), position.children().getLast());
   }
 
+  /** An expression as one over the columns and the positions that it reads, which it adds to a list. */
+  public static Expr gathered(Expr expr, List<Expr> needed) {
+    if (!(expr instanceof Expr.ColumnRef || isOne(expr))) {
+      return Exprs.mapChildren(expr, child -> gathered(child, needed));
+    }
+    if (!needed.contains(expr)) {
+      needed.add(expr);
+    }
+    return new Expr.ColumnRef(needed.indexOf(expr), expr.type());
+  }
+
   /** The term of a filter that makes the copies. */
   public static Expr repeating(Expr position) {
     return new Expr.Not(new Expr.IsNull(position));

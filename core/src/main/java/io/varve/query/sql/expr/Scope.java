@@ -1,5 +1,6 @@
 package io.varve.query.sql.expr;
 
+import java.util.stream.Collectors;
 import io.varve.query.plan.Expr;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Column;
@@ -72,6 +73,29 @@ public record Scope(
       }
     }
     return new Scope(List.of(), names, exprs, List.of(left, right), Presence.PLAIN);
+  }
+
+  /** These names, and those of the query around that they do not hide. */
+  public Scope inside(Scope outer) {
+    Scope both = joined(this, outer, List.of(), List.of());
+    List<Integer> seen =
+        IntStream.range(0, both.names.size())
+            .filter(i -> i < names.size() || !names.contains(both.names.get(i)))
+            .boxed()
+            .toList();
+    Set<String> hidden = named().map(table -> table.qualifier.getLast()).collect(Collectors.toSet());
+    return new Scope(
+        List.of(),
+        seen.stream().map(both.names::get).toList(),
+        seen.stream().map(both.exprs::get).toList(),
+        Stream.concat(named(), outer.named().filter(table -> !hidden.contains(table.qualifier.getLast())))
+            .toList(),
+        Presence.PLAIN);
+  }
+
+  /** Its tables that have a qualifier. */
+  private Stream<Scope> named() {
+    return qualifier.isEmpty() ? tables.stream().flatMap(Scope::named) : Stream.of(this);
   }
 
   /** Every expression that a name can reach: its own, and then those of its tables. */

@@ -114,9 +114,19 @@ public final class Stages {
         .flatMap(exprs -> exprs);
   }
 
+  /** Those that read its input. */
+  public static Stream<Expr> inputExprsOf(Select stage) {
+    return exprsOf(stage.grouped() ? withoutEnding(stage) : stage);
+  }
+
   /** Whether it has no LIMIT and no OFFSET. */
   public static boolean keepsAll(Select stage) {
     return stage.offset() == 0 && stage.limit() == Select.NO_LIMIT;
+  }
+
+  /** Whether the same rows give the same result, in whatever order they come. */
+  public static boolean isRepeatable(Select stage) {
+    return keepsAll(stage) && stage.aggregates().stream().allMatch(Aggregate::isRepeatable);
   }
 
   /** The input's column that an output is, as it is or as a group's key, or -1. */

@@ -1,5 +1,8 @@
 package io.varve.query.sql.operator;
 
+import java.util.BitSet;
+import io.varve.query.rows.Match;
+import io.varve.query.rows.Nearest;
 import io.varve.query.plan.Expr;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
@@ -75,13 +78,53 @@ final class JoinFilters {
 
     // ON cannot drop the rows of a side that is kept, nor WHERE those of one that may be missing.
     on.forEach(term -> place(term, !left.kept, !right.kept, true, condition));
-    where.forEach(term -> place(term, !right.kept, !left.kept, !left.kept && !right.kept, above));
+    boolean inner = !left.kept && !right.kept;
+    boolean all = join.match() == Match.ALL;
+    for (Expr term : where) {
+      place(term, !right.kept, !left.kept && (all || keepsNearest(term)), inner && all, above);
+    }
+    if (join.match() == Match.NEAREST) {
+      carryBounds(join.inequality());
+    }
     for (Join.Key key : keys) {
       if (Comparisons.haveOneForm(key.left(), key.right())) {
         carry(on, left, key.left(), right, key.right());
         carry(on, right, key.right(), left, key.left());
       }
     }
+  }
+
+  /** Whether a term that drops a left row's nearest match drops its other matches too. */
+  private boolean keepsNearest(Expr term) {
+    if (given.match() != Match.NEAREST) {
+      return false;
+    }
+    BitSet others = Exprs.columnsOf(term);
+    given.keys().stream()
+        .filter(key -> Comparisons.haveOneForm(key.left(), key.right()))
+        .mapToInt(key -> Exprs.columnOf(key.right()))
+        .filter(column -> column >= 0)
+        .forEach(others::clear);
+    Expr.Compare order = given.inequality();
+    return others.isEmpty() || isBound(term, order.right(), Nearest.looksBack(order.op()));
+  }
+
+  /** A match that lies before a left row also lies before what that row lies before. */
+  private void carryBounds(Expr.Compare order) {
+    Stream.concat(left.facts.stream(), left.filter.stream())
+        .filter(term -> isBound(term, order.left(), !Nearest.looksBack(order.op())))
+        .map(term -> replaced(term, Set.of(order.left()), order.right()))
+        .filter(right::decides)
+        .forEach(right.filter::add);
+  }
+
+  private static boolean isBound(Expr term, Expr value, boolean lower) {
+    return term instanceof Expr.Compare(var op, Expr bounded, Expr bound)
+        && op != Expr.Compare.Op.EQ
+        && op != Expr.Compare.Op.NE
+        && Nearest.looksBack(op) == lower
+        && Typed.bare(bounded).equals(value)
+        && !Exprs.readsRow(bound);
   }
 
   private void place(
@@ -137,8 +180,7 @@ final class JoinFilters {
         given.right(),
         List.copyOf(keys),
         Exprs.andIfAny(condition),
-        left.kept,
-        right.kept);
+        left.kept, right.kept, given.match());
   }
 
   /** Over that side's own columns. */

@@ -123,13 +123,7 @@ final class Narrowing {
     IntUnaryOperator place =
         column -> column < split ? left.place(column) : width + right.place(column - split);
     Join joined =
-        new Join(
-            left.rows,
-            right.rows,
-            join.keys(),
-            join.condition(),
-            join.keepsLeft(),
-            join.keepsRight());
+        join.of(left.rows, right.rows);
     return new Stage(
         Operators.mapExprs(joined, expr -> Exprs.renumbered(expr, place)),
         Stages.renumbered(rest, place));

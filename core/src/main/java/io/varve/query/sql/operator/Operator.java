@@ -1,5 +1,6 @@
 package io.varve.query.sql.operator;
 
+import io.varve.query.rows.Match;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Window;
@@ -90,6 +91,8 @@ public sealed interface Operator {
    *
    * @param condition what a match must meet besides equal keys
    * @param keepsLeft whether a left row that has no match is joined with nulls
+   * @param match unless it is ALL, no right row is kept. For NEAREST, the condition is one
+   *     inequality, of a left value with a right one
    */
   record Join(
       Operator left,
@@ -97,8 +100,29 @@ public sealed interface Operator {
       List<Key> keys,
       @Nullable Expr condition,
       boolean keepsLeft,
-      boolean keepsRight)
+      boolean keepsRight,
+      Match match)
       implements Operator {
+    public Join(
+        Operator left,
+        Operator right,
+        List<Key> keys,
+        @Nullable Expr condition,
+        boolean keepsLeft,
+        boolean keepsRight) {
+      this(left, right, keys, condition, keepsLeft, keepsRight, Match.ALL);
+    }
+
+    /** The same join of other rows. */
+    public Join of(Operator otherLeft, Operator otherRight) {
+      return new Join(otherLeft, otherRight, keys, condition, keepsLeft, keepsRight, match);
+    }
+
+    /** For {@link Match#NEAREST}. */
+    public Expr.Compare inequality() {
+      return (Expr.Compare) Objects.requireNonNull(condition);
+    }
+
     /** Two values that must be equal. Their types may differ. */
     public record Key(Expr left, Expr right) {
       /** Null unless each value reads one side, of which the left has so many columns. */

@@ -174,7 +174,7 @@ public record Plan(
         if (leaves++ > MAX_PARTS) {
           throw tooManyParts();
         }
-        if (!(scan.source() instanceof Source.Nothing)) {
+        if (!(scan.source() instanceof Source.Nothing || scan.source() instanceof Source.Outer)) {
           scans.add(scan);
         }
       }

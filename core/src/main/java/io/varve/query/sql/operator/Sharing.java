@@ -1,5 +1,10 @@
 package io.varve.query.sql.operator;
 
+import java.util.ArrayList;
+import io.varve.query.plan.Expr;
+import java.util.List;
+import io.varve.query.rows.Match;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Stages;
@@ -43,9 +48,11 @@ public final class Sharing {
   }
 
   private void visit(Operator operator) {
-    if (mayDiffer(operator) && !seen.add(operator)) {
+    if ((mayDiffer(operator) || isNearest(operator)) && !seen.add(operator)) {
       repeated.add(operator);
-      return;
+      if (mayDiffer(operator)) {
+        return;
+      }
     }
     Operators.inputsOf(operator).forEach(this::visit);
     Operators.subqueriesOf(operator).stream().filter(subqueries::add).forEachOrdered(this::visit);
@@ -53,19 +60,32 @@ public final class Sharing {
 
   private Operator rewritten(Operator operator) {
     Operator inner = Operators.mapParts(operator, this::rewritten);
+    if (isNearest(operator) && repeated.contains(operator)) {
+      return readingAllOfRight((Join) inner);
+    }
     return mayDiffer(operator) && repeated.contains(operator) ? new Shared(inner) : inner;
+  }
+
+  private static boolean isNearest(Operator operator) {
+    return operator instanceof Join join && join.match() == Match.NEAREST;
+  }
+
+  /** The columns that are read break an ASOF join's ties, so each reader must read the same. */
+  private static Operator readingAllOfRight(Join join) {
+    List<Expr> columns = join.columns();
+    List<Expr> always = new ArrayList<>();
+    columns.stream().skip(join.split()).forEach(each -> always.add(new Expr.IsNull(Typed.bare(each))));
+    always.add(new Expr.Not(always.getFirst()));
+    return Stage.projecting(join, new Expr.Or(always), columns);
   }
 
   private static boolean mayDiffer(Operator operator) {
     return switch (operator) {
       case Scan _, Join _, Union _, Unnest _, Shared _ -> false;
-      case Stage stage -> !isRepeatable(stage.select());
-      case Sets sets -> !isRepeatable(sets.groups());
+      case Stage stage -> !Stages.isRepeatable(stage.select());
+      case Sets sets -> !Stages.isRepeatable(sets.groups());
       case Windowed _ -> true;
     };
   }
 
-  private static boolean isRepeatable(Select stage) {
-    return Stages.keepsAll(stage) && stage.aggregates().stream().allMatch(Aggregate::isRepeatable);
-  }
 }

@@ -6,7 +6,7 @@ import io.varve.query.sql.parse.ExprSize;
 import io.varve.schema.ColumnType;
 import java.util.List;
 
-/** A value that another query's rows decide. That query reads nothing of the one around it. */
+/** A value that another query's rows decide. That query reads only its operands of this one. */
 public record Subquery(
     Kind kind, Operator rows, List<Expr> operands, ColumnType type, int innerTerms)
     implements Expr.Planned {
@@ -14,6 +14,11 @@ public record Subquery(
     /** The only column of the only row, or null if there is none. */
     SCALAR,
     EXISTS,
+    /**
+     * An EXISTS that reads the query around it. The rows are one stage over a join of {@link
+     * Match#ANY}, whose left side stands for the operands, and that stage gives the value.
+     */
+    CORRELATED,
     /**
      * The rows have distinct keys, each with a count of the nulls among its values. The first
      * operand is in the form of those keys, and the last is null if the tested value is.

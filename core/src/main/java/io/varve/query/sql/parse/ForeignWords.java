@@ -57,13 +57,7 @@ final class ForeignWords {
     Deque<SqlNode> pending = new ArrayDeque<>(List.of(tree));
     while (!pending.isEmpty()) {
       SqlNode node = pending.pop();
-      List<SqlNode> parts =
-          switch (node) {
-            case SqlNodeList list -> list;
-            case SqlCall call -> call.getOperandList();
-            default -> List.of();
-          };
-      for (SqlNode part : parts.stream().filter(Objects::nonNull).toList()) {
+      for (SqlNode part : SqlTrees.partsOf(node)) {
         if (part.getKind() == SqlKind.AS) {
           check((SqlCall) part, /* item= */ node instanceof SqlNodeList);
         }

@@ -143,7 +143,9 @@ public final class Parser {
       throw syntax(start, "expected a query");
     }
     try {
-      SqlNode tree = rule.parse(SqlParser.create(text.substring(start, end), CONFIG));
+      AsofJoins asof = new AsofJoins(text.substring(start, end));
+      SqlNode tree = rule.parse(SqlParser.create(asof.text(), CONFIG));
+      asof.mark(tree);
       ForeignWords.refuse(tree, text.substring(start, end));
       return tree;
     } catch (SqlParseException e) {

@@ -1,5 +1,7 @@
 package io.varve.query.sql.relation;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.function.Functions;
@@ -14,11 +16,25 @@ public final class LocalStages {
 
   /** Runs a plan that reads no table. */
   public static RowBatch runAll(PlannedQuery plan, Limits limits) {
-    return run(
-        plan,
-        0,
-        plan.source() instanceof Source.Rows(RowBatch rows) ? rows : RowBatch.of(1, List.of()),
-        limits);
+    return run(plan, 0, rowsOf(plan.source()), limits);
+  }
+
+  /** For a source that is no table. */
+  public static RowBatch rowsOf(Source source) {
+    return switch (source) {
+      case Source.Rows(RowBatch rows) -> rows;
+      case Source.Joined _ -> throw new IllegalArgumentException("A join's rows are not at hand");
+      default -> RowBatch.of(1, List.of());
+    };
+  }
+
+  /** What runs the one stage of a plan on many batches, or null if there is no plan. */
+  public static @Nullable UnaryOperator<RowBatch> running(@Nullable PlannedQuery plan, Limits limits) {
+    if (plan == null) {
+      return null;
+    }
+    CompiledSelect stage = plan.first();
+    return rows -> stage.run(plan.params(), limits, rows);
   }
 
   /** Runs the stages from {@code first} on, given the rows that it reads. */

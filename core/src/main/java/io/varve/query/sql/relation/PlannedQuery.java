@@ -1,5 +1,7 @@
 package io.varve.query.sql.relation;
 
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.Stages;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.query.exec.CompiledSelect;
@@ -64,6 +66,24 @@ public record PlannedQuery(
   /** A failure of the first stage, whose rows are not the result if other stages follow. */
   public VarveException failureOfFirst(VarveException failure) {
     return stages.size() == 1 ? failure : Limits.ofStep(failure);
+  }
+
+  /**
+   * Those of its only GROUP BY, or else of its windows' PARTITION BY. There are none if it cannot
+   * be run for some of their values at a time.
+   */
+  public List<Expr> dividingKeys() {
+    Select first = stages.getFirst();
+    if (!Stages.keepsAll(first) || !stages.stream().skip(1).allMatch(Stages::onlyProjects)) {
+      return List.of();
+    }
+    if (windows.isEmpty()) {
+      return first.groupBy();
+    }
+    List<Window> own = windows.get(1);
+    return own == null || windows.size() > 1 || first.grouped()
+        ? List.of()
+        : Window.commonPartition(own).stream().map(first.outputs()::get).toList();
   }
 
   /** The times of the source's rows that it may read. */

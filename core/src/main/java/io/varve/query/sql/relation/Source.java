@@ -1,5 +1,6 @@
 package io.varve.query.sql.relation;
 
+import io.varve.query.rows.HashJoin;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.NamedSnapshot;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,23 @@ public sealed interface Source {
 
   /** The one row of a SELECT without FROM. */
   record Nothing() implements Source {}
+
+  /** The rows of the query around a correlated subquery. Only that query can read them. */
+  record Outer() implements Source {
+    @Override
+    public String toString() {
+      return "the outer row";
+    }
+  }
+
+  /**
+   * The rows of a join that the runner is to carry out, since neither side is small.
+   *
+   * @param condition if any, one stage that says of each joined row whether it is a match
+   */
+  record Joined(
+      HashJoin.Shape shape, PlannedQuery left, PlannedQuery right, @Nullable PlannedQuery condition)
+      implements Source {}
 
   /** Rows that earlier parts of the query gave. */
   record Rows(RowBatch rows) implements Source {}

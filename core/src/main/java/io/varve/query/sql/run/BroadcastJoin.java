@@ -1,5 +1,7 @@
 package io.varve.query.sql.run;
 
+import io.varve.query.plan.Expr.Compare;
+import io.varve.query.rows.Match;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys of the larger side
  * @param small the smaller side's keys, and then its columns
  * @param condition what a match must meet besides equal keys
+ * @param match ALL, or ANY one of the smaller side's rows
  */
 record BroadcastJoin(
     Executor executor,
@@ -36,7 +39,8 @@ record BroadcastJoin(
     RowBatch small,
     @Nullable Expr condition,
     boolean keepsLarge,
-    boolean keepsSmall) {
+    boolean keepsSmall,
+    Match match) {
   Stage lowered(Select stage) {
     if (isLookup()) {
       return lookingUp(stage);
@@ -60,14 +64,13 @@ record BroadcastJoin(
   private Stage lookingUp(Select stage) {
     Lookup lookup = executor.matching(small, keys);
     List<Expr> row = row(column -> lookup.value(keys.size() + column));
-    Expr match =
-        Exprs.and(Stream.concat(Stream.of(lookup.matches()), conditionOf(row).stream()).toList());
+    Expr matches = Exprs.and(Stream.concat(Stream.of(lookup.matches()), conditionOf(row).stream()).toList());
     List<Expr> columns =
         keepsLarge && condition != null
-            ? row(column -> Exprs.onlyIf(match, lookup.value(keys.size() + column)))
+            ? row(column -> Exprs.onlyIf(matches, lookup.value(keys.size() + column)))
             : row;
     return executor.lowered(
-        Stage.projecting(large, keepsLarge ? null : match, columns).fusedWith(stage));
+        Stage.projecting(large, keepsLarge ? null : matches, columns).fusedWith(stage));
   }
 
   /** The router needs only groups of the larger side, so it is tried first. */
@@ -100,7 +103,7 @@ record BroadcastJoin(
 
   /** What every match that counts must meet. In an inner join, WHERE says that as ON does. */
   private List<Expr> terms(Select stage) {
-    return Stream.of(condition, keepsLarge || keepsSmall ? null : stage.filter())
+    return Stream.of(condition, keepsLarge || keepsSmall || match != Match.ALL ? null : stage.filter())
         .flatMap(all -> Exprs.termsOf(all).stream())
         .filter(term -> !Positions.areIn(term))
         .toList();
@@ -131,7 +134,7 @@ record BroadcastJoin(
 
   BroadcastJoin with(List<Expr> otherKeys, RowBatch otherSmall) {
     return new BroadcastJoin(
-        executor, large, otherKeys, otherSmall, condition, keepsLarge, keepsSmall);
+        executor, large, otherKeys, otherSmall, condition, keepsLarge, keepsSmall, match);
   }
 
   /** The smaller side, with expressions over the join's columns after its keys. */

@@ -1,5 +1,10 @@
 package io.varve.query.sql.run;
 
+import io.varve.base.ErrorCode;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.rows.HashJoin;
+import org.jspecify.annotations.Nullable;
+import io.varve.query.sql.operator.Operators;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.QueryMemory;
@@ -49,6 +54,7 @@ public final class Executor {
   private final PlanRunner runner;
   private final Subqueries subqueries = new Subqueries(this);
   private final Map<Operator, CompletableFuture<RowBatch>> started = new HashMap<>();
+  private final Map<Operator, Long> counts = new HashMap<>();
   private final ExprSize planned = ExprSize.ofAllParts(QueryMemory.UNCOUNTED);
   private int parts;
 
@@ -111,6 +117,21 @@ public final class Executor {
     return rows(new Stage(Scan.of(input), stage));
   }
 
+  /** Joins rows that are at hand. The {@code condition} reads the joined rows. */
+  RowBatch joined(HashJoin.Shape shape, RowBatch left, RowBatch right, @Nullable Expr condition) {
+    return HashJoin.of(
+        shape, left, right, LocalStages.running(test(shape, condition), limits()), limits());
+  }
+
+  /** One stage that says of each of a join's pairs whether it meets a condition, if there is one. */
+  @Nullable PlannedQuery test(HashJoin.Shape shape, @Nullable Expr condition) {
+    return condition == null
+        ? null
+        : part(
+            Stage.projecting(
+                Scan.of(RowBatch.empty(shape.columns())), null, List.of(Exprs.passes(condition))));
+  }
+
   /** The rows of an operator that others are matched with. */
   RowBatch lookup(Operator operator) {
     return await(start(operator, true));
@@ -153,13 +174,45 @@ public final class Executor {
       if (!atHand && ++parts > Plan.MAX_PARTS) {
         throw Plan.tooManyParts();
       }
-      rows = runner.run(part(lowered(Stage.of(operator))), lookup);
+      try {
+        rows = runner.run(planned(Stage.of(operator)), lookup);
+      } catch (VarveException failure) {
+        // A join that tries another strategy must not pay for its sides' failures again.
+        rows = CompletableFuture.failedFuture(failure);
+      }
       started.put(operator, rows);
     }
     return rows;
   }
 
+  /** Whether the runner takes a {@link Source.Joined}. */
+  boolean joinsLargeSides() {
+    return runner.joinsLargeSides();
+  }
+
+  /** A stage for the runner to run later, as a piece of another part. */
+  PlannedQuery planned(Stage stage) {
+    return part(lowered(stage));
+  }
+
+  /** Counts an operator's rows. */
+  long count(Operator operator) {
+    long rows = rows(new Stage(operator, Stages.group(null, List.of(), List.of()))).get(0, 0);
+    counts.put(operator, rows);
+    return rows;
+  }
+
+  /** Null unless they have been {@link #count counted}. */
+  @Nullable Long knownCount(Operator operator) {
+    return counts.get(operator);
+  }
+
   private PlannedQuery part(Stage lowered) {
+    if (Operators.belowStages(lowered) instanceof Scan(Source.Outer _, _)) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "This correlated EXISTS has too many rows, or too many for one key. Only one in the WHERE or the select list of a SELECT may have any number");
+    }
     return filled(
         lowered,
         lowered.select().outputs().stream().map(output -> Typed.column("", output)).toList(),

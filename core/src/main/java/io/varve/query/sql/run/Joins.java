@@ -1,5 +1,8 @@
 package io.varve.query.sql.run;
 
+import java.util.function.Function;
+import io.varve.query.rows.Match;
+import java.util.function.Supplier;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
@@ -34,11 +37,6 @@ import org.jspecify.annotations.Nullable;
  * Lowers a join. It reads the smaller side, whose rows then decide how the other is joined to it.
  */
 record Joins(Executor executor) {
-  /**
-   * A join whose smaller side has been read, and the stage above it in the new order of columns.
-   */
-  private record Begun(BroadcastJoin join, Select stage) {}
-
   Stage lowered(Join join, Select stage) {
     if (isUnmet(stage.filter())) {
       return new Stage(
@@ -48,8 +46,25 @@ record Joins(Executor executor) {
               Exprs.map(join.columns(), column -> Exprs.nullOf(column.type()))),
           stage);
     }
-    Begun begun = withSmallerSide(join, stage);
-    return begun.join.lowered(begun.stage);
+    // The guess knows nothing of filters, so the other side may fit where the smaller does not.
+    int order = Long.compare(size(join.right()), size(join.left()));
+    boolean single = join.match() != Match.ALL;
+    boolean left = order > 0 || (order == 0 && single);
+    Supplier<Supplier<Stage>> guessed = () -> withSide(left, join, stage);
+    Supplier<Supplier<Stage>> other = () -> withSide(!left, join, stage);
+    LargeJoin large = new LargeJoin(executor, join, stage);
+    if (!large.runsWhole()) {
+      return Shortcut.ifTooLarge(() -> Shortcut.ifTooLarge(guessed, other).get(), large::inShares);
+    }
+    // Only lookups do better than such a runner, which holds whichever side turns out to fit.
+    return left && single
+        ? large.whole()
+        : Shortcut.ifTooLarge(() -> guessed.get().get(), large::whole);
+  }
+
+  /** For a left side that must not be read. */
+  Stage withSmallRight(Join join, Select stage) {
+    return withSide(false, join, stage).get();
   }
 
   /** As where a branch of a union has a constant for the key by which another join seeks it. */
@@ -60,26 +75,10 @@ record Joins(Executor executor) {
         .anyMatch(term -> literals.pin(Exprs.passes(term)).bits() == 0);
   }
 
-  /** The guess knows nothing of filters, so the other side may fit where the smaller does not. */
-  private Begun withSmallerSide(Join join, Select stage) {
-    boolean left = size(join.right()) > size(join.left());
-    try {
-      return withSide(left, join, stage);
-    } catch (VarveException first) {
-      if (first.code() != ErrorCode.TOO_LARGE) {
-        throw first;
-      }
-      try {
-        return withSide(!left, join, stage);
-      } catch (VarveException second) {
-        throw second.code() == ErrorCode.TOO_LARGE ? first : second;
-      }
-    }
-  }
-
   /** A guess, which changes no answer. What has been grouped or limited counts as small. */
   private long size(Operator side) {
-    return switch (side) {
+    Long known = executor.knownCount(side);
+    return known != null ? known : switch (side) {
       case Scan scan -> executor.schemas().approximateRows(scan.source());
       case Stage stage when !stage.fusible() -> -1;
       case Windowed _, Sets _, Shared _ -> 0;
@@ -87,7 +86,18 @@ record Joins(Executor executor) {
     };
   }
 
-  private Begun withSide(boolean left, Join join, Select stage) {
+  /** Reads a side, and gives the rest of the work. */
+  private Supplier<Stage> withSide(boolean left, Join join, Select stage) {
+    if (join.match() != Match.ALL) {
+      // Whether a side is small enough shows only as it is joined.
+      Function<Boolean, Stage> lower =
+          eager ->
+              left
+                  ? new SmallLeftJoin(executor, JoinSides.of(executor, join, stage, eager)).lowered()
+                  : withRight(join, stage, eager).get();
+      Stage lowered = Shortcut.orElse(() -> lower.apply(true), () -> lower.apply(false));
+      return () -> lowered;
+    }
     if (!left) {
       return Shortcut.orElse(
           () -> withRight(join, stage, true), () -> withRight(join, stage, false));
@@ -112,7 +122,7 @@ record Joins(Executor executor) {
   }
 
   /** If {@code eager}, the right side also applies the terms on it that may fail. */
-  private Begun withRight(Join join, Select given, boolean eager) {
+  private Supplier<Stage> withRight(Join join, Select given, boolean eager) {
     int split = join.split();
 
     Predicate<Expr> runsEarly =
@@ -122,9 +132,13 @@ record Joins(Executor executor) {
                 // A lookup would be sent along, and be a part of what these rows are cached by.
                 && !Exprs.contains(term, part -> Positions.isOne(part) || Lookup.isCall(part));
     Terms on = Terms.of(join.condition(), term -> !join.keepsRight() && runsEarly.test(term));
-    Terms where = Terms.of(given.filter(), term -> !join.keepsLeft() && runsEarly.test(term));
+    Terms where =
+        Terms.of(
+            given.filter(),
+            term -> join.match() == Match.ALL && !join.keepsLeft() && runsEarly.test(term));
     List<Expr> early = Stream.concat(on.moved().stream(), where.moved().stream()).toList();
-    Expr condition = on.left();
+    Expr.Compare order = join.match() == Match.NEAREST ? join.inequality() : null;
+    Expr condition = order == null ? on.left() : null;
     Select stage = where.leftIn(given);
 
     List<Expr> largeKeys = new ArrayList<>();
@@ -134,6 +148,9 @@ record Joins(Executor executor) {
       outputs.add(new Comparisons(executor.coercion()).asKeyFor(key.right(), key.left()));
       largeKeys.add(Comparisons.operand(key.left(), outputs.getLast()));
     }
+    if (order != null) {
+      outputs.add(order.right());
+    }
     BitSet read = Stages.columnsRead(stage);
     Stream.ofNullable(condition).map(Exprs::columnsOf).forEach(read::or);
     read.set(0, split);
@@ -141,18 +158,26 @@ record Joins(Executor executor) {
     if (outputs.isEmpty()) {
       outputs.add(Exprs.of(0)); // A stage needs an output.
     }
+    Expr filter = Exprs.andIfAny(early);
     Select small =
-        Stages.renumbered(Stages.project(Exprs.andIfAny(early), outputs), column -> column - split);
+        Stages.renumbered(
+            join.match() == Match.ANY
+                ? Stages.group(filter, outputs, List.of())
+                : Stages.project(filter, outputs),
+            column -> column - split);
     IntUnaryOperator place = column -> read.get(0, column).cardinality();
-    return new Begun(
+    RowBatch rows = executor.lookup(new Stage(join.right(), small));
+    NearestKey nearest = order == null ? null : NearestKey.of(rows, largeKeys, order);
+    BroadcastJoin broadcast =
         new BroadcastJoin(
             executor,
             join.left(),
-            largeKeys,
-            executor.lookup(new Stage(join.right(), small)),
+            nearest == null ? largeKeys : nearest.keys(),
+            nearest == null ? rows : nearest.rows(),
             Exprs.mapIfAny(condition, all -> Exprs.renumbered(all, place)),
             join.keepsLeft(),
-            join.keepsRight()),
-        Stages.renumbered(stage, place));
+            join.keepsRight(),
+            join.match() == Match.ANY ? Match.ANY : Match.ALL);
+    return () -> broadcast.lowered(Stages.renumbered(stage, place));
   }
 }

@@ -20,6 +20,11 @@ public interface PlanRunner {
     return part.join();
   }
 
+  /** Whether it runs plans whose source is a {@link io.varve.query.sql.relation.Source.Joined}. */
+  default boolean joinsLargeSides() {
+    return false;
+  }
+
   /** For the joins and windows that are computed between the parts. */
   Limits limits();
 }

@@ -129,10 +129,10 @@ final class RangeKey {
    * Those that hold a value, by key and then by start. Each row has its two ends after its keys.
    */
   private static List<Range> ranges(RowBatch rows, int keys, End lower, End upper) {
-    KeyIndex index = new KeyIndex(rows, keys);
+    int[] groups = new KeyIndex(rows, keys).findAll(rows);
     List<Range> ranges = new ArrayList<>();
     for (int row = 0; row < rows.rows(); row++) {
-      int group = index.find(rows, row);
+      int group = groups[row];
       Long first = inside(lower, rows.column(keys), row);
       Long last = inside(upper, rows.column(keys + 1), row);
       if (group != KeyIndex.NONE && first != null && last != null && first <= last) {

@@ -1,5 +1,6 @@
 package io.varve.query.sql.run;
 
+import io.varve.query.rows.Match;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Batches;
@@ -70,12 +71,13 @@ final class RepeatingJoin {
     RowBatch small = join.small();
     int keys = join.keys().size();
     KeyIndex index = new KeyIndex(small, keys);
+    int[] firstRows = index.findAll(small);
     IntArrayList rows = new IntArrayList();
     IntArrayList heads = new IntArrayList();
     LongArrayList firsts = new LongArrayList();
     LongArrayList counts = new LongArrayList();
     for (int head = 0; head < small.rows(); head++) {
-      if (index.find(small, head) == head) {
+      if (firstRows[head] == head) {
         int first = rows.size();
         for (int row = head; row != KeyIndex.NONE; row = index.next(row)) {
           rows.add(row);
@@ -144,6 +146,12 @@ final class RepeatingJoin {
 
   /** The pairs that match, and any other rows of the larger side that the join keeps. */
   private Stage withLarge(Operator large, Select above) {
+    if (join.match() == Match.ANY) {
+      // Nothing may depend on which row is the match, so the key's first stands for it.
+      Expr any = anyMatches();
+      return Stage.projecting(
+          large, join.keepsLarge() ? null : any, row(Exprs.onlyIf(any, candidate(Exprs.of(0)))));
+    }
     if (!join.keepsLarge()) {
       Expr position = Positions.below(above, count());
       return Stage.projecting(large, pairs(position), row(candidate(position)));
@@ -153,13 +161,10 @@ final class RepeatingJoin {
       return Stage.projecting(large, Positions.repeating(position), row(candidate(position)));
     }
     // A row that has no match gets one more copy, which stands for that.
-    List<Expr> any = new ArrayList<>(List.of(Exprs.FALSE));
-    for (int nth = 0; nth < mostCandidates; nth++) {
-      any.add(Exprs.and(List.of(exists(Exprs.of(nth)), matches(Exprs.of(nth)))));
-    }
+    
     Expr copies =
         new Expr.Case(
-            List.of(new Expr.Or(any)),
+            List.of(anyMatches()),
             List.of(count()),
             orElse(plus(count(), Exprs.of(1)), Exprs.of(1)),
             ColumnType.LONG);
@@ -175,6 +180,14 @@ final class RepeatingJoin {
         large,
         Exprs.and(List.of(Positions.repeating(first), passes)),
         row(Exprs.onlyIf(exists(position), candidate(position))));
+  }
+
+  private Expr anyMatches() {
+    List<Expr> any = new ArrayList<>(List.of(Exprs.FALSE));
+    for (int nth = 0; nth < mostCandidates; nth++) {
+      any.add(Exprs.and(List.of(exists(Exprs.of(nth)), matches(Exprs.of(nth)))));
+    }
+    return new Expr.Or(any);
   }
 
   /** It takes a scan of its own to learn which rows have a match. */

@@ -72,21 +72,19 @@ record RouterJoin(BroadcastJoin join, boolean eager) {
 
     int largeWidth = rows.width() - join.keys().size();
     UnaryOperator<Expr> restate = expr -> restated(expr, pieces, largeWidth);
-    RowBatch joined =
-        new HashJoin(
-                rows,
-                join.small(),
+    RowBatch joined = executor.joined(
+            new HashJoin.Shape(
+                rows.types(),
+                join.small().types(),
                 join.keys().size(),
+                join.match(),
+                Expr.Compare.Op.EQ,
                 join.keepsLarge(),
                 join.keepsSmall(),
-                executor.limits())
-            .run(
-                condition == null
-                    ? null
-                    : pairs ->
-                        executor.rows(
-                            pairs,
-                            Stages.project(null, List.of(Exprs.passes(restate.apply(condition))))));
+                true),
+            rows,
+            join.small(),
+                Exprs.mapIfAny(condition, restate));
     return groupsFirst && split != null
         ? executor.merged(
             joined,

@@ -12,6 +12,22 @@ import java.util.function.Supplier;
 final class Shortcut {
   private Shortcut() {}
 
+  /** If the second plan is too large as well, the first one's error says more. */
+  static <T> T ifTooLarge(Supplier<T> first, Supplier<T> second) {
+    try {
+      return first.get();
+    } catch (VarveException early) {
+      if (early.code() != ErrorCode.TOO_LARGE) {
+        throw early;
+      }
+      try {
+        return second.get();
+      } catch (VarveException late) {
+        throw late.code() == ErrorCode.TOO_LARGE ? early : late;
+      }
+    }
+  }
+
   static <T> T orElse(Supplier<T> shortcut, Supplier<T> plain) {
     try {
       return shortcut.get();

@@ -1,5 +1,7 @@
 package io.varve.query.sql.run;
 
+import io.varve.query.sql.operator.Operator.Join;
+import java.util.function.Supplier;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Comparisons;
@@ -37,18 +39,27 @@ record Subqueries(Executor executor) {
     return switch (Exprs.mapChildren(given, this::answered)) {
       case PendingComparison(var op, Expr left, Expr right) ->
           TimePredicates.simplify(executor.coercion().compare(op, left, right));
-      case Subquery subquery -> valueOf(subquery, executor.lookup(subquery.rows()));
+      case Subquery subquery -> valueOf(subquery);
       case Expr other -> other;
     };
   }
 
-  private Expr valueOf(Subquery subquery, RowBatch rows) {
+  private Expr valueOf(Subquery subquery) {
+    Supplier<RowBatch> rows = () -> executor.lookup(subquery.rows());
     return switch (subquery.kind()) {
-      case SCALAR -> only(rows);
-      case EXISTS -> new Expr.Literal(Value.ofBoolean(rows.rows() > 0));
-      case IN -> among(subquery.operands().getFirst(), subquery.operands().getLast(), rows);
-      case LOOKUP -> executor.matching(rows, subquery.operands()).value(1);
+      case CORRELATED -> correlated(subquery);
+      case SCALAR -> only(rows.get());
+      case EXISTS -> new Expr.Literal(Value.ofBoolean(rows.get().rows() > 0));
+      case IN -> among(subquery.operands().getFirst(), subquery.operands().getLast(), rows.get());
+      case LOOKUP -> executor.matching(rows.get(), subquery.operands()).value(1);
     };
+  }
+
+  /** The outer rows cannot be read here, so the join can only become lookups. */
+  private Expr correlated(Subquery subquery) {
+    Stage rows = (Stage) subquery.rows();
+    Stage row = new Joins(executor).withSmallRight((Join) answeredIn(rows.input()), rows.select());
+    return Exprs.substitute(row.select().outputs().getFirst(), subquery.operands()::get);
   }
 
   private static Expr only(RowBatch rows) {

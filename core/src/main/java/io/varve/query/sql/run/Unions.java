@@ -36,22 +36,11 @@ record Unions(Executor executor) {
 
   private Stage ofRows(Union union, Select stage) {
     List<Expr> needed = new ArrayList<>();
-    Select rest = Stages.mapInput(Stages.withFilter(stage, null), expr -> gathered(expr, needed));
+    Select rest = Stages.mapInput(Stages.withFilter(stage, null), expr -> Positions.gathered(expr, needed));
     if (needed.isEmpty()) {
       needed.add(Exprs.of(0)); // A stage needs an output.
     }
     return new Stage(Scan.of(inEachBranch(union, candidates(stage, needed))), rest);
-  }
-
-  /** An expression over what the branches give: columns, and the positions of repeated rows. */
-  private static Expr gathered(Expr expr, List<Expr> needed) {
-    if (!(expr instanceof Expr.ColumnRef || Positions.isOne(expr))) {
-      return Exprs.mapChildren(expr, child -> gathered(child, needed));
-    }
-    if (!needed.contains(expr)) {
-      needed.add(expr);
-    }
-    return new Expr.ColumnRef(needed.indexOf(expr), expr.type());
   }
 
   /** The rows of one branch that may count for a stage. */

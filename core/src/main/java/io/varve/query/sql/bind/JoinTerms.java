@@ -1,0 +1,82 @@
+package io.varve.query.sql.bind;
+
+import java.util.ArrayList;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.schema.ColumnType;
+import io.varve.query.sql.expr.Comparisons;
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.operator.Operator.Join;
+import java.util.List;
+import io.varve.query.rows.Match;
+import io.varve.query.sql.operator.Operator;
+import org.apache.calcite.sql.SqlCall;
+import io.varve.query.sql.parse.SqlErrors;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.expr.Typed;
+/** Sorts the terms that a join's matches must meet into keys and the rest. */
+final class JoinTerms {
+  private final Coercion coercion;
+  private final int split;
+  private final List<Join.Key> keys = new ArrayList<>();
+  private final List<Expr> conditions = new ArrayList<>();
+
+  /** {@code split} is the number of the left side's columns. */
+  JoinTerms(Coercion coercion, int split) {
+    this.coercion = coercion;
+    this.split = split;
+  }
+
+  void add(SqlNode node, ExprBinder exprs) {
+    if (node.getKind() == SqlKind.AND) {
+      OperatorBinder.terms((SqlCall) node).forEach(term -> add(term, exprs));
+    } else if (node.getKind() == SqlKind.EQUALS) {
+      List<Expr> sides = new OperatorBinder(exprs).sides((SqlCall) node);
+      add(Expr.Compare.Op.EQ, sides.getFirst(), sides.getLast());
+    } else {
+      conditions.add(exprs.condition(node));
+    }
+  }
+
+  void add(Expr.Compare.Op op, Expr one, Expr other) {
+    Join.Key key = op == Expr.Compare.Op.EQ ? Join.Key.of(one, other, split) : null;
+    if (key == null) {
+      conditions.add(coercion.compare(op, one, other));
+    } else {
+      Expr _ = new Comparisons(coercion).asKeyFor(key.right(), key.left()); // Checks their types.
+      keys.add(key);
+    }
+  }
+
+  Join join(Operator left, Operator right, boolean keepsLeft, boolean keepsRight, Match match) {
+    return new Join(
+        left,
+        right,
+        List.copyOf(keys),
+        match == Match.NEAREST
+            ? inequality()
+            : Exprs.andIfAny(Exprs.map(conditions, TimePredicates::simplify)),
+        keepsLeft,
+        keepsRight,
+        match);
+  }
+
+  /** With the left side's value first. */
+  private Expr inequality() {
+    if (conditions.size() == 1
+        && conditions.getFirst() instanceof Expr.Compare(var op, Expr one, Expr other)
+        && op != Expr.Compare.Op.EQ
+        && op != Expr.Compare.Op.NE
+        && one.type() != ColumnType.STRING) {
+      Join.Key sides = Join.Key.of(Typed.bare(one), Typed.bare(other), split);
+      if (sides != null) {
+        return new Expr.Compare(
+            sides.left().equals(Typed.bare(one)) ? op : op.mirrored(), sides.left(), sides.right());
+      }
+    }
+    throw SqlErrors.invalid(
+        "An ASOF JOIN takes equalities of its two sides, and one comparison with <, <=, > or >= of two times or of two numbers of one type. Put any other term in a subquery, to choose the nearest row that meets it, or in WHERE, to test the nearest row");
+  }
+}

@@ -1,0 +1,93 @@
+package io.varve.query.sql.run;
+
+import io.varve.query.plan.Aggregate;
+import java.util.ArrayList;
+import io.varve.query.rows.Batches;
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.Exprs;
+import java.util.List;
+import io.varve.query.sql.expr.Lookup;
+import io.varve.query.rows.Match;
+import io.varve.query.rows.Nearest;
+import java.util.Objects;
+import io.varve.segment.column.RowBatch;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.plan.Select;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.expr.Stages;
+import java.util.stream.Stream;
+/**
+ * Finds one match for each of a few left rows, in a right side of any size. Stores send only the
+ * right rows that have one of the left keys, and for ASOF at most the nearest ones.
+ */
+record SmallLeftJoin(Executor executor, JoinSides sides) {
+  Stage lowered() {
+    RowBatch left = executor.lookup(sides.left());
+    List<Expr> keys = sides.keysOf(sides.right());
+    Expr wanted = among(left, keys);
+    RowBatch right =
+        sides.shape().match() == Match.ANY
+            ? rightRows(Stages.group(wanted, outputs(), List.of()))
+            : Shortcut.ifTooLarge(
+                () -> rightRows(Stages.project(wanted, outputs())),
+                () -> rightRows(Stages.project(nearest(left, keys, wanted), outputs())));
+    return new Stage(
+        Scan.of(executor.joined(sides.shape(), left, right, sides.condition())), sides.stage());
+  }
+
+  private List<Expr> outputs() {
+    return sides.right().select().outputs();
+  }
+
+  private RowBatch rightRows(Select stage) {
+    Expr filter =
+        Exprs.andIfAny(
+            Stream.of(sides.right().select().filter(), stage.filter())
+                .filter(Objects::nonNull)
+                .toList());
+    return executor.rows(new Stage(sides.right().input(), Stages.withFilter(stage, filter)));
+  }
+
+  /** Whether some values are the first columns of one of some rows. It may be true of others. */
+  private Expr among(RowBatch rows, List<Expr> values) {
+    RowBatch firsts = RowBatch.of(rows.rows(), Batches.columns(rows, 0, values.size()));
+    Lookup lookup = executor.matching(firsts, values);
+    if (values.isEmpty() || !lookup.portable(Lookup.MAX_BYTES_A_JOIN)) {
+      return Exprs.TRUE;
+    }
+    List<Expr> terms = new ArrayList<>();
+    // Stores can seek a few values of one key, such as the clustering key.
+    for (int key = 0; key < values.size(); key++) {
+      Expr column = new Expr.ColumnRef(key, rows.type(key));
+      Expr isSet = new Expr.Not(new Expr.IsNull(column));
+      RowBatch distinct = executor.rows(firsts, Stages.group(isSet, List.of(column), List.of()));
+      if (values.size() == 1 || distinct.rows() <= Lookup.MAX_LISTED) {
+        terms.add(executor.matching(distinct, List.of(values.get(key))).matches());
+      }
+    }
+    if (values.size() > 1) {
+      terms.add(lookup.matches());
+    }
+    return Exprs.and(terms);
+  }
+
+  /**
+   * Takes a scan of its own. A key's left rows divide its right rows into runs, and only the best
+   * of each run can be anyone's nearest.
+   */
+  private Expr nearest(RowBatch left, List<Expr> keys, Expr wanted) {
+    Expr.Compare.Op op = sides.shape().order();
+    Expr value = outputs().get(keys.size());
+    List<Expr> run = NearestKey.of(left, keys, new Expr.Compare(op.mirrored(), value, value)).keys();
+    Aggregate best =
+        Aggregate.of(Nearest.looksBack(op) ? Aggregate.Kind.MAX : Aggregate.Kind.MIN, value);
+    Select runs =
+        Stages.group(
+            Exprs.and(List.of(wanted, new Expr.Not(new Expr.IsNull(run.getLast())))),
+            run,
+            List.of(best));
+    List<Expr> found = new ArrayList<>(runs.outputs());
+    found.remove(keys.size());
+    return among(rightRows(Stages.withOutputs(runs, found)), outputs().subList(0, keys.size() + 1));
+  }
+}

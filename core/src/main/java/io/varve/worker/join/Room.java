@@ -1,0 +1,35 @@
+package io.varve.worker.join;
+
+import java.util.function.BooleanSupplier;
+import io.varve.worker.env.Capacity;
+import io.varve.query.exec.Limits;
+import io.varve.worker.env.ScratchFolder;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.WorkerPool;
+/**
+ * What a join may use of its worker.
+ *
+ * @param sideBytes for the side that one thread holds
+ * @param bufferBytes for the rows that wait on one thread to be written or merged
+ * @param share for a thread's scans
+ * @param whole for the one query at a time that may take the memory set aside for that
+ */
+public record Room(
+    WorkerPool pool,
+    ScratchFolder scratch,
+    long sideBytes,
+    long bufferBytes,
+    Limits share,
+    Limits whole) {
+  public static Room of(WorkerContext context, BooleanSupplier cancelled) {
+    Capacity capacity = context.capacity();
+    Limits share = capacity.threadLimits(cancelled);
+    return new Room(
+        context.jobs(),
+        context.scratch(),
+        share.maxBytes(),
+        capacity.heldBytes(),
+        share,
+        capacity.queryLimits(cancelled));
+  }
+}

@@ -1,0 +1,28 @@
+package io.varve.worker.join;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.List;
+import io.varve.base.VarveException;
+import io.varve.worker.env.WorkerPool;
+/** This package's steps wait for the pool, so they run on a virtual thread beside it. */
+final class Tasks {
+  private Tasks() {}
+
+  static <T> void forEach(WorkerPool pool, List<T> items, Consumer<T> step) {
+    await(pool.forEach(items, step));
+  }
+
+  static <T> T await(CompletableFuture<T> work) {
+    try {
+      return work.join();
+    } catch (CompletionException failure) {
+      throw VarveException.of(failure);
+    }
+  }
+
+  static CompletableFuture<Void> aside(Runnable steps) {
+    return CompletableFuture.runAsync(steps, Thread::startVirtualThread);
+  }
+}
