@@ -1,5 +1,7 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.parse.Respelled;
+import java.util.Set;
 import io.varve.query.rows.Match;
 import io.varve.query.plan.Expr;
 import io.varve.query.sql.expr.Coercion;
@@ -26,13 +28,17 @@ import org.apache.calcite.sql.SqlNodeList;
 
 /** Binds one JOIN. Which side is the smaller is left to whoever runs it. */
 final class JoinBinder {
+  private static final Set<JoinType> TYPES =
+      EnumSet.of(
+          JoinType.INNER, JoinType.LEFT, JoinType.RIGHT, JoinType.FULL, JoinType.CROSS, JoinType.COMMA);
+
   private final QueryBinder queries;
   private final Coercion coercion;
   private final SqlJoin join;
   private final JoinSide left;
   private final JoinSide right;
   private final boolean asof;
-  private final boolean keepsLeft;
+  
 
   JoinBinder(QueryBinder queries, SqlJoin join, Relation left, Relation right) {
     this.queries = queries;
@@ -42,23 +48,12 @@ final class JoinBinder {
     if (join instanceof SqlAsofJoin) {
       throw SqlErrors.invalid("Write the comparison of an ASOF JOIN in ON, without MATCH_CONDITION");
     }
-    if (join.isNatural()
-        || !EnumSet.of(
-                JoinType.INNER,
-                JoinType.LEFT,
-                JoinType.RIGHT,
-                JoinType.FULL,
-                JoinType.CROSS,
-                JoinType.COMMA,
-                JoinType.ASOF,
-                JoinType.LEFT_ASOF)
-            .contains(type)) {
-      throw SqlErrors.unsupported((join.isNatural() ? "NATURAL" : type.name()) + " JOIN");
+    asof = Respelled.isAsof(join);
+    if (asof ? type != JoinType.INNER && type != JoinType.LEFT : !TYPES.contains(type)) {
+      throw SqlErrors.unsupported((asof ? "ASOF " : "") + type.name() + " JOIN");
     }
-    asof = type == JoinType.ASOF || type == JoinType.LEFT_ASOF;
-    keepsLeft = type == JoinType.LEFT_ASOF || type.generatesNullsOnRight();
     this.left = JoinSide.of(left, 0, type.generatesNullsOnLeft(), asof);
-    this.right = JoinSide.of(right, this.left.width(), keepsLeft, asof);
+    this.right = JoinSide.of(right, this.left.width(), type.generatesNullsOnRight(), asof);
   }
 
   Relation bind() {
@@ -81,8 +76,7 @@ final class JoinBinder {
     return Relation.of(
         terms.join(
             left.rows(),
-            right.rows(),
-            keepsLeft,
+            right.rows(), type.generatesNullsOnRight(),
             type.generatesNullsOnLeft(),
             asof ? Match.NEAREST : Match.ALL),
         scope(left.joined(), right.joined()));
