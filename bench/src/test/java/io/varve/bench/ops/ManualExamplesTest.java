@@ -91,6 +91,7 @@ class ManualExamplesTest {
         "sql",
         "api",
         "append-and-replace",
+        "attribution",
         "cli",
         "columns",
         "ddl",

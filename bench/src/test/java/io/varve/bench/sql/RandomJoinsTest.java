@@ -203,7 +203,7 @@ class RandomJoinsTest implements Schemas {
             return limits;
           }
         };
-    if (Boolean.getBoolean("dbg")) System.out.println(sql);
+    
  Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
     PlannedQuery last = planner.resolve(query, this, runner);
     List<RowBatch> result =

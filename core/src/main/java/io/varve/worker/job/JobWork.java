@@ -429,7 +429,7 @@ final class JobWork {
           ? failure
           : new VarveException(
               ErrorCode.TOO_LARGE,
-              "A job holds a union, a subquery or a join's smaller side in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and follows no union or grouping"
+              "A job holds a union, a subquery or the smaller side of a join without an equality in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and follows no union or grouping"
                   .formatted(runner.limits().maxRows()),
               failure);
     }

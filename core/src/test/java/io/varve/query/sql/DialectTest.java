@@ -170,7 +170,7 @@ class DialectTest {
           SELECT 1 FROM t JOIN t u ON t.k = u.s => SQL_INVALID => VARCHAR with a BIGINT
           SELECT 1 FROM t WHERE s IN (SELECT k FROM t) => SQL_INVALID => VARCHAR with a BIGINT
           SELECT 1 FROM t WHERE k IN (SELECT k, x FROM t) => SQL_INVALID => one column
-          SELECT 1 FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.k = t.k) => SQL_INVALID => A correlated subquery
+          SELECT 1 FROM t WHERE k = (SELECT MAX(k) FROM t u WHERE u.k = t.k) => SQL_INVALID => A correlated subquery
           SELECT LOOKUP(k, 'absent') FROM t => SQL_INVALID => Table absent not found
           SELECT k FROM t UNION ALL SELECT k, x FROM t => SQL_INVALID => same number of columns
           SELECT k FROM t WHERE RANK() OVER () = 1 => SQL_INVALID => cannot stand in WHERE

@@ -112,7 +112,7 @@ class LargeStatementsTest {
   void aScanPaysForEachOfItsLookupsOnce() {
     for (int table = 0; table < 8; table++) {
       String value = " " + table;
-      tables.with("names" + table, "k long, v long", list(30_000, "; ", k -> k + value));
+      tables.with("names" + table, "k long, v long", list(60_000, "; ", k -> k + value));
     }
 
     assertThat(scanIn12MiB(call -> "LOOKUP(id + %d, 'names1')".formatted(call)).get(0, 0))

@@ -58,8 +58,8 @@ class MisreadingsTest {
           SELECT k FROM t ANTI JOIN u ON k = j => ANTI JOIN
           SELECT k FROM u a, t semi LEFT JOIN u ON k = u.j => semi JOIN
           SELECT k FROM (SELECT k FROM t) SEMI JOIN u ON k = j => SEMI JOIN
-          SELECT k FROM t ASOF JOIN u ON k >= j => ASOF
-          SELECT k FROM t asof LEFT JOIN u ON k >= j => (?i)ASOF
+          SELECT k FROM t ASOF RIGHT JOIN u ON k >= j => ASOF
+          SELECT k FROM t asof FULL JOIN u ON k >= j => (?i)ASOF
           SELECT k FROM t POSITIONAL JOIN u ON TRUE => POSITIONAL
           SELECT k FROM t EXCEPTION JOIN u ON k = j => EXCEPTION
           SELECT k FROM t WHERE k IN (SELECT k FROM t SPLICE JOIN u ON k = j) => SPLICE
@@ -76,7 +76,7 @@ class MisreadingsTest {
           SELECT * FROM u SAMPLE (10) => Syntax
           SELECT k FROM t ANY LEFT JOIN u ON k = j => ANY
           SELECT k FROM t LEFT ANTI JOIN u ON k = j => ANTI
-          SELECT k FROM t v WHERE NOT EXISTS (SELECT 1 FROM u WHERE j = v.k) => correlated
+          SELECT k FROM t v WHERE NOT EXISTS (SELECT 1 FROM u WHERE j = v.k GROUP BY j) => correlated
           SELECT k FROM t WHERE k IN (SELECT j FROM u WHERE spend > 1) => correlated
           SELECT k FROM t WHERE k IN (SELECT j FROM u WHERE spent > 1) => spent not found
           SELECT k FROM u a, u b RIGHT JOIN t ON k = b.j => cannot follow a comma
