@@ -53,7 +53,9 @@ import picocli.CommandLine.Spec;
       MetadataCommand.class,
       YearsCommand.class,
       IdleCommand.class,
-      HourCommand.class
+      HourCommand.class,
+      AttributionCommand.class,
+      StandbyCommand.class
     },
     sortOptions = false,
     description = {

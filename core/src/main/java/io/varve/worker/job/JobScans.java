@@ -1,6 +1,6 @@
 package io.varve.worker.job;
 
-import io.varve.worker.join.CommittedTables;
+
 import io.varve.worker.join.Room;
 import io.varve.worker.join.Flows;
 import io.varve.query.exec.CompiledSelect;

@@ -6,15 +6,15 @@ import java.util.function.Consumer;
 import java.util.List;
 import io.varve.base.VarveException;
 import io.varve.worker.env.WorkerPool;
-/** This package's steps wait for the pool, so they run on a virtual thread beside it. */
-final class Tasks {
+/** The steps of a large join wait for the pool, so they run on a virtual thread beside it. */
+public final class Tasks {
   private Tasks() {}
 
   static <T> void forEach(WorkerPool pool, List<T> items, Consumer<T> step) {
     await(pool.forEach(items, step));
   }
 
-  static <T> T await(CompletableFuture<T> work) {
+  public static <T> T await(CompletableFuture<T> work) {
     try {
       return work.join();
     } catch (CompletionException failure) {
@@ -22,7 +22,7 @@ final class Tasks {
     }
   }
 
-  static CompletableFuture<Void> aside(Runnable steps) {
+  public static CompletableFuture<Void> aside(Runnable steps) {
     return CompletableFuture.runAsync(steps, Thread::startVirtualThread);
   }
 }

@@ -1,5 +1,7 @@
-package io.varve.worker.join;
+package io.varve.worker.job;
 
+import io.varve.worker.join.Tables;
+import io.varve.worker.join.Tasks;
 import java.util.function.BiConsumer;
 import io.varve.timeline.Bucket;
 import java.util.function.Consumer;
@@ -19,7 +21,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.worker.env.WorkerContext;
 /** Fetches the files that were committed at a job's lock. */
-public record CommittedTables(WorkerContext context, Timeline timeline) implements Tables {
+record CommittedTables(WorkerContext context, Timeline timeline) implements Tables {
   /** What an open segment takes on the heap. */
   private static final int BYTES_A_SEGMENT = 4096;
 
@@ -79,10 +81,7 @@ public record CommittedTables(WorkerContext context, Timeline timeline) implemen
 
   private InputSplit inputOf(PlannedQuery scan) {
     return new InputSplit(
-        tableOf(scan).buckets(scan.timeRange()).stream()
-            .map(Bucket::committed)
-            .filter(entries -> !entries.isEmpty())
-            .toList(),
+        JobSource.committedIn(tableOf(scan), scan.timeRange()),
         Slots.ALL);
   }
 }
