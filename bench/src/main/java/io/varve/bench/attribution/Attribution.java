@@ -1,16 +1,16 @@
 package io.varve.bench.attribution;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.io.PrintWriter;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
+import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
 
 /** Credits each conversion to its user's last click: for all advertisers as a job, and for one. */
 public final class Attribution {
@@ -116,7 +116,8 @@ public final class Attribution {
 
   /** Each query has a literal of its own, so that no cache answers it. */
   private void query(int advertiser) throws SQLException {
-    String select = "SELECT COALESCE(campaign_id, 0) AS campaign, COUNT(*) AS n, SUM(cents) AS cents ";
+    String select =
+        "SELECT COALESCE(campaign_id, 0) AS campaign, COUNT(*) AS n, SUM(cents) AS cents ";
     String ending = " GROUP BY 1 ORDER BY 1";
     String expected = select + "FROM attributed WHERE advertiser_id = " + advertiser + ending;
     List<Long> millis = new ArrayList<>();
@@ -158,7 +159,9 @@ public final class Attribution {
     JsonNode rows = varve.sql(sql, Map.of("minCommit", commit, "timeout", LIMIT.toMillis())).json();
     Duration time = Duration.ofNanos(System.nanoTime() - start);
     List<List<Long>> found =
-        rows.valueStream().map(row -> row.valueStream().map(cell -> cell.asLong(0)).toList()).toList();
+        rows.valueStream()
+            .map(row -> row.valueStream().map(cell -> cell.asLong(0)).toList())
+            .toList();
     if (!found.equals(journeys.numbers(ofDuckDb))) {
       throw new IllegalStateException("the answer is not DuckDB's: " + sql);
     }

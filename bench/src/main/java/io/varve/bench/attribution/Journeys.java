@@ -1,16 +1,16 @@
 package io.varve.bench.attribution;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A month of clicks and conversions, in DuckDB. Advertisers are numbered by their size, which falls
@@ -63,8 +63,7 @@ public final class Journeys implements AutoCloseable {
             user_of(CASE WHEN j %% 5 = 0 THEN -j ELSE pair(click) END) AS user_id, draw(j, 7, 20000) AS cents
           FROM (SELECT j, draw(j, 8, %5$d) AS click FROM range(%6$d) t(j)) ORDER BY 1;
         """
-            .formatted(seed, clicks / 4, START, MILLIS, clicks, clicks / CLICKS_A_CONVERSION)
-            );
+            .formatted(seed, clicks / 4, START, MILLIS, clicks, clicks / CLICKS_A_CONVERSION));
   }
 
   /** Writes a table as Parquet files, and gives their folder. */

@@ -159,7 +159,8 @@ final class RandomJoins {
       return "SELECT t0.k AS c1, COUNT(*) AS c2, MAX(t1.id) AS c3 %s GROUP BY t0.k HAVING EXISTS (SELECT 1 FROM middle e WHERE e.%s t0.k)"
           .formatted(from, oneOf(List.of("k =", "n <", "k = t0.k AND e.id >")));
     }
-    return "SELECT " + between(oneOf(RESULTS), "t0", "t" + random.nextInt(1, count)).replace("@", from);
+    return "SELECT "
+        + between(oneOf(RESULTS), "t0", "t" + random.nextInt(1, count)).replace("@", from);
   }
 
   private String asof(String earlier, String own) {

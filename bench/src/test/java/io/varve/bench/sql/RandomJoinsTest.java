@@ -1,34 +1,13 @@
 package io.varve.bench.sql;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import io.varve.worker.rewrite.BinPacking;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.varve.worker.join.Flows;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import io.varve.worker.join.Room;
-import io.varve.worker.rewrite.RowWriter;
-import io.varve.worker.env.ScratchFolder;
-import io.varve.query.plan.Select;
-import io.varve.query.function.Shares;
-import java.util.function.Supplier;
-import io.varve.worker.join.Tables;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.varve.worker.env.WorkerPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
+import io.varve.query.function.Shares;
+import io.varve.query.plan.Select;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.expr.Positions;
 import io.varve.query.sql.parse.Lexed;
@@ -44,15 +23,36 @@ import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
 import io.varve.segment.column.RowBatch;
+import io.varve.worker.env.ScratchFolder;
+import io.varve.worker.env.WorkerPool;
+import io.varve.worker.join.Flows;
+import io.varve.worker.join.Room;
+import io.varve.worker.join.Tables;
+import io.varve.worker.rewrite.BinPacking;
+import io.varve.worker.rewrite.RowWriter;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares {@link RandomJoins} with DuckDB, in each way in which a join can run. Run more with
@@ -135,7 +135,8 @@ class RandomJoinsTest implements Schemas {
   }
 
   private static Limits withRows(int rows) {
-    return new Limits(Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, rows, () -> false, true);
+    return new Limits(
+        Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, rows, () -> false, true);
   }
 
   /** Its threads hold from less than a row to all of them, so joins spill, and go in chunks. */
@@ -184,7 +185,7 @@ class RandomJoinsTest implements Schemas {
         new PlanRunner() {
           @Override
           public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
-            
+
             return switch (plan.source()) {
               case Source.Joined _ -> worker.gather(plan, limits).whenComplete((_, _) -> large++);
               case Source.Table _ ->
@@ -203,8 +204,8 @@ class RandomJoinsTest implements Schemas {
             return limits;
           }
         };
-    
- Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
+
+    Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
     PlannedQuery last = planner.resolve(query, this, runner);
     List<RowBatch> result =
         last.source() instanceof Source.Joined

@@ -1,9 +1,9 @@
 package io.varve.query.function;
 
-import io.varve.query.plan.ScalarFunction.Arguments;
 import io.varve.query.exec.kernel.Doubles;
-import io.varve.query.plan.ScalarFunction.Result;
 import io.varve.query.plan.ScalarFunction;
+import io.varve.query.plan.ScalarFunction.Arguments;
+import io.varve.query.plan.ScalarFunction.Result;
 import io.varve.query.rows.KeyIndex;
 import io.varve.query.rows.LookupTable;
 import io.varve.schema.ColumnType;

@@ -1,16 +1,17 @@
 package io.varve.query.function;
 
-import io.varve.query.plan.ScalarFunction.Arguments;
-import java.util.Arrays;
-import io.varve.schema.ColumnType;
-import io.varve.query.plan.ScalarFunction.Columns;
-import io.varve.query.rows.KeyHashes;
-import java.util.List;
-import io.varve.query.plan.ScalarFunction.Result;
 import io.varve.query.plan.ScalarFunction;
+import io.varve.query.plan.ScalarFunction.Arguments;
+import io.varve.query.plan.ScalarFunction.Columns;
+import io.varve.query.plan.ScalarFunction.Result;
+import io.varve.query.rows.KeyHashes;
+import io.varve.schema.ColumnType;
+import java.util.Arrays;
+import java.util.List;
+
 /**
- * {@code $SHARE(n, keys...)}: which of n shares some keys fall in, by their hash. Each key is a long,
- * so text is given as {@code $TEXT_HASH(text)}.
+ * {@code $SHARE(n, keys...)}: which of n shares some keys fall in, by their hash. Each key is a
+ * long, so text is given as {@code $TEXT_HASH(text)}.
  */
 public final class Shares implements ScalarFunction {
   public static final String NAME = "$SHARE";

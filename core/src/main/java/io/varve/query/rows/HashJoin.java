@@ -1,20 +1,21 @@
 package io.varve.query.rows;
 
-import java.util.ArrayList;
-import io.varve.schema.ColumnType;
-import java.util.function.Consumer;
 import io.varve.base.ErrorCode;
-import io.varve.query.plan.Expr;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntUnaryOperator;
-import io.varve.query.exec.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.varve.segment.column.RowBatch;
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
 import io.varve.base.VarveException;
+import io.varve.query.exec.Limits;
+import io.varve.query.plan.Expr;
+import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Joins one side, which it holds, with the other, which comes in batches. The first columns of both
  * are their keys. A joined row has the other columns of the left one, and then those of the right.
@@ -147,7 +148,6 @@ public final class HashJoin {
                 + " rows: join ON columns that are unique in the smaller table, or narrow the filter");
       }
     }
-    
   }
 
   /** Takes rows of the side that it does not hold. */

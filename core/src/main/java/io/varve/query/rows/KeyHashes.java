@@ -1,10 +1,11 @@
 package io.varve.query.rows;
 
-import java.util.Arrays;
-import io.varve.schema.ColumnType;
 import io.varve.query.exec.kernel.Doubles;
+import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
+import java.util.Arrays;
+
 /** Hashes the first columns of rows. Equal values have equal hashes, in any batch and process. */
 public final class KeyHashes {
   private KeyHashes() {}
@@ -37,7 +38,8 @@ public final class KeyHashes {
       } else if (key.type() == ColumnType.STRING) {
         values = new long[hashes.length];
         for (int row = 0; row < values.length; row++) {
-          values[row] = key.isNull(row) ? 0 : key.dictionary().get((int) key.values()[row]).hashCode();
+          values[row] =
+              key.isNull(row) ? 0 : key.dictionary().get((int) key.values()[row]).hashCode();
         }
       }
       mix(hashes, values, hashes.length);

@@ -1,13 +1,14 @@
 package io.varve.query.rows;
 
-import java.util.Arrays;
+import io.varve.query.exec.kernel.Doubles;
+import io.varve.query.exec.kernel.StringPool;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.DictionaryBuilder;
-import io.varve.query.exec.kernel.Doubles;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.List;
 import io.varve.segment.column.RowBatch;
-import io.varve.query.exec.kernel.StringPool;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Finds a batch's rows by the values of their first columns. A null key finds and is found by none.
  * Thread-safe.
@@ -180,8 +181,6 @@ public final class KeyIndex {
     return (int) (hash >>> 20) & (filter.length - 1);
   }
 
-  
-
   /** Where the keys of a row are in the table, or else where they would go. */
   private int place(long hash, long[][] wanted, int row) {
     int place = (int) hash & (table.length - 1);
@@ -214,7 +213,8 @@ public final class KeyIndex {
       forms[key] =
           switch (types.get(key)) {
             case STRING -> numbers(keys, key, count, skipped, adding);
-            case DOUBLE -> Arrays.stream(keys.values(key), 0, count).map(Doubles::canonical).toArray();
+            case DOUBLE ->
+                Arrays.stream(keys.values(key), 0, count).map(Doubles::canonical).toArray();
             case LONG, TIMESTAMP, BOOLEAN -> keys.values(key);
           };
     }

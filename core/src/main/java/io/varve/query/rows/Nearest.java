@@ -1,15 +1,16 @@
 package io.varve.query.rows;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.varve.schema.ColumnType;
 import io.varve.query.plan.Expr;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
-import java.util.List;
+import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowRange;
 import io.varve.segment.column.Vector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Finds, among the rows of a batch that have some keys, the one whose value is nearest to another
  * on one side of it. Every batch here has its keys first, and then that value.
@@ -23,7 +24,9 @@ public final class Nearest {
   private final Expr.Compare.Op op;
   private final KeyIndex index;
 
-  /** The rows that can be found, and their {@link #ranks}. Those of a key lie together, and ascend. */
+  /**
+   * The rows that can be found, and their {@link #ranks}. Those of a key lie together, and ascend.
+   */
   private final int[] sorted;
 
   private final long[] ranks;
@@ -97,7 +100,8 @@ public final class Nearest {
       if (values.isNull(one) || values.isNull(other)) {
         order = Boolean.compare(values.isNull(other), values.isNull(one));
       } else if (values.type() == ColumnType.STRING) {
-        order = values.dictionary().get((int) first).compareTo(values.dictionary().get((int) second));
+        order =
+            values.dictionary().get((int) first).compareTo(values.dictionary().get((int) second));
       } else if (values.type() == ColumnType.DOUBLE) {
         order = Double.compare(Double.longBitsToDouble(first), Double.longBitsToDouble(second));
       } else {
@@ -117,7 +121,8 @@ public final class Nearest {
         long range = ranges[found[row]];
         int at = Arrays.binarySearch(ranks, RowRange.from(range), RowRange.to(range), wanted[row]);
         int last = at >= 0 ? at : -at - 2;
-        found[row] = values.isNull(row) || last < RowRange.from(range) ? KeyIndex.NONE : sorted[last];
+        found[row] =
+            values.isNull(row) || last < RowRange.from(range) ? KeyIndex.NONE : sorted[last];
       }
     }
     return found;

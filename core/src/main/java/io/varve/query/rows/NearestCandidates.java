@@ -1,13 +1,14 @@
 package io.varve.query.rows;
 
+import io.varve.query.exec.Limits;
+import io.varve.query.plan.Expr;
+import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.varve.schema.ColumnType;
-import io.varve.query.plan.Expr;
-import java.util.stream.IntStream;
-import io.varve.query.exec.Limits;
 import java.util.List;
-import io.varve.segment.column.RowBatch;
+import java.util.stream.IntStream;
+
 /**
  * Keeps, of any number of right rows, those that may be nearest to one of some left rows. Each
  * right row competes only for the left row that is nearest to it, so about one is kept for each.
@@ -61,8 +62,7 @@ final class NearestCandidates {
       int[] winners = new Nearest(all, keys, op).findAll(left);
       kept.clear();
       kept.add(
-          Batches.copied(
-              all, IntStream.of(winners).filter(row -> row != KeyIndex.NONE).toArray()));
+          Batches.copied(all, IntStream.of(winners).filter(row -> row != KeyIndex.NONE).toArray()));
       keptBytes = kept.getFirst().heapBytes();
       bytesAfterSifting = keptBytes;
       limits.check(keptBytes, 0, 0);

@@ -1,25 +1,25 @@
 package io.varve.worker.job;
 
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.schema.Slots;
+import io.varve.segment.Segment;
+import io.varve.timeline.Entry;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.worker.env.Run;
+import io.varve.worker.env.WorkerContext;
 import io.varve.worker.join.Tables;
 import io.varve.worker.join.Tasks;
-import java.util.function.BiConsumer;
-import io.varve.timeline.Bucket;
-import java.util.function.Consumer;
-import io.varve.timeline.Entry;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Inputs;
+import io.varve.worker.rewrite.Passes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.varve.worker.rewrite.Passes;
-import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.worker.env.Run;
-import io.varve.segment.Segment;
-import io.varve.schema.Slots;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import io.varve.timeline.TableView;
-import io.varve.timeline.Timeline;
-import io.varve.worker.env.WorkerContext;
+
 /** Fetches the files that were committed at a job's lock. */
 record CommittedTables(WorkerContext context, Timeline timeline) implements Tables {
   /** What an open segment takes on the heap. */
@@ -62,8 +62,8 @@ record CommittedTables(WorkerContext context, Timeline timeline) implements Tabl
             .runInOne(
                 all,
                 (_, fetched, _) ->
-                    Tasks.aside(
-                        () -> use.accept(segmentsOf(lefts, fetched), segmentsOf(rights, fetched)))));
+                    Tasks.aside(() ->
+                        use.accept(segmentsOf(lefts, fetched), segmentsOf(rights, fetched)))));
     return true;
   }
 
@@ -80,8 +80,6 @@ record CommittedTables(WorkerContext context, Timeline timeline) implements Tabl
   }
 
   private InputSplit inputOf(PlannedQuery scan) {
-    return new InputSplit(
-        JobSource.committedIn(tableOf(scan), scan.timeRange()),
-        Slots.ALL);
+    return new InputSplit(JobSource.committedIn(tableOf(scan), scan.timeRange()), Slots.ALL);
   }
 }

@@ -1,8 +1,5 @@
 package io.varve.worker.job;
 
-
-import io.varve.worker.join.Room;
-import io.varve.worker.join.Flows;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
@@ -17,6 +14,8 @@ import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.worker.env.WorkerContext;
+import io.varve.worker.join.Flows;
+import io.varve.worker.join.Room;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Passes;
 import java.util.concurrent.CompletableFuture;

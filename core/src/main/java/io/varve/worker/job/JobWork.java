@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.query.sql.relation.Source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -21,6 +20,7 @@ import io.varve.objects.Lake;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;
@@ -230,7 +230,11 @@ final class JobWork {
     retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
     if (query.source() instanceof Source.Joined) {
       return new JoinedSource(
-          context, scans.flows(), query, tables.requireTable(spec.table()).schema(), writers(tables));
+          context,
+          scans.flows(),
+          query,
+          tables.requireTable(spec.table()).schema(),
+          writers(tables));
     }
     return PartitionedSource.keysOf(query).isEmpty()
         ? new SqlSource(context, tables, spec, query, () -> cancelled)

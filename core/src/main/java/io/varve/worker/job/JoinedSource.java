@@ -1,17 +1,18 @@
 package io.varve.worker.job;
 
-import java.util.concurrent.CompletableFuture;
-import io.varve.timeline.Entry;
-import io.varve.worker.join.Flows;
-import java.util.function.Function;
-import java.util.List;
-import io.varve.worker.rewrite.Packer;
 import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.worker.rewrite.Rewriter;
-import io.varve.worker.rewrite.RowWriter;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.Entry;
 import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
+import io.varve.worker.join.Flows;
+import io.varve.worker.rewrite.Packer;
+import io.varve.worker.rewrite.Rewriter;
+import io.varve.worker.rewrite.RowWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
 /**
  * The rows of a REPLACE whose query reads a join of two large sides. They come in the order of
  * their keys, so they are put aside by bucket first, and each bucket gets few segments.
@@ -19,7 +20,11 @@ import io.varve.worker.env.WorkerContext;
  * @param schema the target's
  */
 record JoinedSource(
-    WorkerContext context, Flows flows, PlannedQuery query, TableSchema schema, Function<Packer, RowWriter> results)
+    WorkerContext context,
+    Flows flows,
+    PlannedQuery query,
+    TableSchema schema,
+    Function<Packer, RowWriter> results)
     implements JobSource {
   @Override
   public boolean divisible() {
@@ -45,7 +50,7 @@ record JoinedSource(
 
   @Override
   public CompletableFuture<?> finish(Rewriter.Sink sink) {
-    
+
     return flows.writeByBucket(
         query,
         schema.segmentGranularity(),

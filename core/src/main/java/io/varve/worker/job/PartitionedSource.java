@@ -9,8 +9,6 @@ import io.varve.query.exec.read.Span;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
-import io.varve.query.rows.Window;
-import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.relation.LocalStages;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
@@ -281,12 +279,14 @@ final class PartitionedSource implements JobSource {
   /** Makes and uploads one output, on one thread. */
   static CompletableFuture<List<StoredSegment>> write(
       WorkerContext context, Function<Packer, RowWriter> results, Consumer<RowWriter> rows) {
-    return context.jobs().supply(() -> {
-      Packer packer = new Packer(context);
-      RowWriter result = results.apply(packer);
-      rows.accept(result);
-      result.flush();
-      return packer.finish();
-    });
+    return context
+        .jobs()
+        .supply(() -> {
+          Packer packer = new Packer(context);
+          RowWriter result = results.apply(packer);
+          rows.accept(result);
+          result.flush();
+          return packer.finish();
+        });
   }
 }

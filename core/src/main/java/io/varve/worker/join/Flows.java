@@ -1,45 +1,34 @@
 package io.varve.worker.join;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.Scan;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.rows.KeyHashes;
+import io.varve.query.sql.expr.Positions;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Source;
+import io.varve.schema.Column;
+import io.varve.schema.Granularity;
+import io.varve.segment.column.RowBatch;
+import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.BinPacking;
+import io.varve.worker.rewrite.RowWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.BiFunction;
-import io.varve.worker.rewrite.BinPacking;
-import java.util.function.BooleanSupplier;
-import io.varve.timeline.Bucket;
-import io.varve.schema.Column;
-import io.varve.query.exec.CompiledSelect;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.varve.timeline.Entry;
-import io.varve.base.ErrorCode;
-import io.varve.query.plan.Expr;
-import java.util.function.Function;
-import io.varve.query.function.Functions;
-import io.varve.schema.Granularity;
-import io.varve.worker.rewrite.InputSplit;
-import io.varve.query.rows.KeyHashes;
-import io.varve.query.exec.Limits;
-import java.util.LinkedHashMap;
 import java.util.List;
-import io.varve.query.sql.relation.LocalStages;
-import java.util.Map;
-import io.varve.worker.rewrite.Passes;
-import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.sql.expr.Positions;
-import io.varve.segment.column.RowBatch;
-import io.varve.worker.rewrite.RowWriter;
-import io.varve.worker.env.Run;
-import io.varve.query.exec.Scan;
-import io.varve.query.plan.Select;
-import io.varve.schema.Slots;
-import io.varve.query.sql.relation.Source;
-import io.varve.query.sql.expr.Stages;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import io.varve.timeline.Timeline;
-import io.varve.base.VarveException;
-import io.varve.worker.env.WorkerContext;
-import io.varve.worker.env.WorkerPool;
+
 /**
  * Runs a chain of stages that reads a {@link Source.Joined}, and the chains that are its sides.
  * Rows flow from the sides through the join to the last stage, on all threads, without being held.
@@ -77,11 +66,13 @@ public record Flows(Room room, Tables tables, Consumer<PlannedQuery> check) {
           Partitions file = round.fill(writers -> run(checked(plan), writers), hashes, _ -> true);
           List<List<Partitions.Run>> outputs =
               round.partitions().stream()
-                  .flatMap(each -> BinPacking.of(file.runsOf(each), Partitions.Run::rows, mostRows).stream())
+                  .flatMap(each ->
+                      BinPacking.of(file.runsOf(each), Partitions.Run::rows, mostRows).stream())
                   .toList();
           Tasks.await(
               room.pool()
-                  .forEachAsync(outputs, runs -> writing.apply(writer -> copy(file, runs, writer))));
+                  .forEachAsync(
+                      outputs, runs -> writing.apply(writer -> copy(file, runs, writer))));
         };
     return Tasks.aside(() -> Shuffle.inRounds(room, isRepeatable(plan), work));
   }
@@ -127,8 +118,6 @@ public record Flows(Room room, Tables tables, Consumer<PlannedQuery> check) {
     return !(source instanceof Source.Joined join)
         || (isRepeatable(join.left()) && isRepeatable(join.right()));
   }
-
-  
 
   private void run(PlannedQuery plan, Supplier<RowWriter> writers) {
     if (mapsRows(plan)) {
@@ -240,7 +229,9 @@ public record Flows(Room room, Tables tables, Consumer<PlannedQuery> check) {
           Tasks.forEach(
               room.pool(),
               round.partitions(),
-              partition -> lanes.use(writer -> addGroups(limits -> group.apply(partition, limits), file, writer)));
+              partition ->
+                  lanes.use(
+                      writer -> addGroups(limits -> group.apply(partition, limits), file, writer)));
         });
     lanes.end(room.pool());
   }
@@ -267,13 +258,18 @@ public record Flows(Room room, Tables tables, Consumer<PlannedQuery> check) {
     Lanes<Reader> lanes = new Lanes<>(readers, Reader::end);
     switch (plan.source()) {
       case Source.Joined join ->
-          join(join, task -> lanes.use(reader -> task.accept(rows -> reader.read(scan -> scan.add(rows)))));
+          join(
+              join,
+              task ->
+                  lanes.use(reader -> task.accept(rows -> reader.read(scan -> scan.add(rows)))));
       case Source.Table _ ->
           tables.inPasses(
               plan,
               segments ->
                   Tasks.forEach(
-                      pool, segments, each -> lanes.use(reader -> reader.read(scan -> scan.add(each)))));
+                      pool,
+                      segments,
+                      each -> lanes.use(reader -> reader.read(scan -> scan.add(each)))));
       default ->
           Tasks.forEach(
               pool,

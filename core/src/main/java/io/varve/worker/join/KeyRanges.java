@@ -1,19 +1,20 @@
 package io.varve.worker.join;
 
-import java.util.ArrayList;
-import io.varve.segment.column.Block;
-import io.varve.schema.ColumnType;
-import java.util.Comparator;
 import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.schema.ColumnType;
+import io.varve.segment.Segment;
+import io.varve.segment.column.Block;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.varve.segment.Segment;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import io.varve.query.plan.Value;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Divides two tables' rows by ranges of the clustering key that they share. Segments are sorted by
  * that key, so a range is one slice of each. The cuts come from a sample, and change no answer.

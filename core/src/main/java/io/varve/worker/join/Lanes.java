@@ -1,13 +1,14 @@
 package io.varve.worker.join;
 
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.Consumer;
+import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.RowWriter;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import io.varve.worker.rewrite.RowWriter;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import io.varve.worker.env.WorkerPool;
+
 /**
  * Lends each running task something that one thread at a time may use, such as a writer. So there
  * are no more of those than threads, however many tasks there are.

@@ -1,33 +1,33 @@
 package io.varve.worker.join;
 
-import java.io.IOException;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.util.function.LongToIntFunction;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import io.varve.query.rows.Batches;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
-import java.nio.channels.FileChannel;
-import java.util.function.Function;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.varve.base.VarveException;
+import io.varve.query.rows.Batches;
 import io.varve.query.rows.KeyHashes;
-import java.util.List;
-import java.util.function.LongPredicate;
+import io.varve.rpc.Wire;
 import io.varve.segment.bytes.PageSource;
-import java.nio.file.Path;
-import java.util.Queue;
 import io.varve.segment.column.RowBatch;
 import io.varve.worker.rewrite.RowWriter;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
-import io.netty.buffer.Unpooled;
-import io.varve.base.VarveException;
-import io.varve.rpc.Wire;
-import io.varve.worker.env.WorkerContext;
+
 /** Rows in a file of the scratch folder, in partitions by a hash. Any thread may use it. */
 final class Partitions implements AutoCloseable {
   static final int COUNT = 256;
@@ -163,9 +163,12 @@ final class Partitions implements AutoCloseable {
     long rows = runs.stream().flatMap(Queue::stream).mapToLong(Run::rows).sum();
     long most = room.bufferBytes() / Long.BYTES / COUNT;
     int words =
-        (int) Long.highestOneBit(Math.max(1, Math.min(most, rows * FILTER_BITS_A_ROW / Long.SIZE / COUNT)));
+        (int)
+            Long.highestOneBit(
+                Math.max(1, Math.min(most, rows * FILTER_BITS_A_ROW / Long.SIZE / COUNT)));
     long[] bits = new long[COUNT * words];
-    LongToIntFunction word = hash -> partitionOf(hash) * words + ((int) (hash >>> 12) & (words - 1));
+    LongToIntFunction word =
+        hash -> partitionOf(hash) * words + ((int) (hash >>> 12) & (words - 1));
     // Each partition has words of its own.
     Tasks.forEach(
         room.pool(),

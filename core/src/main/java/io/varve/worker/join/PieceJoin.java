@@ -1,21 +1,23 @@
 package io.varve.worker.join;
 
-import java.util.ArrayList;
-import io.varve.worker.rewrite.BinPacking;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import io.varve.base.ErrorCode;
-import java.util.function.Function;
+import io.varve.base.VarveException;
+import io.varve.query.exec.Limits;
 import io.varve.query.rows.HashJoin;
 import io.varve.query.rows.KeyHashes;
-import io.varve.query.exec.Limits;
-import java.util.List;
 import io.varve.query.sql.relation.LocalStages;
-import io.varve.segment.column.RowBatch;
 import io.varve.query.sql.relation.Source;
-import io.varve.base.VarveException;
-import io.varve.worker.env.WorkerContext;
-/** Joins two sides in pieces, of which a thread can hold one side. The other is streamed past it. */
+import io.varve.segment.column.RowBatch;
+import io.varve.worker.rewrite.BinPacking;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Joins two sides in pieces, of which a thread can hold one side. The other is streamed past it.
+ */
 record PieceJoin(Room room, Source.Joined join, Output out) {
   /** The rows are copied once, to make one batch of them. */
   private static final int COPIES = 2;
@@ -70,7 +72,12 @@ record PieceJoin(Room room, Source.Joined join, Output out) {
     out.use(taker -> {
       var pairs =
           new HashJoin(
-              shape, rows, holdsLeft, LocalStages.running(join.condition(), room.share()), room.share(), taker);
+              shape,
+              rows,
+              holdsLeft,
+              LocalStages.running(join.condition(), room.share()),
+              room.share(),
+              taker);
       streamed.giveTo(pairs::add);
       pairs.finish();
     });
@@ -87,7 +94,8 @@ record PieceJoin(Room room, Source.Joined join, Output out) {
           Partitions first = round.fill(leftFirst ? left : right, hashes, _ -> true);
           boolean keepsSecond = leftFirst ? shape.keepsRight() : shape.keepsLeft();
           Partitions second =
-              round.fill(leftFirst ? right : left, hashes, keepsSecond ? _ -> true : first.filter());
+              round.fill(
+                  leftFirst ? right : left, hashes, keepsSecond ? _ -> true : first.filter());
           List<Runnable> tasks = new ArrayList<>();
           for (int partition : round.partitions()) {
             addTasks(

@@ -1,28 +1,28 @@
 package io.varve.worker.join;
 
-import java.util.ArrayList;
-import io.varve.worker.rewrite.BinPacking;
-import java.util.Collection;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Scan;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.rows.HashJoin;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
-import io.varve.query.exec.CompiledSelect;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import io.varve.query.function.Functions;
-import io.varve.query.rows.HashJoin;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.varve.query.sql.relation.PlannedQuery;
-import java.util.Queue;
-import io.varve.worker.rewrite.RowWriter;
-import io.varve.query.exec.Scan;
 import io.varve.segment.Segment;
-import io.varve.query.plan.Select;
-import io.varve.query.sql.relation.Source;
-import io.varve.query.sql.expr.Stages;
-import io.varve.timeline.Timeline;
 import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.BinPacking;
+import io.varve.worker.rewrite.RowWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
 /**
  * Joins two tables that share a clustering key, range by range of that key, where their rows lie.
  * Only the ranges in which both sides are too large for a thread go by way of the disk.
@@ -114,9 +114,9 @@ record RangeJoin(PieceJoin pieces, int key, List<Segment> lefts, List<Segment> r
     return taker -> {
       Scan scan =
           CompiledSelect.compile(
-                  Stages.withFilter(whole, Exprs.and(terms)),
-                  side.input().stream().map(Column::type).toList(),
-                  Functions.LIBRARY)
+              Stages.withFilter(whole, Exprs.and(terms)),
+              side.input().stream().map(Column::type).toList(),
+              Functions.LIBRARY)
               .stream(side.params(), pieces.room().share(), taker);
       segments.forEach(scan::add);
       scan.finish();

@@ -1,11 +1,12 @@
 package io.varve.worker.join;
 
-import java.util.function.BooleanSupplier;
-import io.varve.worker.env.Capacity;
 import io.varve.query.exec.Limits;
+import io.varve.worker.env.Capacity;
 import io.varve.worker.env.ScratchFolder;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerPool;
+import java.util.function.BooleanSupplier;
+
 /**
  * What a join may use of its worker.
  *

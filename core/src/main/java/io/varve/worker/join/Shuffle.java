@@ -1,18 +1,18 @@
 package io.varve.worker.join;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import io.varve.base.ErrorCode;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.function.LongPredicate;
+import io.varve.base.VarveException;
 import io.varve.segment.column.RowBatch;
 import io.varve.worker.rewrite.RowWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import io.varve.base.VarveException;
-import io.varve.worker.env.WorkerContext;
+import java.util.stream.IntStream;
+
 /**
  * Puts rows aside in {@link Partitions}, and then has those worked on. If the disk has no room for
  * all at once, the rows are made again for each half of the partitions.

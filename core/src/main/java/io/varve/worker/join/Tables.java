@@ -1,10 +1,11 @@
 package io.varve.worker.join;
 
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.List;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.segment.Segment;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
 /** The segments that chains of stages read, all of one commit. Its methods wait. */
 public interface Tables {
   /** The clustering key of the table that a chain reads, or -1. */
@@ -17,5 +18,6 @@ public interface Tables {
   void inPasses(PlannedQuery scan, Consumer<List<Segment>> pass);
 
   /** Hands over all the segments of two chains, or returns false if there is no room for that. */
-  boolean atOnce(PlannedQuery left, PlannedQuery right, BiConsumer<List<Segment>, List<Segment>> use);
+  boolean atOnce(
+      PlannedQuery left, PlannedQuery right, BiConsumer<List<Segment>, List<Segment>> use);
 }

@@ -1,11 +1,12 @@
 package io.varve.worker.join;
 
+import io.varve.base.VarveException;
+import io.varve.worker.env.WorkerPool;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.List;
-import io.varve.base.VarveException;
-import io.varve.worker.env.WorkerPool;
+
 /** The steps of a large join wait for the pool, so they run on a virtual thread beside it. */
 public final class Tasks {
   private Tasks() {}

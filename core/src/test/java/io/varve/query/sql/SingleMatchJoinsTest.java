@@ -1,15 +1,16 @@
 package io.varve.query.sql;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.base.Tenant;
+import io.varve.base.VarveException;
 import io.varve.query.sql.expr.Exprs;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.varve.base.Tenant;
 import org.junit.jupiter.api.Test;
-import io.varve.base.VarveException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What generated queries do not show of ASOF joins and correlated EXISTS. */
 class SingleMatchJoinsTest {

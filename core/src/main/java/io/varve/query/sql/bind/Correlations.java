@@ -1,18 +1,19 @@
 package io.varve.query.sql.bind;
 
-import java.util.ArrayList;
 import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.operator.Operator.Join;
-import java.util.List;
-import io.varve.query.sql.operator.Operator;
-import io.varve.query.sql.operator.Operators;
 import io.varve.query.plan.Select;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operator.Join;
 import io.varve.query.sql.operator.Operator.Sets;
 import io.varve.query.sql.operator.Operator.Stage;
-import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.operator.Subquery;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
+
 /**
  * Turns each correlated EXISTS over the rows of a FROM clause into a join with those rows, so that
  * either side may be large. Any other, such as one in HAVING, stays an expression.
@@ -50,7 +51,8 @@ final class Correlations {
         terms.stream().takeWhile(term -> !Exprs.contains(term, Correlations::isOne)).toList();
     Operator left = Stage.projecting(stage.input(), Exprs.andIfAny(first), stage.input().columns());
     Select rest =
-        Stages.withFilter(stage.select(), Exprs.andIfAny(terms.subList(first.size(), terms.size())));
+        Stages.withFilter(
+            stage.select(), Exprs.andIfAny(terms.subList(first.size(), terms.size())));
     Subquery exists = found.getFirst();
     Stage template = (Stage) exists.rows();
     Join join = (Join) template.input();

@@ -1,34 +1,35 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.plan.Expr;
+import io.varve.query.rows.Match;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator.Join;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Operators;
+import io.varve.query.sql.operator.Subquery;
+import io.varve.query.sql.parse.SqlTrees;
+import io.varve.query.sql.relation.Source;
+import io.varve.schema.ColumnType;
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import io.varve.schema.ColumnType;
 import java.util.Deque;
-import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import java.util.function.IntUnaryOperator;
-import io.varve.query.sql.operator.Operator.Join;
 import java.util.List;
-import io.varve.query.rows.Match;
-import org.jspecify.annotations.Nullable;
-import io.varve.query.sql.operator.Operators;
-import io.varve.query.sql.operator.Operator.Scan;
-import io.varve.query.sql.expr.Scope;
-import io.varve.query.sql.relation.Source;
+import java.util.function.IntUnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
-import io.varve.query.sql.parse.SqlTrees;
-import io.varve.query.sql.operator.Operator.Stage;
-import io.varve.query.sql.expr.Stages;
-import io.varve.query.sql.operator.Subquery;
-import io.varve.query.sql.expr.Typed;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Binds EXISTS. One whose WHERE reads the query around it is a {@link Subquery.Kind#CORRELATED
- * join with that query's row}.
+ * Binds EXISTS. One whose WHERE reads the query around it is a {@link Subquery.Kind#CORRELATED join
+ * with that query's row}.
  */
 record ExistsBinder(ExprBinder exprs) {
   Expr bind(SqlNode node) {
@@ -90,8 +91,10 @@ record ExistsBinder(ExprBinder exprs) {
     terms.add(where, ExprBinder.ofRows(queries, "WHERE", names));
     Join join = terms.join(anyOuter, own.rows(), true, false, Match.ANY);
     BitSet read = new BitSet();
-    Operators.exprsOf(join).map(Exprs::columnsOf).forEach(columns -> read.or(columns.get(0, split)));
-    if (read.isEmpty() ) {
+    Operators.exprsOf(join)
+        .map(Exprs::columnsOf)
+        .forEach(columns -> read.or(columns.get(0, split)));
+    if (read.isEmpty()) {
       return null;
     }
     ExprBinder items = ExprBinder.ofRows(queries, "a correlated EXISTS", names);
@@ -100,10 +103,10 @@ record ExistsBinder(ExprBinder exprs) {
         Expr _ = items.bind(item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item);
       }
     }
-    
-    List<Expr> operands =
-        read.stream().mapToObj(outer::get).map(Typed::bare).toList();
-    Scan row = new Scan(new Source.Outer(), Stages.unnamed(operands.stream().map(Expr::type).toList()));
+
+    List<Expr> operands = read.stream().mapToObj(outer::get).map(Typed::bare).toList();
+    Scan row =
+        new Scan(new Source.Outer(), Stages.unnamed(operands.stream().map(Expr::type).toList()));
     IntUnaryOperator place =
         column ->
             column < split ? read.get(0, column).cardinality() : column - split + operands.size();

@@ -1,28 +1,19 @@
 package io.varve.query.sql.bind;
 
-import io.varve.query.sql.parse.Respelled;
-import java.util.Set;
-import io.varve.query.rows.Match;
 import io.varve.query.plan.Expr;
+import io.varve.query.rows.Match;
 import io.varve.query.sql.expr.Coercion;
-import io.varve.query.sql.expr.Comparisons;
-import io.varve.query.sql.expr.Deferred;
-import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
-import io.varve.query.sql.expr.TimePredicates;
-import io.varve.query.sql.operator.Operator.Join;
-import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.parse.Respelled;
 import io.varve.query.sql.parse.SqlErrors;
-import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlAsofJoin;
-import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 
@@ -30,7 +21,12 @@ import org.apache.calcite.sql.SqlNodeList;
 final class JoinBinder {
   private static final Set<JoinType> TYPES =
       EnumSet.of(
-          JoinType.INNER, JoinType.LEFT, JoinType.RIGHT, JoinType.FULL, JoinType.CROSS, JoinType.COMMA);
+          JoinType.INNER,
+          JoinType.LEFT,
+          JoinType.RIGHT,
+          JoinType.FULL,
+          JoinType.CROSS,
+          JoinType.COMMA);
 
   private final QueryBinder queries;
   private final Coercion coercion;
@@ -38,7 +34,6 @@ final class JoinBinder {
   private final JoinSide left;
   private final JoinSide right;
   private final boolean asof;
-  
 
   JoinBinder(QueryBinder queries, SqlJoin join, Relation left, Relation right) {
     this.queries = queries;
@@ -46,7 +41,8 @@ final class JoinBinder {
     this.join = join;
     JoinType type = join.getJoinType();
     if (join instanceof SqlAsofJoin) {
-      throw SqlErrors.invalid("Write the comparison of an ASOF JOIN in ON, without MATCH_CONDITION");
+      throw SqlErrors.invalid(
+          "Write the comparison of an ASOF JOIN in ON, without MATCH_CONDITION");
     }
     asof = Respelled.isAsof(join);
     if (asof ? type != JoinType.INNER && type != JoinType.LEFT : !TYPES.contains(type)) {
@@ -69,14 +65,16 @@ final class JoinBinder {
             right.matched().require(names.get(i)));
       }
     } else if (condition != null) {
-      terms.add(condition, ExprBinder.ofRows(queries, "ON", scope(left.matched(), right.matched())));
+      terms.add(
+          condition, ExprBinder.ofRows(queries, "ON", scope(left.matched(), right.matched())));
     } else if (type != JoinType.CROSS && type != JoinType.COMMA) {
       throw SqlErrors.invalid("A JOIN needs ON or USING");
     }
     return Relation.of(
         terms.join(
             left.rows(),
-            right.rows(), type.generatesNullsOnRight(),
+            right.rows(),
+            type.generatesNullsOnRight(),
             type.generatesNullsOnLeft(),
             asof ? Match.NEAREST : Match.ALL),
         scope(left.joined(), right.joined()));

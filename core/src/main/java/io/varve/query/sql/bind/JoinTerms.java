@@ -1,21 +1,22 @@
 package io.varve.query.sql.bind;
 
-import java.util.ArrayList;
-import io.varve.query.sql.expr.Coercion;
-import io.varve.schema.ColumnType;
-import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.operator.Operator.Join;
-import java.util.List;
 import io.varve.query.rows.Match;
-import io.varve.query.sql.operator.Operator;
-import org.apache.calcite.sql.SqlCall;
-import io.varve.query.sql.parse.SqlErrors;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Comparisons;
+import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operator.Join;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+
 /** Sorts the terms that a join's matches must meet into keys and the rest. */
 final class JoinTerms {
   private final Coercion coercion;

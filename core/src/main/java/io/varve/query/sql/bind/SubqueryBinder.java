@@ -11,7 +11,6 @@ import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.operator.Operator.Scan;
-import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.operator.Subquery;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.Source;
@@ -20,7 +19,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
 
-/** Binds the expressions that read another query's rows. Only EXISTS may refer to the query around it. */
+/**
+ * Binds the expressions that read another query's rows. Only EXISTS may refer to the query around
+ * it.
+ */
 record SubqueryBinder(ExprBinder exprs) {
   Expr scalar(SqlNode node) {
     BoundQuery query = oneColumn(node);

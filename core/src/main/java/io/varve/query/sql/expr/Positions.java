@@ -41,7 +41,9 @@ public final class Positions {
         Repeater.POSITION, ColumnType.LONG, Exprs.of(0), position.children().getLast());
   }
 
-  /** An expression as one over the columns and the positions that it reads, which it adds to a list. */
+  /**
+   * An expression as one over the columns and the positions that it reads, which it adds to a list.
+   */
   public static Expr gathered(Expr expr, List<Expr> needed) {
     if (!(expr instanceof Expr.ColumnRef || isOne(expr))) {
       return Exprs.mapChildren(expr, child -> gathered(child, needed));

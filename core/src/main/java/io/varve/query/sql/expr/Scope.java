@@ -1,6 +1,5 @@
 package io.varve.query.sql.expr;
 
-import java.util.stream.Collectors;
 import io.varve.query.plan.Expr;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Column;
@@ -9,6 +8,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,12 +83,14 @@ public record Scope(
             .filter(i -> i < names.size() || !names.contains(both.names.get(i)))
             .boxed()
             .toList();
-    Set<String> hidden = named().map(table -> table.qualifier.getLast()).collect(Collectors.toSet());
+    Set<String> hidden =
+        named().map(table -> table.qualifier.getLast()).collect(Collectors.toSet());
     return new Scope(
         List.of(),
         seen.stream().map(both.names::get).toList(),
         seen.stream().map(both.exprs::get).toList(),
-        Stream.concat(named(), outer.named().filter(table -> !hidden.contains(table.qualifier.getLast())))
+        Stream.concat(
+                named(), outer.named().filter(table -> !hidden.contains(table.qualifier.getLast())))
             .toList(),
         Presence.PLAIN);
   }

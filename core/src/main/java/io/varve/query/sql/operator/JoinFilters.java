@@ -1,14 +1,14 @@
 package io.varve.query.sql.operator;
 
-import java.util.BitSet;
+import io.varve.query.plan.Expr;
 import io.varve.query.rows.Match;
 import io.varve.query.rows.Nearest;
-import io.varve.query.plan.Expr;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.operator.Operator.Join;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -180,7 +180,9 @@ final class JoinFilters {
         given.right(),
         List.copyOf(keys),
         Exprs.andIfAny(condition),
-        left.kept, right.kept, given.match());
+        left.kept,
+        right.kept,
+        given.match());
   }
 
   /** Over that side's own columns. */

@@ -122,8 +122,7 @@ final class Narrowing {
     int width = left.width();
     IntUnaryOperator place =
         column -> column < split ? left.place(column) : width + right.place(column - split);
-    Join joined =
-        join.of(left.rows, right.rows);
+    Join joined = join.of(left.rows, right.rows);
     return new Stage(
         Operators.mapExprs(joined, expr -> Exprs.renumbered(expr, place)),
         Stages.renumbered(rest, place));

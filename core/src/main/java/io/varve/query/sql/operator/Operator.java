@@ -1,8 +1,8 @@
 package io.varve.query.sql.operator;
 
-import io.varve.query.rows.Match;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
+import io.varve.query.rows.Match;
 import io.varve.query.rows.Window;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Stages;

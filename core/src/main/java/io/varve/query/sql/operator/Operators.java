@@ -41,8 +41,7 @@ public final class Operators {
     return switch (operator) {
       case Scan _ -> operator;
       case Stage it -> new Stage(f.apply(it.input()), it.select());
-      case Join it ->
-          it.of(f.apply(it.left()), f.apply(it.right()));
+      case Join it -> it.of(f.apply(it.left()), f.apply(it.right()));
       case Union it -> new Union(it.branches().stream().map(f).toList());
       case Unnest it -> new Unnest(f.apply(it.input()), it.array(), it.element());
       case Windowed it -> new Windowed(f.apply(it.input()), it.windows(), it.results());
@@ -77,7 +76,9 @@ public final class Operators {
                   .map(key -> new Join.Key(f.apply(key.left()), f.apply(key.right())))
                   .toList(),
               Exprs.mapIfAny(it.condition(), f),
-              it.keepsLeft(), it.keepsRight(), it.match());
+              it.keepsLeft(),
+              it.keepsRight(),
+              it.match());
       case Unnest it -> new Unnest(it.input(), f.apply(it.array()), it.element());
       case Sets it -> new Sets(it.input(), Exprs.map(it.groups(), f), it.sets());
     };

@@ -176,7 +176,8 @@ public record Plan(
         }
         if (scan.source() instanceof Source.Rows) {
           compound = true;
-        } else if (!(scan.source() instanceof Source.Nothing || scan.source() instanceof Source.Outer)) {
+        } else if (!(scan.source() instanceof Source.Nothing
+            || scan.source() instanceof Source.Outer)) {
           scans.add(scan);
         }
       }

@@ -1,13 +1,9 @@
 package io.varve.query.sql.operator;
 
-import java.util.ArrayList;
 import io.varve.query.plan.Expr;
-import java.util.List;
 import io.varve.query.rows.Match;
-import io.varve.query.sql.expr.Typed;
-import io.varve.query.plan.Aggregate;
-import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.operator.Operator.Join;
 import io.varve.query.sql.operator.Operator.Scan;
 import io.varve.query.sql.operator.Operator.Sets;
@@ -16,7 +12,9 @@ import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.operator.Operator.Union;
 import io.varve.query.sql.operator.Operator.Unnest;
 import io.varve.query.sql.operator.Operator.Windowed;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -74,7 +72,9 @@ public final class Sharing {
   private static Operator readingAllOfRight(Join join) {
     List<Expr> columns = join.columns();
     List<Expr> always = new ArrayList<>();
-    columns.stream().skip(join.split()).forEach(each -> always.add(new Expr.IsNull(Typed.bare(each))));
+    columns.stream()
+        .skip(join.split())
+        .forEach(each -> always.add(new Expr.IsNull(Typed.bare(each))));
     always.add(new Expr.Not(always.getFirst()));
     return Stage.projecting(join, new Expr.Or(always), columns);
   }
@@ -87,5 +87,4 @@ public final class Sharing {
       case Windowed _ -> true;
     };
   }
-
 }

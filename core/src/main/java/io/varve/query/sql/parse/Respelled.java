@@ -1,6 +1,5 @@
 package io.varve.query.sql.parse;
 
-import org.apache.calcite.sql.SqlJoin;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +110,8 @@ public final class Respelled {
   }
 
   private boolean startsJoin(int ahead) {
-    return peek(ahead).is("JOIN") || (ahead < 3 && peek(ahead).isOneOf(KINDS_OF_JOIN) && startsJoin(ahead + 1));
+    return peek(ahead).is("JOIN")
+        || (ahead < 3 && peek(ahead).isOneOf(KINDS_OF_JOIN) && startsJoin(ahead + 1));
   }
 
   private void interval(int count, Token length) {

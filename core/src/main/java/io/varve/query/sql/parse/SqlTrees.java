@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+
 /** Walks what Calcite has parsed. */
 public final class SqlTrees {
   private SqlTrees() {}
@@ -18,5 +19,4 @@ public final class SqlTrees {
         };
     return parts.stream().filter(Objects::nonNull).toList();
   }
-
 }

@@ -1,7 +1,5 @@
 package io.varve.query.sql.relation;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.function.Functions;
@@ -9,6 +7,8 @@ import io.varve.query.rows.Window;
 import io.varve.query.rows.Windows;
 import io.varve.segment.column.RowBatch;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of a plan that read rows already in memory. */
 public final class LocalStages {
@@ -29,7 +29,8 @@ public final class LocalStages {
   }
 
   /** What runs the one stage of a plan on many batches, or null if there is no plan. */
-  public static @Nullable UnaryOperator<RowBatch> running(@Nullable PlannedQuery plan, Limits limits) {
+  public static @Nullable UnaryOperator<RowBatch> running(
+      @Nullable PlannedQuery plan, Limits limits) {
     if (plan == null) {
       return null;
     }

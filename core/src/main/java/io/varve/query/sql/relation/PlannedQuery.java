@@ -1,15 +1,15 @@
 package io.varve.query.sql.relation;
 
-import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Stages;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.function.Functions;
+import io.varve.query.plan.Expr;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Window;
+import io.varve.query.sql.expr.Stages;
 import io.varve.schema.Column;
 import java.util.List;
 import java.util.Map;

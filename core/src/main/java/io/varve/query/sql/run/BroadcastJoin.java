@@ -1,11 +1,10 @@
 package io.varve.query.sql.run;
 
-import io.varve.query.plan.Expr.Compare;
-import io.varve.query.rows.Match;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
+import io.varve.query.rows.Match;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.Positions;
@@ -64,7 +63,8 @@ record BroadcastJoin(
   private Stage lookingUp(Select stage) {
     Lookup lookup = executor.matching(small, keys);
     List<Expr> row = row(column -> lookup.value(keys.size() + column));
-    Expr matches = Exprs.and(Stream.concat(Stream.of(lookup.matches()), conditionOf(row).stream()).toList());
+    Expr matches =
+        Exprs.and(Stream.concat(Stream.of(lookup.matches()), conditionOf(row).stream()).toList());
     List<Expr> columns =
         keepsLarge && condition != null
             ? row(column -> Exprs.onlyIf(matches, lookup.value(keys.size() + column)))
@@ -103,7 +103,8 @@ record BroadcastJoin(
 
   /** What every match that counts must meet. In an inner join, WHERE says that as ON does. */
   private List<Expr> terms(Select stage) {
-    return Stream.of(condition, keepsLarge || keepsSmall || match != Match.ALL ? null : stage.filter())
+    return Stream.of(
+            condition, keepsLarge || keepsSmall || match != Match.ALL ? null : stage.filter())
         .flatMap(all -> Exprs.termsOf(all).stream())
         .filter(term -> !Positions.areIn(term))
         .toList();

@@ -1,18 +1,16 @@
 package io.varve.query.sql.run;
 
 import io.varve.base.ErrorCode;
-import io.varve.query.sql.expr.Exprs;
-import io.varve.query.rows.HashJoin;
-import org.jspecify.annotations.Nullable;
-import io.varve.query.sql.operator.Operators;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Batches;
+import io.varve.query.rows.HashJoin;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Computation;
+import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.Stages;
@@ -24,6 +22,7 @@ import io.varve.query.sql.operator.Operator.Sets;
 import io.varve.query.sql.operator.Operator.Shared;
 import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.operator.Operator.Union;
+import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.ExprSize;
 import io.varve.query.sql.parse.Lexed;
@@ -40,6 +39,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the plans of one statement. Routers and workers differ only in their {@link PlanRunner}.
@@ -123,7 +123,9 @@ public final class Executor {
         shape, left, right, LocalStages.running(test(shape, condition), limits()), limits());
   }
 
-  /** One stage that says of each of a join's pairs whether it meets a condition, if there is one. */
+  /**
+   * One stage that says of each of a join's pairs whether it meets a condition, if there is one.
+   */
   @Nullable PlannedQuery test(HashJoin.Shape shape, @Nullable Expr condition) {
     return condition == null
         ? null

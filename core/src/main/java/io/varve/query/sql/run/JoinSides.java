@@ -1,24 +1,25 @@
 package io.varve.query.sql.run;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import io.varve.query.rows.HashJoin;
-import java.util.function.IntUnaryOperator;
-import io.varve.query.sql.operator.Operator.Join;
-import java.util.List;
-import io.varve.query.rows.Match;
-import org.jspecify.annotations.Nullable;
-import io.varve.query.sql.expr.Positions;
-import java.util.function.Predicate;
 import io.varve.query.plan.Select;
-import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.rows.HashJoin;
+import io.varve.query.rows.Match;
+import io.varve.query.sql.expr.Comparisons;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Positions;
 import io.varve.query.sql.expr.Stages;
-import java.util.stream.Stream;
 import io.varve.query.sql.expr.Terms;
 import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator.Join;
+import io.varve.query.sql.operator.Operator.Stage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A join in the form that a {@link HashJoin} takes. Each side gives its keys, any value that ASOF
  * compares, and the columns that are read of it.

@@ -1,12 +1,8 @@
 package io.varve.query.sql.run;
 
-import java.util.function.Function;
-import io.varve.query.rows.Match;
-import java.util.function.Supplier;
-import io.varve.base.ErrorCode;
-import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
+import io.varve.query.rows.Match;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
@@ -28,8 +24,10 @@ import io.varve.segment.column.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,12 +76,14 @@ record Joins(Executor executor) {
   /** A guess, which changes no answer. What has been grouped or limited counts as small. */
   private long size(Operator side) {
     Long known = executor.knownCount(side);
-    return known != null ? known : switch (side) {
-      case Scan scan -> executor.schemas().approximateRows(scan.source());
-      case Stage stage when !stage.fusible() -> -1;
-      case Windowed _, Sets _, Shared _ -> 0;
-      default -> Operators.inputsOf(side).stream().mapToLong(this::size).max().orElse(0);
-    };
+    return known != null
+        ? known
+        : switch (side) {
+          case Scan scan -> executor.schemas().approximateRows(scan.source());
+          case Stage stage when !stage.fusible() -> -1;
+          case Windowed _, Sets _, Shared _ -> 0;
+          default -> Operators.inputsOf(side).stream().mapToLong(this::size).max().orElse(0);
+        };
   }
 
   /** Reads a side, and gives the rest of the work. */
@@ -93,7 +93,8 @@ record Joins(Executor executor) {
       Function<Boolean, Stage> lower =
           eager ->
               left
-                  ? new SmallLeftJoin(executor, JoinSides.of(executor, join, stage, eager)).lowered()
+                  ? new SmallLeftJoin(executor, JoinSides.of(executor, join, stage, eager))
+                      .lowered()
                   : withRight(join, stage, eager).get();
       Stage lowered = Shortcut.orElse(() -> lower.apply(true), () -> lower.apply(false));
       return () -> lowered;

@@ -1,25 +1,26 @@
 package io.varve.query.sql.run;
 
-import java.util.ArrayList;
-import io.varve.schema.ColumnType;
 import io.varve.base.ErrorCode;
-import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.operator.Operator.Join;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.varve.query.rows.Match;
-import io.varve.query.sql.operator.Operator;
-import io.varve.query.sql.operator.Operators;
-import io.varve.query.sql.operator.Operator.Scan;
-import io.varve.query.plan.Select;
+import io.varve.base.VarveException;
 import io.varve.query.function.Shares;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.rows.Match;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operator.Join;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Operator.Union;
+import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.operator.Sharing;
 import io.varve.query.sql.relation.Source;
-import io.varve.query.sql.operator.Operator.Stage;
-import io.varve.query.sql.expr.Stages;
-import io.varve.query.sql.operator.Operator.Union;
-import io.varve.base.VarveException;
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
 /**
  * Lowers a join of which neither side is small. A worker carries it out as it is. A router divides
  * it by a hash of the keys, into joins whose smaller side fits, and unites their results.
@@ -28,7 +29,9 @@ record LargeJoin(Executor executor, Join join, Select stage) {
   /** Each share reads the larger side again. */
   private static final int MAX_SHARES = 16;
 
-  /** The smaller side of a share has this part of the rows that fit, so that stores can be sent it. */
+  /**
+   * The smaller side of a share has this part of the rows that fit, so that stores can be sent it.
+   */
   private static final int SHARES_A_RESULT = 4;
 
   /** Without keys, each row would be tried with all the others. */

@@ -1,15 +1,16 @@
 package io.varve.query.sql.run;
 
-import java.util.ArrayList;
-import io.varve.schema.ColumnType;
+import io.varve.query.function.RangeStarts;
 import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import java.util.List;
 import io.varve.query.rows.LookupTable;
 import io.varve.query.rows.Nearest;
-import io.varve.query.function.RangeStarts;
-import io.varve.segment.column.RowBatch;
+import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatch;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Makes an ASOF join with rows that are at hand a join on unique keys. Each row is the nearest from
  * some value on, so that start is one more key, as in a {@link RangeKey}.
@@ -40,7 +41,8 @@ record NearestKey(RowBatch rows, List<Expr> keys) {
     arguments.add(
         Nearest.looksBack(order.op())
             ? value
-            : new Expr.Arithmetic(Expr.Arithmetic.Op.SUBTRACT, Exprs.of(-1), value, ColumnType.LONG));
+            : new Expr.Arithmetic(
+                Expr.Arithmetic.Op.SUBTRACT, Exprs.of(-1), value, ColumnType.LONG));
     List<Expr> all = new ArrayList<>(keys);
     all.add(new Expr.Call(RangeStarts.NAME, arguments, ColumnType.LONG));
     return new NearestKey(rows, all);

@@ -1,11 +1,11 @@
 package io.varve.query.sql.run;
 
-import io.varve.query.rows.Match;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Batches;
 import io.varve.query.rows.KeyIndex;
 import io.varve.query.rows.LookupTable;
+import io.varve.query.rows.Match;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.Positions;
@@ -161,7 +161,7 @@ final class RepeatingJoin {
       return Stage.projecting(large, Positions.repeating(position), row(candidate(position)));
     }
     // A row that has no match gets one more copy, which stands for that.
-    
+
     Expr copies =
         new Expr.Case(
             List.of(anyMatches()),

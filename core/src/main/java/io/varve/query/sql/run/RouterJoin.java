@@ -72,7 +72,8 @@ record RouterJoin(BroadcastJoin join, boolean eager) {
 
     int largeWidth = rows.width() - join.keys().size();
     UnaryOperator<Expr> restate = expr -> restated(expr, pieces, largeWidth);
-    RowBatch joined = executor.joined(
+    RowBatch joined =
+        executor.joined(
             new HashJoin.Shape(
                 rows.types(),
                 join.small().types(),
@@ -84,7 +85,7 @@ record RouterJoin(BroadcastJoin join, boolean eager) {
                 true),
             rows,
             join.small(),
-                Exprs.mapIfAny(condition, restate));
+            Exprs.mapIfAny(condition, restate));
     return groupsFirst && split != null
         ? executor.merged(
             joined,

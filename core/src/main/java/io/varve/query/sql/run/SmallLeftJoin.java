@@ -1,21 +1,22 @@
 package io.varve.query.sql.run;
 
 import io.varve.query.plan.Aggregate;
-import java.util.ArrayList;
-import io.varve.query.rows.Batches;
 import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import java.util.List;
-import io.varve.query.sql.expr.Lookup;
+import io.varve.query.plan.Select;
+import io.varve.query.rows.Batches;
 import io.varve.query.rows.Match;
 import io.varve.query.rows.Nearest;
-import java.util.Objects;
-import io.varve.segment.column.RowBatch;
-import io.varve.query.sql.operator.Operator.Scan;
-import io.varve.query.plan.Select;
-import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.operator.Operator.Scan;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.segment.column.RowBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+
 /**
  * Finds one match for each of a few left rows, in a right side of any size. Stores send only the
  * right rows that have one of the left keys, and for ASOF at most the nearest ones.
@@ -78,7 +79,8 @@ record SmallLeftJoin(Executor executor, JoinSides sides) {
   private Expr nearest(RowBatch left, List<Expr> keys, Expr wanted) {
     Expr.Compare.Op op = sides.shape().order();
     Expr value = outputs().get(keys.size());
-    List<Expr> run = NearestKey.of(left, keys, new Expr.Compare(op.mirrored(), value, value)).keys();
+    List<Expr> run =
+        NearestKey.of(left, keys, new Expr.Compare(op.mirrored(), value, value)).keys();
     Aggregate best =
         Aggregate.of(Nearest.looksBack(op) ? Aggregate.Kind.MAX : Aggregate.Kind.MIN, value);
     Select runs =

@@ -1,7 +1,5 @@
 package io.varve.query.sql.run;
 
-import io.varve.query.sql.operator.Operator.Join;
-import java.util.function.Supplier;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Comparisons;
@@ -10,6 +8,7 @@ import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.PendingComparison;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operator.Join;
 import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.operator.Subquery;
@@ -17,6 +16,7 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Runs the subqueries in expressions, and puts their rows in as constants. */
 record Subqueries(Executor executor) {

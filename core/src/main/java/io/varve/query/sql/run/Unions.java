@@ -36,7 +36,8 @@ record Unions(Executor executor) {
 
   private Stage ofRows(Union union, Select stage) {
     List<Expr> needed = new ArrayList<>();
-    Select rest = Stages.mapInput(Stages.withFilter(stage, null), expr -> Positions.gathered(expr, needed));
+    Select rest =
+        Stages.mapInput(Stages.withFilter(stage, null), expr -> Positions.gathered(expr, needed));
     if (needed.isEmpty()) {
       needed.add(Exprs.of(0)); // A stage needs an output.
     }
