@@ -55,6 +55,6 @@ public final class Shares implements ScalarFunction {
 
   /** By the hash's highest bits, of which an index uses none. */
   private static long share(long hash, long shares) {
-    return (hash >>> 48) * shares >>> 16;
+    return ((hash >>> 48) * shares) >>> 16;
   }
 }
