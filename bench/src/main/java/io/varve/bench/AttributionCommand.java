@@ -38,6 +38,9 @@ final class AttributionCommand implements Callable<Integer> {
   @Option(names = "--dir", description = "Where to make the run's folder. Default: under /var/tmp.")
   @Nullable Path dir;
 
+  @Option(names = "--keep", description = "Leave the run's folder, with the cluster's data.")
+  boolean keep;
+
   @Option(names = "--port", description = "The first port to use. Default: free ones.")
   @Nullable Integer port;
 
@@ -46,7 +49,7 @@ final class AttributionCommand implements Callable<Integer> {
     PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
     long seed = ThreadLocalRandom.current().nextLong(1L << 40);
     out.println("seed " + seed);
-    try (Rig rig = new Rig(dir, false, port, out);
+    try (Rig rig = new Rig(dir, keep, port, out);
         Journeys journeys = new Journeys(rig.dir(), clicks, seed, duckDbMemory)) {
       rig.keepLogs(true);
       Map<String, String> settings = Map.of("lake.locations", journeys.lake());

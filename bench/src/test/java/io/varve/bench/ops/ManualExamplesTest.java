@@ -94,7 +94,7 @@ class ManualExamplesTest {
         "attribution",
         "cli",
         "columns",
-        "ddl",
+        "ddl", "dimensions",
         "events",
         "ingestion",
         "lake",
