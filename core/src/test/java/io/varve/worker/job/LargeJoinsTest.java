@@ -1,5 +1,7 @@
 package io.varve.worker.job;
 
+import io.varve.worker.join.Flows;
+import io.varve.worker.join.Room;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,7 +83,7 @@ class LargeJoinsTest {
     fill(key);
 
     assertThat(bag(written(select, () -> false))).isEqualTo(bag(inMemory(select))).isNotEmpty();
-    assertThat(checked).filteredOn(part -> part.source() instanceof Source.Table).hasSizeGreaterThan(1);
+    assertThat(checked).as("scans that were checked").hasSize(2);
   }
 
   @Test
@@ -104,14 +106,16 @@ class LargeJoinsTest {
 
   private RowBatch written(String select, BooleanSupplier cancelled) {
     WorkerContext context = rig.startWorker().directContext();
-    var scans = new JobScans(context, rig.timeline(), cancelled, checked::add);
+    var scans = new JobScans(context, rig.timeline(), () -> false, _ -> {});
+    Limits limits = Limits.NONE.cancelledBy(cancelled);
+    Room room = new Room(context.jobs(), context.scratch(), 100_000, 100_000, limits, limits.withMaxBytes(500_000));
     TableView table = rig.timeline().requireTable(Rig.TABLE);
     PlannedQuery plan = planned(select).resolve(scans.schemas(), scans);
     assertThat(plan.source()).isInstanceOf(Source.Joined.class);
     List<StoredSegment> output = new ArrayList<>();
     new JoinedSource(
             context,
-            scans.flows(),
+            new Flows(room, new CommittedTables(context, rig.timeline()), checked::add),
             plan,
             table.schema(),
             packer -> new SiftingWriter(table, Interval.ALL, context.capacity().heldBytes(), packer))
