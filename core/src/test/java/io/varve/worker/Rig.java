@@ -370,24 +370,24 @@ public final class Rig {
     }
 
     /** Its context, with pools that run their work at once. */
-  public WorkerContext directContext() {
-    WorkerPool direct = new WorkerPool(Runnable::run, 1);
-    return new WorkerContext(
-        context.loop(),
-        context.random(),
-        context.metadata(),
-        context.session(),
-        context.objects(),
-        context.stores(),
-        direct,
-        direct,
-        direct,
-        direct,
-        context.scratch(),
-        context.capacity(),
-        context.metrics(),
-        context.suspects());
-  }
+    public WorkerContext directContext() {
+      WorkerPool direct = new WorkerPool(Runnable::run, 1);
+      return new WorkerContext(
+          context.loop(),
+          context.random(),
+          context.metadata(),
+          context.session(),
+          context.objects(),
+          context.stores(),
+          direct,
+          direct,
+          direct,
+          direct,
+          context.scratch(),
+          context.capacity(),
+          context.metrics(),
+          context.suspects());
+    }
 
     /** An hour is quiet after a second. */
     public void buildRollups() {

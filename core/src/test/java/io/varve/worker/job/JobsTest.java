@@ -33,7 +33,6 @@ import io.varve.timeline.command.Command;
 import io.varve.worker.Rig;
 import io.varve.worker.env.Run;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.env.WorkerPool;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -346,7 +345,8 @@ class JobsTest {
   @Test
   void theBranchesOfAUnionShareAJobsMemory() {
     rig.queryBytes = 5_000_000;
-    var runner = new JobScans(rig.startWorker().directContext(), rig.timeline(), () -> false, _ -> {});
+    var runner =
+        new JobScans(rig.startWorker().directContext(), rig.timeline(), () -> false, _ -> {});
     String sql =
         IntStream.range(0, 100)
             .mapToObj(branch -> select("__time", "amount + " + branch))

@@ -1,43 +1,43 @@
 package io.varve.worker.job;
 
-import io.varve.worker.join.Flows;
-import io.varve.worker.join.Room;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.varve.base.Interval;
-import io.varve.query.sql.run.JobPlan;
-import io.varve.query.exec.Limits;
-import java.util.List;
-import io.varve.query.sql.relation.LocalStages;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.varve.query.sql.run.PlanRunner;
-import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.query.exec.QueryMemory;
-import io.varve.segment.column.RowBatch;
-import io.varve.query.sql.relation.Schemas;
-import io.varve.query.sql.relation.Source;
-import io.varve.query.sql.SqlPlanner;
-import io.varve.query.sql.parse.SqlQuery;
-import io.varve.timeline.StoredSegment;
-import java.util.stream.Stream;
-import io.varve.timeline.TableView;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.varve.query.sql.relation.TimelineTables;
-import io.varve.worker.env.WorkerContext;
 import static io.varve.segment.SampleRows.bag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.base.Interval;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.QueryMemory;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Schemas;
+import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.TimelineTables;
+import io.varve.query.sql.run.JobPlan;
+import io.varve.query.sql.run.PlanRunner;
 import io.varve.segment.SampleRows;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
 import io.varve.worker.Rig;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.join.Flows;
+import io.varve.worker.join.Room;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A REPLACE whose join has two sides that are too large for its worker, on real files. */
 class LargeJoinsTest {
@@ -71,7 +71,8 @@ class LargeJoinsTest {
                     PAIRS + "ASOF JOIN t b ON a.\"text\" = b.\"text\" AND a.wide < b.wide",
                     PAIRS + "ASOF JOIN t b ON a.\"real\" <= b.\"real\"",
                     PAIRS + "FULL JOIN t b ON a.\"text\" = b.\"text\" AND a.amount = b.amount + 1",
-                    PAIRS + "FULL JOIN t b ON a.\"key\" = b.\"key\" AND a.amount > b.amount + 900000",
+                    PAIRS
+                        + "FULL JOIN t b ON a.\"key\" = b.\"key\" AND a.amount > b.amount + 900000",
                     "SELECT __time, \"key\", amount FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE b.\"key\" = a.\"key\" AND b.amount BETWEEN a.amount + 1 AND a.amount + 999)",
                     "SELECT a.__time, b.\"text\", SUM(b.amount) AS amount FROM t a JOIN t b USING (amount) GROUP BY 1, 2")
                 .map(select -> Arguments.of(key, select)));
@@ -108,7 +109,14 @@ class LargeJoinsTest {
     WorkerContext context = rig.startWorker().directContext();
     var scans = new JobScans(context, rig.timeline(), () -> false, _ -> {});
     Limits limits = Limits.NONE.cancelledBy(cancelled);
-    Room room = new Room(context.jobs(), context.scratch(), 100_000, 100_000, limits, limits.withMaxBytes(500_000));
+    Room room =
+        new Room(
+            context.jobs(),
+            context.scratch(),
+            100_000,
+            100_000,
+            limits,
+            limits.withMaxBytes(500_000));
     TableView table = rig.timeline().requireTable(Rig.TABLE);
     PlannedQuery plan = planned(select).resolve(scans.schemas(), scans);
     assertThat(plan.source()).isInstanceOf(Source.Joined.class);
@@ -118,7 +126,8 @@ class LargeJoinsTest {
             new Flows(room, new CommittedTables(context, rig.timeline()), checked::add),
             plan,
             table.schema(),
-            packer -> new SiftingWriter(table, Interval.ALL, context.capacity().heldBytes(), packer))
+            packer ->
+                new SiftingWriter(table, Interval.ALL, context.capacity().heldBytes(), packer))
         .finish(segments -> CompletableFuture.completedFuture(output.addAll(segments)))
         .join();
     assertThat(rig.scratchFiles()).isEmpty();

@@ -20,7 +20,10 @@ import java.util.function.Supplier;
 
 /** Runs the subqueries in expressions, and puts their rows in as constants. */
 record Subqueries(Executor executor, Matches matches) {
- Subqueries(Executor executor) { this(executor, new Matches(executor)); }
+  Subqueries(Executor executor) {
+    this(executor, new Matches(executor));
+  }
+
   Stage answeredIn(Stage stage) {
     return (Stage) answeredIn((Operator) stage);
   }
@@ -53,8 +56,8 @@ record Subqueries(Executor executor, Matches matches) {
       case EXISTS -> new Expr.Literal(Value.ofBoolean(rows.get().rows() > 0));
       case IN -> among(subquery.operands().getFirst(), subquery.operands().getLast(), rows.get());
       case LOOKUP -> executor.matching(rows.get(), subquery.operands()).value(1);
-case MATCH -> matches.numberOf(subquery, rows.get());
-case CANDIDATE -> subquery;
+      case MATCH -> matches.numberOf(subquery, rows.get());
+      case CANDIDATE -> subquery;
     };
   }
 
