@@ -1,5 +1,6 @@
 package io.varve.query.function;
 
+import org.jspecify.annotations.Nullable;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.query.plan.ScalarFunction.Arguments;
 import io.varve.query.plan.ScalarFunction.Columns;
@@ -41,7 +42,7 @@ public final class Lookups implements ScalarFunction {
         .toList();
   }
 
-  private record Probes(Columns in) implements KeyIndex.Columns {
+  record Probes(Columns in) implements KeyIndex.Columns {
     @Override
     public long[] values(int key) {
       return in.values(1 + key);
@@ -55,39 +56,70 @@ public final class Lookups implements ScalarFunction {
 
   @Override
   public boolean applyToAll(Columns in, long[] results, boolean[] left) {
-    int count = in.rows();
-    int first = 0;
-    while (first < count && left[first]) {
-      first++;
-    }
-    if (first == count) {
+    Arguments any = anyRow(in, left);
+    if (any == null) {
       return true;
     }
-    LookupTable rows = table.of(in.at(first));
-    if (in.at(first).count() == 2 && rows.rows().type(0) == ColumnType.STRING) {
+    LookupTable rows = table.of(any);
+    if (any.count() == 2 && rows.rows().type(0) == ColumnType.STRING) {
       return false; // The kernel remembers each string's result.
     }
-    int[] found = rows.index().findAll(new Probes(in), count, left);
+    int[] found = rows.index().findAll(new Probes(in), in.rows(), left);
     Vector values = rows.values();
-    int last = KeyIndex.NONE;
-    long result = 1;
-    for (int row = first; row < count; row++) {
-      int match = found[row];
-      if (match == KeyIndex.NONE || (values != null && values.isNull(match))) {
-        in.setNull(row);
-        continue;
-      }
-      if (values != null && match != last) {
-        result = values.values()[match];
-        if (values.type() == ColumnType.STRING) {
-          result = in.valueOf(values.dictionary().get((int) result));
-        }
-        last = match;
-      }
-      results[row] = result;
+    if (values == null) {
+      Arrays.fill(results, 0, found.length, 1);
+    } else {
+      copy(values, found, results, in);
     }
-    Arrays.fill(left, 0, count, false);
+    finish(found, in, left);
     return true;
+  }
+
+  /** The arguments of a row that is not passed over, if there is one. */
+  static @Nullable Arguments anyRow(Columns in, boolean[] left) {
+    for (int row = 0; row < in.rows(); row++) {
+      if (!left[row]) {
+        return in.at(row);
+      }
+    }
+    return null;
+  }
+
+  /** A row whose value is null counts as not found from then on. */
+  private static void copy(Vector values, int[] found, long[] results, Columns in) {
+    for (int row = 0; values.nulls() != null && row < found.length; row++) {
+      if (found[row] != KeyIndex.NONE && values.isNull(found[row])) {
+        found[row] = KeyIndex.NONE;
+      }
+    }
+    long[] stored = values.values();
+    for (int row = 0; stored.length > 0 && row < found.length; row++) {
+      results[row] = stored[Math.max(0, found[row])];
+    }
+    long code = -1;
+    long text = 0;
+    for (int row = 0; values.type() == ColumnType.STRING && row < found.length; row++) {
+      if (found[row] != KeyIndex.NONE && results[row] != code) {
+        code = results[row];
+        text = in.valueOf(values.dictionary().get((int) code));
+      }
+      results[row] = text;
+    }
+  }
+
+  /** Makes the rows that found nothing null, and leaves none to {@link #apply}. */
+  static void finish(int[] found, Columns in, boolean[] left) {
+    int signs = 0;
+    for (int match : found) {
+      signs |= match;
+    }
+    if (signs < 0) {
+      boolean[] nulls = in.nulls();
+      for (int row = 0; row < found.length; row++) {
+        nulls[row] = found[row] == KeyIndex.NONE;
+      }
+    }
+    Arrays.fill(left, 0, found.length, false);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.varve.query.function;
 
+import java.util.Arrays;
+import io.varve.query.plan.ScalarFunction.Columns;
 import io.varve.query.exec.kernel.Doubles;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.query.plan.ScalarFunction.Arguments;
@@ -20,12 +22,25 @@ public final class RangeStarts implements ScalarFunction {
   /** {@code $ORDINAL(x)}: a long that is ordered among others as a double is. */
   public static final String ORDINAL = "$ORDINAL";
 
-  private record Table(KeyIndex index, int[] repeats, long[] starts, long heapBytes) {
+  private record Table(KeyIndex index, int[] ends, long[] starts, long heapBytes) {
+    /** Given a key's first row, the last of its rows that starts by x. */
+    int last(int first, long x) {
+      if (first == KeyIndex.NONE || starts[first] > x) {
+        return KeyIndex.NONE;
+      }
+      int at = Arrays.binarySearch(starts, first, ends[first], x);
+      return at >= 0 ? at : -at - 2;
+    }
+
     static Table decode(String encoded) {
       LookupTable table = LookupTable.decode(encoded);
+      int[] ends = new int[table.size()];
+      for (int row = ends.length - 1; row >= 0; row--) {
+        ends[row] = table.index().next(row) == KeyIndex.NONE ? row + 1 : ends[row + 1];
+      }
       return new Table(
           table.index(),
-          table.index().repeats(),
+          ends,
           Objects.requireNonNull(table.values()).values(),
           table.heapBytes() + (long) Integer.BYTES * table.size());
     }
@@ -48,22 +63,25 @@ public final class RangeStarts implements ScalarFunction {
   @Override
   public void apply(Arguments in, Result out) {
     Table rows = table.of(in);
-    int first = rows.index.find(new Lookups.Probe(in));
-    long x = in.getLong(in.count() - 1);
-    if (first == KeyIndex.NONE || rows.starts[first] > x) {
-      return;
+    int found = rows.last(rows.index.find(new Lookups.Probe(in)), in.getLong(in.count() - 1));
+    if (found != KeyIndex.NONE) {
+      out.setLong(rows.starts[found]);
     }
-    int found = first;
-    int beyond = rows.starts.length;
-    while (beyond - found > 1) {
-      int middle = (found + beyond) >>> 1;
-      boolean sameKeys = rows.repeats[middle] == middle - first;
-      if (sameKeys && rows.starts[middle] <= x) {
-        found = middle;
-      } else {
-        beyond = middle;
+  }
+
+  @Override
+  public boolean applyToAll(Columns in, long[] results, boolean[] left) {
+    Arguments any = Lookups.anyRow(in, left);
+    if (any != null) {
+      Table rows = table.of(any);
+      long[] values = in.values(any.count() - 1);
+      int[] found = rows.index.findAll(new Lookups.Probes(in), in.rows(), left);
+      for (int row = 0; row < found.length; row++) {
+        found[row] = rows.last(found[row], values[row]);
+        results[row] = found[row] == KeyIndex.NONE ? 0 : rows.starts[found[row]];
       }
+      Lookups.finish(found, in, left);
     }
-    out.setLong(rows.starts[found]);
+    return true;
   }
 }

@@ -37,8 +37,8 @@ public interface ScalarFunction {
     /** The value that stands for a string. */
     long valueOf(String text);
 
-    /** Makes the result of a row null. */
-    void setNull(int row);
+    /** Flags the rows whose result is null. A function may flag more. */
+    boolean[] nulls();
 
     /** The arguments of one of the rows. */
     Arguments at(int row);

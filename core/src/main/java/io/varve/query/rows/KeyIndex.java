@@ -1,5 +1,6 @@
 package io.varve.query.rows;
 
+import org.jspecify.annotations.Nullable;
 import io.varve.query.exec.kernel.Doubles;
 import io.varve.query.exec.kernel.StringPool;
 import io.varve.schema.ColumnType;
@@ -16,8 +17,8 @@ import java.util.List;
 public final class KeyIndex {
   public static final int NONE = -1;
 
-  /** The most that a row takes here, apart from the strings among its keys. */
-  public static final int BYTES_A_ROW = 24;
+  /** About what a row takes here, apart from the strings among its keys. */
+  public static final int BYTES_A_ROW = 32;
 
   private static final int BYTES_A_STRING = 32;
 
@@ -64,6 +65,10 @@ public final class KeyIndex {
   /** Two bits for each hash. It turns most absent keys away without a branch or a cache miss. */
   private final long[] filter;
 
+  /** For one key whose values are close together, the first row of each from the least on. */
+  private final int @Nullable [] direct;
+
+  private final long least;
   private final int[] nextRows;
   private final boolean unique;
 
@@ -91,10 +96,26 @@ public final class KeyIndex {
       }
     }
     unique = !repeats;
+    boolean whole = keys == 1 && types.getFirst() != ColumnType.STRING && types.getFirst() != ColumnType.DOUBLE;
+    least = whole ? rows.min(0) : 0;
+    long span = whole && least <= rows.max(0) ? rows.max(0) - least : -1;
+    direct = span >= 0 && span < table.length ? byValue((int) span + 1) : null;
+  }
+
+  private int[] byValue(int size) {
+    int[] firsts = new int[size];
+    Arrays.fill(firsts, NONE);
+    for (int row : table) {
+      if (row != NONE) {
+        firsts[(int) (values[0][row] - least)] = row;
+      }
+    }
+    return firsts;
   }
 
   long heapBytes() {
     long bytes = (long) Integer.BYTES * (table.length + nextRows.length) + table.length;
+    bytes += direct == null ? 0 : (long) Integer.BYTES * direct.length;
     for (int key = 0; key < texts.length; key++) {
       bytes += types.get(key) == ColumnType.LONG ? 0 : (long) Long.BYTES * nextRows.length;
       for (int code = 0; code < texts[key].size(); code++) {
@@ -152,6 +173,9 @@ public final class KeyIndex {
 
   /** The same for so many rows, of which those that are {@code skipped} find none. */
   public int[] findAll(Columns keys, int count, boolean[] skipped) {
+    if (direct != null) {
+      return findAll(direct, keys.values(0), count, skipped);
+    }
     long[][] wanted = forms(keys, count, skipped, false);
     long[] hashes = hashes(wanted, count);
     int[] likely = new int[count];
@@ -163,11 +187,24 @@ public final class KeyIndex {
     }
     int[] found = new int[count];
     Arrays.fill(found, NONE);
+    int last = NONE;
     for (int i = 0; i < passed; i++) {
       int row = likely[i];
       if (!skipped[row]) {
-        found[row] = table[place(hashes[row], wanted, row)];
+        // Rows come in runs of one key, and no two values of a single key have one hash.
+        boolean again = wanted.length == 1 && last != NONE && hashes[last] == hashes[row];
+        found[row] = again ? found[last] : table[place(hashes[row], wanted, row)];
+        last = row;
       }
+    }
+    return found;
+  }
+
+  private int[] findAll(int[] firsts, long[] wanted, int count, boolean[] skipped) {
+    int[] found = new int[count];
+    for (int row = 0; row < count; row++) {
+      long place = wanted[row] - least;
+      found[row] = skipped[row] || place < 0 || place >= firsts.length ? NONE : firsts[(int) place];
     }
     return found;
   }

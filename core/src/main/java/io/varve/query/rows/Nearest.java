@@ -1,5 +1,6 @@
 package io.varve.query.rows;
 
+import io.varve.query.exec.kernel.Doubles;
 import io.varve.query.plan.Expr;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
@@ -25,7 +26,7 @@ public final class Nearest {
   private final KeyIndex index;
 
   /**
-   * The rows that can be found, and their {@link #ranks}. Those of a key lie together, and ascend.
+   * The rows that can be found, and their {@link #rank ranks}. Those of a key lie together, and ascend.
    */
   private final int[] sorted;
 
@@ -41,7 +42,8 @@ public final class Nearest {
     this.op = op;
     index = new KeyIndex(rows, keys);
     Vector values = rows.column(keys);
-    long[] own = ranks(values);
+    long[] own = new long[rows.rows()];
+    Arrays.setAll(own, row -> rank(values, row, op));
     IntComparator order =
         (one, other) ->
             own[one] != own[other] ? Long.compare(own[one], own[other]) : compareTied(one, other);
@@ -85,10 +87,11 @@ public final class Nearest {
     return op == Expr.Compare.Op.GT || op == Expr.Compare.Op.LT;
   }
 
-  /** Longs that ascend in the direction from which values are sought. */
-  private long[] ranks(Vector values) {
-    long[] ordinals = Batches.ordinals(values);
-    return looksBack(op) ? ordinals : Arrays.stream(ordinals).map(each -> ~each).toArray();
+  /** A value as a long that ascends in the direction from which values are sought. */
+  static long rank(Vector values, int row, Expr.Compare.Op op) {
+    long bits = values.values()[row];
+    long ordinal = values.type() == ColumnType.DOUBLE ? Doubles.toOrdered(bits) : bits;
+    return looksBack(op) ? ordinal : ~ordinal;
   }
 
   private int compareTied(int one, int other) {
@@ -115,11 +118,11 @@ public final class Nearest {
   int[] findAll(RowBatch other) {
     int[] found = index.findAll(other);
     Vector values = other.column(keys);
-    long[] wanted = ranks(values);
+    
     for (int row = 0; row < found.length; row++) {
       if (found[row] != KeyIndex.NONE) {
         long range = ranges[found[row]];
-        int at = Arrays.binarySearch(ranks, RowRange.from(range), RowRange.to(range), wanted[row]);
+        int at = Arrays.binarySearch(ranks, RowRange.from(range), RowRange.to(range), rank(values, row, op));
         int last = at >= 0 ? at : -at - 2;
         found[row] =
             values.isNull(row) || last < RowRange.from(range) ? KeyIndex.NONE : sorted[last];

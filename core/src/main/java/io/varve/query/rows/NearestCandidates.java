@@ -1,5 +1,6 @@
 package io.varve.query.rows;
 
+import io.varve.segment.column.Vector;
 import io.varve.query.exec.Limits;
 import io.varve.query.plan.Expr;
 import io.varve.schema.ColumnType;
@@ -20,7 +21,7 @@ final class NearestCandidates {
   private final Limits limits;
   private final Nearest rivals;
 
-  /** For each left row, the value of the best row that has competed for it, as an ordinal. */
+  /** For each left row, the rank of the best row that has competed for it. */
   private final long[] best;
 
   private final List<RowBatch> kept = new ArrayList<>();
@@ -42,13 +43,12 @@ final class NearestCandidates {
 
   void add(RowBatch right) {
     int[] found = rivals.findAll(right);
-    long[] values = Batches.ordinals(right.column(keys));
-    long flip = Nearest.looksBack(op) ? 0 : -1;
+    Vector values = right.column(keys);
     int count = 0;
     for (int row = 0; row < found.length; row++) {
       int rival = found[row];
-      if (rival != KeyIndex.NONE && (values[row] ^ flip) >= best[rival]) {
-        best[rival] = values[row] ^ flip;
+      if (rival != KeyIndex.NONE && Nearest.rank(values, row, op) >= best[rival]) {
+        best[rival] = Nearest.rank(values, row, op);
         found[count++] = row;
       }
     }

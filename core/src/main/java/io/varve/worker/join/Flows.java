@@ -1,5 +1,6 @@
 package io.varve.worker.join;
 
+import java.util.function.ToLongFunction;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.exec.CompiledSelect;
@@ -64,17 +65,27 @@ public record Flows(Room room, Tables tables, Consumer<PlannedQuery> check) {
     Consumer<Shuffle.Round> work =
         round -> {
           Partitions file = round.fill(writers -> run(checked(plan), writers), hashes, _ -> true);
-          List<List<Partitions.Run>> outputs =
-              round.partitions().stream()
-                  .flatMap(each ->
-                      BinPacking.of(file.runsOf(each), Partitions.Run::rows, mostRows).stream())
-                  .toList();
+          List<List<Partitions.Run>> outputs = outputs(round, file, mostRows);
           Tasks.await(
               room.pool()
                   .forEachAsync(
                       outputs, runs -> writing.apply(writer -> copy(file, runs, writer))));
         };
     return Tasks.aside(() -> Shuffle.inRounds(room, isRepeatable(plan), work));
+  }
+
+  /** Small partitions share an output, since each output costs an upload. */
+  private List<List<Partitions.Run>> outputs(Shuffle.Round round, Partitions file, long mostRows) {
+    List<List<Partitions.Run>> parts =
+        round.partitions().stream()
+            .flatMap(each -> BinPacking.of(file.runsOf(each), Partitions.Run::rows, mostRows).stream())
+            .toList();
+    ToLongFunction<List<Partitions.Run>> rows =
+        runs -> runs.stream().mapToLong(Partitions.Run::rows).sum();
+    long fair = parts.stream().mapToLong(rows).sum() / room.tasks();
+    return BinPacking.of(parts, rows, Math.min(mostRows, fair)).stream()
+        .map(packed -> packed.stream().flatMap(List::stream).toList())
+        .toList();
   }
 
   private void copy(Partitions file, List<Partitions.Run> runs, RowWriter writer) {

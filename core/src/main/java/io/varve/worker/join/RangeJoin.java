@@ -30,8 +30,7 @@ import java.util.stream.IntStream;
  * @param key the place of that key among the join's
  */
 record RangeJoin(PieceJoin pieces, int key, List<Segment> lefts, List<Segment> rights) {
-  /** So that threads end at about the same time. */
-  private static final int RANGES_A_THREAD = 4;
+  
 
   /** A guess at what a string takes beside its code. */
   private static final int BYTES_A_STRING = 24;
@@ -80,7 +79,7 @@ record RangeJoin(PieceJoin pieces, int key, List<Segment> lefts, List<Segment> r
                 .mapToLong(type -> Long.BYTES + (type == ColumnType.STRING ? BYTES_A_STRING : 0))
                 .sum();
     long fitting = pieces.room().sideBytes() / pieces.bytesToHold(holdsLeft, 1, rowBytes);
-    long fair = rowsOf(segmentsOf(!holdsLeft)) / RANGES_A_THREAD / pieces.room().pool().width();
+    long fair = rowsOf(segmentsOf(!holdsLeft)) / pieces.room().tasks();
     KeyRanges ranges = new KeyRanges();
     for (boolean left : List.of(true, false)) {
       Expr.ColumnRef column = (Expr.ColumnRef) planOf(left).stages().getFirst().outputs().get(key);
@@ -92,7 +91,7 @@ record RangeJoin(PieceJoin pieces, int key, List<Segment> lefts, List<Segment> r
 
   private Shuffle.Rows rows(boolean left, Collection<KeyRanges.Range> ranges) {
     WorkerPool pool = pieces.room().pool();
-    long share = Math.ceilDiv(rowsOf(segmentsOf(left)), RANGES_A_THREAD * pool.width());
+    long share = Math.ceilDiv(rowsOf(segmentsOf(left)), pieces.room().tasks());
     List<List<Segment>> groups = BinPacking.of(segmentsOf(left), Segment::rows, share);
     return writers -> {
       Lanes<RowWriter> lanes = Lanes.of(writers);

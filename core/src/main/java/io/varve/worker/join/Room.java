@@ -22,6 +22,14 @@ public record Room(
     long bufferBytes,
     Limits share,
     Limits whole) {
+  /** So that threads end at about the same time. */
+  private static final int TASKS_A_THREAD = 4;
+
+  /** How many tasks a step is best divided into. */
+  int tasks() {
+    return TASKS_A_THREAD * pool.width();
+  }
+
   public static Room of(WorkerContext context, BooleanSupplier cancelled) {
     Capacity capacity = context.capacity();
     Limits share = capacity.threadLimits(cancelled);

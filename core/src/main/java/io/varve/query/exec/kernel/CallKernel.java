@@ -229,8 +229,8 @@ final class CallKernel
   }
 
   @Override
-  public void setNull(int row) {
-    out.writableNulls(rows)[row] = true;
+  public boolean[] nulls() {
+    return out.writableNulls(rows);
   }
 
   @Override

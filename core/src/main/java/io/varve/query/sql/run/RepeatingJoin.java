@@ -214,11 +214,14 @@ final class RepeatingJoin {
   }
 
   private Expr pairs(Expr position) {
-    return Exprs.and(
-        Stream.concat(
-                Stream.of(byKey.matches(), Positions.repeating(position)),
-                join.conditionOf(row(candidate(position))).stream())
-            .toList());
+    List<Expr> terms = new ArrayList<>();
+    // A row without a match gets no copy anyway, but stores can skip rows by a list of keys.
+    if (!Lookup.isCall(byKey.matches())) {
+      terms.add(byKey.matches());
+    }
+    terms.add(Positions.repeating(position));
+    terms.addAll(join.conditionOf(row(candidate(position))));
+    return Exprs.and(terms);
   }
 
   private Expr matches(Expr nth) {
