@@ -1,6 +1,5 @@
 package io.varve.query.function;
 
-import org.jspecify.annotations.Nullable;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.query.plan.ScalarFunction.Arguments;
 import io.varve.query.plan.ScalarFunction.Columns;
@@ -11,6 +10,7 @@ import io.varve.schema.ColumnType;
 import io.varve.segment.column.Vector;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code $LOOKUP(table, keys...)}: the keys' value in a {@link LookupTable}, or true if it has no

@@ -1,14 +1,14 @@
 package io.varve.query.function;
 
-import java.util.Arrays;
-import io.varve.query.plan.ScalarFunction.Columns;
 import io.varve.query.exec.kernel.Doubles;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.query.plan.ScalarFunction.Arguments;
+import io.varve.query.plan.ScalarFunction.Columns;
 import io.varve.query.plan.ScalarFunction.Result;
 import io.varve.query.rows.KeyIndex;
 import io.varve.query.rows.LookupTable;
 import io.varve.schema.ColumnType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 

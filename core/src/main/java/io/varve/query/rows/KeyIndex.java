@@ -1,6 +1,5 @@
 package io.varve.query.rows;
 
-import org.jspecify.annotations.Nullable;
 import io.varve.query.exec.kernel.Doubles;
 import io.varve.query.exec.kernel.StringPool;
 import io.varve.schema.ColumnType;
@@ -9,6 +8,7 @@ import io.varve.segment.column.RowBatch;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a batch's rows by the values of their first columns. A null key finds and is found by none.
@@ -96,7 +96,8 @@ public final class KeyIndex {
       }
     }
     unique = !repeats;
-    boolean whole = keys == 1 && types.getFirst() != ColumnType.STRING && types.getFirst() != ColumnType.DOUBLE;
+    boolean whole =
+        keys == 1 && types.getFirst() != ColumnType.STRING && types.getFirst() != ColumnType.DOUBLE;
     least = whole ? rows.min(0) : 0;
     long span = whole && least <= rows.max(0) ? rows.max(0) - least : -1;
     direct = span >= 0 && span < table.length ? byValue((int) span + 1) : null;

@@ -26,7 +26,8 @@ public final class Nearest {
   private final KeyIndex index;
 
   /**
-   * The rows that can be found, and their {@link #rank ranks}. Those of a key lie together, and ascend.
+   * The rows that can be found, and their {@link #rank ranks}. Those of a key lie together, and
+   * ascend.
    */
   private final int[] sorted;
 
@@ -118,11 +119,13 @@ public final class Nearest {
   int[] findAll(RowBatch other) {
     int[] found = index.findAll(other);
     Vector values = other.column(keys);
-    
+
     for (int row = 0; row < found.length; row++) {
       if (found[row] != KeyIndex.NONE) {
         long range = ranges[found[row]];
-        int at = Arrays.binarySearch(ranks, RowRange.from(range), RowRange.to(range), rank(values, row, op));
+        int at =
+            Arrays.binarySearch(
+                ranks, RowRange.from(range), RowRange.to(range), rank(values, row, op));
         int last = at >= 0 ? at : -at - 2;
         found[row] =
             values.isNull(row) || last < RowRange.from(range) ? KeyIndex.NONE : sorted[last];

@@ -1,10 +1,10 @@
 package io.varve.query.rows;
 
-import io.varve.segment.column.Vector;
 import io.varve.query.exec.Limits;
 import io.varve.query.plan.Expr;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

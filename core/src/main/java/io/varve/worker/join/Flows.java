@@ -1,6 +1,5 @@
 package io.varve.worker.join;
 
-import java.util.function.ToLongFunction;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.exec.CompiledSelect;
@@ -29,6 +28,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Runs a chain of stages that reads a {@link Source.Joined}, and the chains that are its sides.
@@ -78,7 +78,8 @@ public record Flows(Room room, Tables tables, Consumer<PlannedQuery> check) {
   private List<List<Partitions.Run>> outputs(Shuffle.Round round, Partitions file, long mostRows) {
     List<List<Partitions.Run>> parts =
         round.partitions().stream()
-            .flatMap(each -> BinPacking.of(file.runsOf(each), Partitions.Run::rows, mostRows).stream())
+            .flatMap(
+                each -> BinPacking.of(file.runsOf(each), Partitions.Run::rows, mostRows).stream())
             .toList();
     ToLongFunction<List<Partitions.Run>> rows =
         runs -> runs.stream().mapToLong(Partitions.Run::rows).sum();

@@ -30,7 +30,6 @@ import java.util.stream.IntStream;
  * @param key the place of that key among the join's
  */
 record RangeJoin(PieceJoin pieces, int key, List<Segment> lefts, List<Segment> rights) {
-  
 
   /** A guess at what a string takes beside its code. */
   private static final int BYTES_A_STRING = 24;
