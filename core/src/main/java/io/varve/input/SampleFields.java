@@ -99,8 +99,9 @@ public final class SampleFields {
         }
         for (int cell = 0; cell < Math.min(names.size(), row.getFieldCount()); cell++) {
           String value = row.getField(cell).strip();
-          if (!value.isEmpty() && !value.equals("\\N") && values.containsKey(names.get(cell))) {
-            values.get(names.get(cell)).add(StringNode.valueOf(value));
+          List<JsonNode> column = values.get(names.get(cell));
+          if (column != null && !value.isEmpty() && !value.equals("\\N")) {
+            column.add(StringNode.valueOf(value));
           }
         }
       }
