@@ -1,10 +1,11 @@
 package io.varve.input;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SampleFieldsTest {
   @ParameterizedTest
@@ -26,14 +27,18 @@ class SampleFieldsTest {
           2027-01-05 soon => string null
           """)
   void aTypeIsSuggestedOnlyIfItKeepsEveryValue(String values, String suggested) {
-    SampleFields.Field field = SampleFields.of("a\n" + values.replace(' ', '\n'), InputFormat.CSV).getFirst();
+    SampleFields.Field field =
+        SampleFields.of("a\n" + values.replace(' ', '\n'), InputFormat.CSV).getFirst();
     assertThat(field.type() + " " + field.timeFormat()).isEqualTo(suggested);
   }
 
   @Test
   void jsonKeepsItsQuotesAndItsNesting() {
     String lines = "{\"a\": \"1\", \"b\": null}\n\n{\"c\": [1], \"b\": 2}";
-    assertThat(SampleFields.of(lines, InputFormat.NDJSON)).map(SampleFields.Field::type).containsExactly("string", "long", "json");
-    assertThatThrownBy(() -> SampleFields.of("[1]", InputFormat.NDJSON)).hasMessageContaining("one JSON object");
+    assertThat(SampleFields.of(lines, InputFormat.NDJSON))
+        .map(SampleFields.Field::type)
+        .containsExactly("string", "long", "json");
+    assertThatThrownBy(() -> SampleFields.of("[1]", InputFormat.NDJSON))
+        .hasMessageContaining("one JSON object");
   }
 }
