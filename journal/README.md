@@ -90,6 +90,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Object storage: a directory and S3 under one contract](object-storage.md)
 - [Slow storage, and one node without it](storage-trouble.md)
 - [A copy of storage must not call its original](copies-of-storage.md)
+- [A standby that a paused follower cannot harm](standby.md)
 - [Throttled storage](throttled-storage.md)
 - [A session's silence outlasts elections](session-silence.md)
 - [When to merge](merge-policy.md)

@@ -14,12 +14,13 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * Kills a loaded cluster with its storage, promotes its standby, and gives that a standby in turn.
@@ -65,7 +66,7 @@ public final class Drill implements AutoCloseable {
   private final int port;
   private final SplittableRandom random;
   private final Survivors survivors = new Survivors();
-  private final Deque<Site> sites = new ArrayDeque<>();
+  private final Deque<Site> sites = new ConcurrentLinkedDeque<>();
   private int sitesMade;
 
   /** It takes {@link #ports} from {@code port}. */
@@ -75,6 +76,7 @@ public final class Drill implements AutoCloseable {
     this.out = out;
     this.port = port;
     this.random = new SplittableRandom(plan.seed());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> sites.forEach(Site::kill)));
   }
 
   public static int ports(LocalCluster.Shape shape) {
@@ -135,9 +137,16 @@ public final class Drill implements AutoCloseable {
       Promoted state = Promoted.by(standby);
       survivors.endAt(state.commit());
       double promoted = (load.clock().now() - killed) / 1e9;
+      // Routers may answer before `up` has seen the last node warm.
+      CompletableFuture<Long> answered =
+          CompletableFuture.supplyAsync(
+              () -> {
+                var _ = count(router);
+                return load.clock().now();
+              },
+              Thread::startVirtualThread);
       standby.start(port, plan.shape());
-      var _ = count(router);
-      double answering = (load.clock().now() - killed) / 1e9;
+      double answering = (answered.join() - killed) / 1e9;
       Processes.await("an answer without a mark", PATIENCE, SAMPLE_GAP, () -> isCurrent(router));
       double current = (load.clock().now() - killed) / 1e9;
       double lost = Math.max(0, killedMillis - state.wholeAt().toEpochMilli()) / 1e3;

@@ -1,0 +1,66 @@
+# A standby that a paused follower cannot harm
+
+## The problem
+
+A model that tried 0.5.0 as a new user found no way to keep a second region. `restore --to` took 12 s for 514 MB, and a second run said `already holds a cluster`, so each refresh was a full copy.
+A plain copy of the bucket is no whole commit at any known instant, and carries no deletions.
+
+The hard part is the promotion. S3 cannot make a put or a delete of one key depend on another, so a follower that is paused just before a request will send it after the promotion, whatever it checked.
+
+## Options
+
+Only the last was built. The others fell to a counterexample on paper, so they have no numbers.
+
+| Option | Why not |
+| --- | --- |
+| A lease that `promote` waits out | A pause outlasts any lease, and each promotion would wait. |
+| Copy the witness's marks and the log, as they come | The copy is then a plain copy with the original's id and addresses, and a late put of a mark lands in the promoted chain. |
+| A numbered chain of states, made with `putIfAbsent`, whose last link is the promotion | Old links must be deleted, and a paused follower fills such a hole and believes that it has published. The witness needs time limits for just this. |
+| Hold the original's files while copying, as `restore --to` does | The follower must then write to the original, and a stuck one holds up its erasures. |
+| Delete whatever the new commit does not need | Going back to a backup needs such files again, and a late delete then takes them. |
+| **Make each late request harmless** | Chosen |
+
+The follower stores its state and then looks for the fence. `promote` puts the fence and then lists the states. One of them sees the other, so no compare-and-set is needed, and several followers may run.
+The follower deletes only what the catalog calls dead, which is for good. [The protocol](../docs/protocol.md#a-standby) has the argument.
+
+Without a hold, a slow round finds files gone. It keeps what it has copied, so each round is shorter than the last if the link outruns the writes, and one that ends within the 60 s of grace succeeds.
+
+`restore --to` now copies through the same `CopiedFiles`. It no longer lists the source to copy, and mends a bad copy by a put where it deleted first: a late delete of that kind would have been harmful.
+
+## The model
+
+`StandbyModelTest` runs followers beside `StorageLife`'s real catalog, backups, erasures and restores. It kills or pauses them before a random write, and checks the standby after every write.
+Four rules were broken by hand:
+
+| Broken | Found |
+| --- | --- |
+| The fence is read only as a round begins | Seed 1 |
+| The state is stored before its files | Seed 0 |
+| Nothing is deleted | Seed 0 |
+| All that is not needed is deleted | **Not at first.** Random steps never went back to a backup under a paused delete. With a step that does, seed 14. |
+
+With `-Dvarve.seeds=30`, one seed failed in `StorageLife.goBack`, without a standby: a restore that was paused before its hold rightly refused with `WouldLose`, which that model does not allow for. The check was left as it is.
+
+## Figures
+
+`bin/varve bench standby`, on 8 cores of a busy machine, with both SeaweedFS servers, Kafka and the load on those cores. Each row is one run, and lists each failover. Times count from the kill.
+The last three had `--history-hours 72 --history-rows 50000 --duration 30`, three replicas and two stores.
+
+| Events a second, writers | Worst lag, s | `promote` done, s | Answering, s | Totals |
+| --- | --- | --- | --- | --- |
+| 5,000, 2, `--every 1`, no warm-up | 1.8, 2.0 | 4.8, 5.0 | 13.8, 14.0 | Exact |
+| 100,000, 4 | 6.7, 7.3, 8.2 | 5.8, 6.1, 6.9 | 43, 37, 46 | Exact |
+| 300,000, 6 | 7.6, 9.2 | 5.6, 6.2 | **122, 140** | Not checked: the run was stopped by mistake |
+
+The lag's floor is the 5 s between rounds. The follower took 0.5 to 0.8 cores in its first minute, compiling included.
+
+**The miss at 300,000 is the stores' warm-up.** With more writers than half the cores, `up` gives them 90 s, and one logged `Warmed up on 3481 made-up queries in 93439 ms`. The streams had caught up by then.
+
+The first drill killed at a time drawn from the seconds after a replace's start. None of its five promoted states, the first two rows, had a running job. It now kills by turns while the original runs one, and once the standby has copied one.
+
+## Not done
+
+- Each round reads the last backup, replays the log since, and stores the whole catalog twice. That was not measured on a month's 900,000 segments. Replaying onto the last state, and storing entries between whole states, would be next.
+- Failing back copies everything again, although the old storage has most of the files.
+- Streams cannot move to a mirror of Kafka with other offsets.
+- The drill checks the final totals, but not the answers on the way.
