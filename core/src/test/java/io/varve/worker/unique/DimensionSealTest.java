@@ -1,44 +1,49 @@
 package io.varve.worker.unique;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.Interval;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
-import io.varve.timeline.command.Command;
-import java.time.Duration;
 import io.varve.schema.Granularity;
-import java.util.HashMap;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.RowBatchBuilder;
 import io.varve.timeline.Inbox;
-import io.varve.base.Interval;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import io.varve.worker.Rig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import java.util.Random;
-import io.varve.worker.Rig;
-import io.varve.segment.column.RowBatch;
-import io.varve.segment.column.RowBatchBuilder;
-import io.varve.query.sql.parse.SqlQuery;
-import io.varve.schema.TableSchema;
-import io.varve.timeline.TableView;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.varve.schema.TimeSpec;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
- * Simulates a dimension table with two sealers, jobs, lost workers and lost replies, and compares it
- * after each step with a map that follows the log.
+ * Simulates a dimension table with two sealers, jobs, lost workers and lost replies, and compares
+ * it after each step with a map that follows the log.
  */
 final class DimensionSealTest {
   private static final TableSchema SCHEMA =
       new TableSchema(
               TimeSpec.none(TimeSpec.Format.ISO),
-              List.of(Column.TIME, new Column("k", ColumnType.LONG), new Column("part", ColumnType.STRING), new Column("v", ColumnType.LONG)),
+              List.of(
+                  Column.TIME,
+                  new Column("k", ColumnType.LONG),
+                  new Column("part", ColumnType.STRING),
+                  new Column("v", ColumnType.LONG)),
               Granularity.DAY,
               List.of("k"),
               List.of(),
@@ -143,8 +148,16 @@ final class DimensionSealTest {
   private long submit(String sql) {
     var spec =
         new JobSpec(
-            Rig.TABLE, Interval.ALL, new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson(), null,
-            sql.equals(UPDATE) ? JobSpec.Kind.UPDATE : JobSpec.Kind.DELETE, JobSpec.Mode.COMMIT, null, null, null, List.of());
+            Rig.TABLE,
+            Interval.ALL,
+            new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson(),
+            null,
+            sql.equals(UPDATE) ? JobSpec.Kind.UPDATE : JobSpec.Kind.DELETE,
+            JobSpec.Mode.COMMIT,
+            null,
+            null,
+            null,
+            List.of());
     long job = rig.done(new Command.SubmitJob(1_000 + rig.timeline().commit(), spec));
     jobs.put(job, sql);
     return job;
@@ -177,14 +190,15 @@ final class DimensionSealTest {
       sealers.forEach(sealer -> sealer.onTimeline(rig.timeline()));
       rig.loop.run(5);
       boolean corrected = followJobs();
- if (followSeals() || corrected) {
+      if (followSeals() || corrected) {
         assertThat(visible()).isEqualTo(model);
       }
     }
   }
 
   private boolean followJobs() {
-    List<Long> ended = jobs.keySet().stream().filter(id -> rig.timeline().job(id).finished()).toList();
+    List<Long> ended =
+        jobs.keySet().stream().filter(id -> rig.timeline().job(id).finished()).toList();
     for (long id : ended) {
       assertThat(rig.timeline().job(id).error()).isNull();
       if (jobs.remove(id).equals(UPDATE)) {
@@ -198,7 +212,8 @@ final class DimensionSealTest {
 
   private boolean followSeals() {
     List<Inbox.Append> waiting = table().inbox().waiting();
-    Map<Long, Map<Key, Long>> sealed = unsealed.headMap(waiting.isEmpty() ? Long.MAX_VALUE : waiting.getFirst().commit());
+    Map<Long, Map<Key, Long>> sealed =
+        unsealed.headMap(waiting.isEmpty() ? Long.MAX_VALUE : waiting.getFirst().commit());
     boolean any = !sealed.isEmpty();
     sealed.values().forEach(model::putAll);
     sealed.clear();
@@ -213,7 +228,8 @@ final class DimensionSealTest {
     Map<Key, Long> rows = new HashMap<>();
     RowBatch all = rig.entries().isEmpty() ? RowBatch.empty(SCHEMA.types()) : rig.visible();
     for (int row = 0; row < all.rows(); row++) {
-      assertThat(rows.put(new Key(all.get(1, row), (String) all.value(2, row)), all.get(3, row))).isNull();
+      assertThat(rows.put(new Key(all.get(1, row), (String) all.value(2, row)), all.get(3, row)))
+          .isNull();
     }
     return rows;
   }
