@@ -66,7 +66,8 @@ public final class SeaweedServer implements AutoCloseable {
   /** Kills it. */
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    process.destroyForcibly();
+    Processes.await("SeaweedFS to end", START_LIMIT, () -> !process.isAlive());
   }
 
   private static int status(String verb, int port, String path) {

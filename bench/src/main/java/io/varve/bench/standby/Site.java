@@ -72,10 +72,10 @@ final class Site implements AutoCloseable {
   void kill() {
     LocalCluster running = cluster;
     cluster = null;
-    Thread storageDies = Thread.startVirtualThread(storage::close);
+    Thread storageDies = Thread.ofPlatform().start(storage::close);
     if (running != null) {
       running.nodes().stream()
-          .map(node -> Thread.startVirtualThread(() -> running.kill(node.name())))
+          .map(node -> Thread.ofPlatform().start(() -> running.kill(node.name())))
           .toList()
           .forEach(Site::await);
     }
