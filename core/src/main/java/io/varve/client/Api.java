@@ -117,8 +117,12 @@ public final class Api {
     Transform transform = Transform.of(unstored, derived, shown.get("where").textOrNull());
     List<String> key = shown.get("key").list().stream().map(Json::text).toList();
     if (!key.isEmpty()) {
-      TimeSpec.Format format = time.value() == null ? TimeSpec.Format.ISO : time.get("format").constant(TimeSpec.Format.class);
-      return new TableSchema(TimeSpec.none(format), columns, Granularity.DAY, key.subList(0, 1), List.of(), null)
+      TimeSpec.Format format =
+          time.value() == null
+              ? TimeSpec.Format.ISO
+              : time.get("format").constant(TimeSpec.Format.class);
+      return new TableSchema(
+              TimeSpec.none(format), columns, Granularity.DAY, key.subList(0, 1), List.of(), null)
           .uniqueBy(key)
           .transformedBy(transform);
     }

@@ -41,7 +41,8 @@ public final class Export {
     this.schema = api.schema(table, snapshot);
     if (schema.keyed()) {
       throw VarveException.badInput(
-          "%s is a dimension table, which has no hours to export. Run: varve sql -f csv 'SELECT * FROM %1$s'".formatted(table));
+          "%s is a dimension table, which has no hours to export. Run: varve sql -f csv 'SELECT * FROM %1$s'"
+              .formatted(table));
     }
   }
 

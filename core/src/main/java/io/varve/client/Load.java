@@ -1,7 +1,5 @@
 package io.varve.client;
 
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.varve.base.VarveException;
 import io.varve.input.NamedFiles;
 import io.varve.input.Provenance;
@@ -11,8 +9,10 @@ import io.varve.schema.TableSchema;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -131,15 +131,24 @@ public final class Load {
     LongAdder rows = new LongAdder();
     try (var progress = new Progress(output, "Loading", FileBatches.size(files))) {
       for (Path file : files) {
-        batches.read(file, 1, batches.width(), batch -> {
-          var _ = api.postRows(marks.path(producer, seq.getAndIncrement()), batch.body());
-          rows.add(batch.rows());
-          progress.advance(batch.fileBytes(), batch.rows());
-        });
+        batches.read(
+            file,
+            1,
+            batches.width(),
+            batch -> {
+              var _ = api.postRows(marks.path(producer, seq.getAndIncrement()), batch.body());
+              rows.add(batch.rows());
+              progress.advance(batch.fileBytes(), batch.rows());
+            });
       }
     }
     batches.warnOfGaps(output);
-    output.result("Loaded " + Output.rows(rows.sum()) + " into " + table + ", which keeps the last row of each key");
+    output.result(
+        "Loaded "
+            + Output.rows(rows.sum())
+            + " into "
+            + table
+            + ", which keeps the last row of each key");
     return rows.sum() > 0;
   }
 

@@ -1,6 +1,5 @@
 package io.varve.input;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,25 +68,31 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
     if (best == null) {
       throw BatchReader.badLine(
           1,
-          "CSV must start with a header that names " + (keyed ? "the table's columns" : "the time field " + BadValue.quote(fieldNames.getFirst()))
+          "CSV must start with a header that names "
+              + (keyed
+                  ? "the table's columns"
+                  : "the time field " + BadValue.quote(fieldNames.getFirst()))
               + ", but it starts with "
               + BadValue.quote(start.strip().lines().findFirst().orElse("")));
     }
     return best;
   }
 
-  private static @Nullable CsvHeader find(String start, char separator, List<String> fieldNames, boolean keyed) {
+  private static @Nullable CsvHeader find(
+      String start, char separator, List<String> fieldNames, boolean keyed) {
     List<CsvRecord> above = new ArrayList<>();
     try {
       for (CsvRecord row : dialect(separator).ofCsvRecord(start)) {
         int[] columns = ColumnNames.match(row.getFields(), fieldNames);
         int timeCell = keyed ? firstKnown(columns) : IntList.of(columns).indexOf(0);
-        if (timeCell >= 0) { above.forEach(title -> requireTitle(title, separator, columns, timeCell));
+        if (timeCell >= 0) {
+          above.forEach(title -> requireTitle(title, separator, columns, timeCell));
           return new CsvHeader(
               separator,
               isPadded(row.getFields()),
               row.getStartingLineNumber(),
-              row.getFields(), timeCell);
+              row.getFields(),
+              timeCell);
         }
         above.add(row);
         if (above.size() > MAX_TITLE_ROWS) {
@@ -100,7 +106,10 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
   }
 
   private static int firstKnown(int[] columns) {
-    return IntStream.range(0, columns.length).filter(cell -> columns[cell] != ColumnNames.UNKNOWN).findFirst().orElse(-1);
+    return IntStream.range(0, columns.length)
+        .filter(cell -> columns[cell] != ColumnNames.UNKNOWN)
+        .findFirst()
+        .orElse(-1);
   }
 
   /** A separator at the end of a line has no space after it. */
@@ -182,7 +191,7 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
     if (filled.isEmpty() || (cells.size() == 1 && columns.length > 1)) {
       return false;
     }
-    
+
     return (filled.size() > 1 && filled.size() * 2 > columns.length)
         || isValue(filled.getFirst())
         || (time < cells.size() && isValue(cells.get(time)));

@@ -58,7 +58,8 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
   static long count(InputStream input, RowAssembler row) throws IOException {
     BufferedInputStream text = new BufferedInputStream(input);
     boolean keyed = row.layout().table().keyed();
- CsvHeader header = CsvHeader.peek(text, keyed ? row.fieldNames() : row.fieldNames().subList(0, 1), keyed);
+    CsvHeader header =
+        CsvHeader.peek(text, keyed ? row.fieldNames() : row.fieldNames().subList(0, 1), keyed);
     LongAdder rows = new LongAdder();
     if (header != null) {
       int[] none = header.cells().stream().mapToInt(_ -> ColumnNames.UNKNOWN).toArray();

@@ -231,7 +231,8 @@ record InputLayout(
 
   /** Whether a column is null unless the input has a field for it. */
   boolean needsField(int column) {
-    return !table.isDropped(column) && !(column == 0 && table.keyed())
+    return !table.isDropped(column)
+        && !(column == 0 && table.keyed())
         && (holdsStoredRows() ? isStored(column) : !isMark(column) && !isDerived(column));
   }
 }

@@ -96,7 +96,9 @@ record TextInput(
   static @Nullable TextInput ofCsv(
       BufferedInputStream text, InputLayout.Request request, Partitions partitions)
       throws IOException {
-    CsvHeader header = CsvHeader.peek(text, Transform.asInput(request.table()).fieldNames(), request.table().keyed());
+    CsvHeader header =
+        CsvHeader.peek(
+            text, Transform.asInput(request.table()).fieldNames(), request.table().keyed());
     if (header == null) {
       return null;
     }

@@ -319,7 +319,9 @@ public record TableSchema(
       return columns;
     }
     var gone = new ColumnPast(List.of(), 0, true, null, false);
-    return Stream.concat(Stream.of(Column.TIME.named(Column.gapName(0), gone)), columns.stream().skip(1)).toList();
+    return Stream.concat(
+            Stream.of(Column.TIME.named(Column.gapName(0), gone)), columns.stream().skip(1))
+        .toList();
   }
 
   /** Those that {@code SELECT *} gives. */

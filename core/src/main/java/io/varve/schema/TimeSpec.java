@@ -1,7 +1,7 @@
 package io.varve.schema;
 
-import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param absent whether the table is a dimension table, whose rows all have the time 0
  */
 public record TimeSpec(
-    String field, Format format, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String path,
+    String field,
+    Format format,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String path,
     @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean absent) {
   /** The format is then only that of other columns of times. */
   public static TimeSpec none(Format format) {

@@ -62,7 +62,11 @@ public record NamedSnapshot(
   }
 
   /** Refuses a scan that would take the times which it has not kept for times without rows. */
-  public void requireCovers(TableView whole, String table, Interval read) { if (interval != null && !whole.schema().keyed() && read.start() < read.end() && !interval.encloses(read)) {
+  public void requireCovers(TableView whole, String table, Interval read) {
+    if (interval != null
+        && !whole.schema().keyed()
+        && read.start() < read.end()
+        && !interval.encloses(read)) {
       throw VarveException.badInput(
           "Snapshot %s keeps only %s, and the query reaches outside that. Filter each use of its table %s by __time, in a subquery if it is joined."
               .formatted(name, interval, table));

@@ -12,7 +12,9 @@ public record RightOfWay(Timeline timeline, TableView table) {
     Interval reserved = table.inbox().reserved();
     if (table.schema().keyed()) {
       // Its seals wait for any lock, so a job that has one already must go on.
-      return reserved != null && job.locksHours() && timeline.lockOver(table.name(), job.locked()) == null;
+      return reserved != null
+          && job.locksHours()
+          && timeline.lockOver(table.name(), job.locked()) == null;
     }
     if (reserved != null
         && (job.kind() == JobSpec.Kind.LOAD || replacedBy(job).overlaps(reserved))) {

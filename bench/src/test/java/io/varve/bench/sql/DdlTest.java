@@ -1,7 +1,5 @@
 package io.varve.bench.sql;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -492,35 +492,72 @@ class DdlTest {
 
   @Test
   void aDimensionTableKeepsTheLastRowOfEachKeyFromEveryWayIn() throws Exception {
-    run("CREATE TABLE rates (id BIGINT, region VARCHAR, n BIGINT, since TIMESTAMP, PRIMARY KEY (id, region))");
+    run(
+        "CREATE TABLE rates (id BIGINT, region VARCHAR, n BIGINT, since TIMESTAMP, PRIMARY KEY (id, region))");
     String totals = "SELECT COUNT(*), MIN(n), MAX(n) FROM rates";
     try (KafkaBroker kafka = KafkaBroker.start(folder.resolve("rates"));
         var producer =
-            new KafkaProducer<>(Map.of("bootstrap.servers", kafka.address()), new StringSerializer(), new StringSerializer())) {
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", kafka.address()),
+                new StringSerializer(),
+                new StringSerializer())) {
       kafka.createTopic("rates", 2);
       admin.putStream("rates", "kafka", kafka.address(), "rates", 1);
       for (int n = 0; n < 50_000; n++) {
-        var _ = producer.send(new ProducerRecord<>("rates", "" + n % 100, "{\"id\": %d, \"region\": \"eu\", \"n\": %d, \"time\": 1}".formatted(n % 100, n)));
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    "rates",
+                    "" + n % 100,
+                    "{\"id\": %d, \"region\": \"eu\", \"n\": %d, \"time\": 1}"
+                        .formatted(n % 100, n)));
       }
-      Processes.await("the last records", PATIENCE, () -> values(admin, totals).equals("[[100, 49900, 49999]]"));
+      Processes.await(
+          "the last records",
+          PATIENCE,
+          () -> values(admin, totals).equals("[[100, 49900, 49999]]"));
       admin.send("DELETE", "/v1/tables/rates/streams/kafka", "").orThrow();
     }
-    admin.send("PUT", "/v1/snapshots/rates", "{\"tables\": [\"rates\"], \"interval\": \"2026-03-01/P1D\"}").orThrow();
+    admin
+        .send(
+            "PUT",
+            "/v1/snapshots/rates",
+            "{\"tables\": [\"rates\"], \"interval\": \"2026-03-01/P1D\"}")
+        .orThrow();
 
-    String lines = IntStream.range(0, 300_000).mapToObj(n -> n % 200 + ",eu," + n).collect(Collectors.joining("\n", "id,region,n\n", ""));
+    String lines =
+        IntStream.range(0, 300_000)
+            .mapToObj(n -> n % 200 + ",eu," + n)
+            .collect(Collectors.joining("\n", "id,region,n\n", ""));
     admin.append("rates", "p", 0, VarveClient.CSV, lines.getBytes(UTF_8)).orThrow();
     assertThat(values(admin, totals)).isEqualTo("[[200, 299800, 299999]]");
     assertThat(values(admin, totals + " AT SNAPSHOT 'rates'")).isEqualTo("[[100, 49900, 49999]]");
 
-    run("ALTER TABLE rates ADD note VARCHAR", "ALTER TABLE rates RENAME id TO rate", "INSERT INTO rates (rate, region, note) VALUES (1, 'eu', 'a'), (1, 'eu', 'b')");
-    assertThat(values(admin, "SELECT * FROM rates WHERE rate = 1")).isEqualTo("[[1, eu, null, null, b]]");
+    run(
+        "ALTER TABLE rates ADD note VARCHAR",
+        "ALTER TABLE rates RENAME id TO rate",
+        "INSERT INTO rates (rate, region, note) VALUES (1, 'eu', 'a'), (1, 'eu', 'b')");
+    assertThat(values(admin, "SELECT * FROM rates WHERE rate = 1"))
+        .isEqualTo("[[1, eu, null, null, b]]");
     assertThat(values(admin, "DESCRIBE rates")).doesNotContain("__time");
     admin.send("PUT", "/v1/tables/rates", admin.get("/v1/tables/rates").toString()).orThrow();
-    assertThat(admin.send("POST", "/v1/tables/rates/replaces", "{\"interval\": \"1970-01-01/P1D\"}").body()).contains("is a dimension table");
+    assertThat(
+            admin
+                .send("POST", "/v1/tables/rates/replaces", "{\"interval\": \"1970-01-01/P1D\"}")
+                .body())
+        .contains("is a dimension table");
 
-    run("CREATE TABLE regions PRIMARY KEY (k) AS SELECT region AS k, COUNT(*) AS v FROM rates GROUP BY ALL");
+    run(
+        "CREATE TABLE regions PRIMARY KEY (k) AS SELECT region AS k, COUNT(*) AS v FROM rates GROUP BY ALL");
     assertThat(values(admin, "SELECT LOOKUP('eu', 'regions')")).isEqualTo("[[200]]");
-    assertThat(finished(admin.replace("REPLACE INTO regions OVERWRITE ALL SELECT region AS k, n AS v FROM rates", "twice")).path("state").asString()).isEqualTo("failed");
+    assertThat(
+            finished(
+                    admin.replace(
+                        "REPLACE INTO regions OVERWRITE ALL SELECT region AS k, n AS v FROM rates",
+                        "twice"))
+                .path("state")
+                .asString())
+        .isEqualTo("failed");
   }
 
   private static String event(long id) {

@@ -337,8 +337,11 @@ public final class SqlPlanner {
   /** Selects some outputs from the rows of an interval that pass a filter. */
   public static PlannedQuery planWithin(
       String outputs, String table, Interval interval, String filter, Timeline timeline) {
-    String time = timeline.requireTable(table).schema().keyed() ? "0" : "TIMESTAMP_TO_MILLIS(__time)";
-    String sql = "SELECT %s FROM %s WHERE %s >= ? AND %3$s < ? AND (%s)".formatted(outputs, quoted(table), time, filter);
+    String time =
+        timeline.requireTable(table).schema().keyed() ? "0" : "TIMESTAMP_TO_MILLIS(__time)";
+    String sql =
+        "SELECT %s FROM %s WHERE %s >= ? AND %3$s < ? AND (%s)"
+            .formatted(outputs, quoted(table), time, filter);
     List<Value> ends = List.of(Value.ofLong(interval.start()), Value.ofLong(interval.end()));
     Lexed query = Lexed.of(new SqlQuery(sql, ends, SqlQuery.DEFAULT_ZONE, 0));
     return bind(parse(query).statement, query, new TimelineTables(timeline, _ -> null)).fill(query);

@@ -28,10 +28,12 @@ final class DefinitionText {
     List<Ddl.Field> times = columns.stream().filter(column -> column.name().equals(TIME)).toList();
     boolean keyed = !table.key().isEmpty();
     if (keyed && !times.isEmpty()) {
-      throw badInput("A table with a PRIMARY KEY has no __time. For events that must count once, use UNIQUE");
+      throw badInput(
+          "A table with a PRIMARY KEY has no __time. For events that must count once, use UNIQUE");
     }
     if (!keyed && (times.size() != 1 || !times.getFirst().type().equals("timestamp"))) {
-      throw badInput("A table needs one column named __time, of the type TIMESTAMP, or else a PRIMARY KEY");
+      throw badInput(
+          "A table needs one column named __time, of the type TIMESTAMP, or else a PRIMARY KEY");
     }
     ObjectNode body = Mappers.JSON.createObjectNode();
     ObjectNode time = body.putObject("time").put("format", "iso");

@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** A table as users write and read it. Whatever a GET shows can be PUT back. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TableDefinition(
-    @Nullable Time time, @Nullable List<String> key, @Nullable List<Field> columns,
+    @Nullable Time time,
+    @Nullable List<String> key,
+    @Nullable List<Field> columns,
     @Nullable String where,
     @Nullable String segmentGranularity,
     @Nullable List<String> clusterBy,
@@ -98,11 +100,24 @@ public record TableDefinition(
         Stream.concat(schema.liveColumns().stream().skip(1), transform.unstored().stream())
             .map(column -> Field.of(column, schema, transform))
             .toList();
-    String undoFor = schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor());
+    String undoFor =
+        schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor());
     TimeSpec.Format format = schema.time().format();
     if (schema.keyed()) {
       Time others = format == TimeSpec.Format.ISO ? null : new Time(null, label(format), null);
-      return new TableDefinition(others, schema.unique(), fields, transform.where(), null, null, null, null, null, undoFor, null, null);
+      return new TableDefinition(
+          others,
+          schema.unique(),
+          fields,
+          transform.where(),
+          null,
+          null,
+          null,
+          null,
+          null,
+          undoFor,
+          null,
+          null);
     }
     return new TableDefinition(
         new Time(schema.time().field(), label(format), schema.time().path()),
@@ -123,7 +138,8 @@ public record TableDefinition(
                     p.retention() == null ? null : spelled(p.retention())))
             .toList(),
         schema.retention() == null ? null : spelled(schema.retention()),
-        undoFor, schema.maxFuture() == null ? null : spelled(schema.maxFuture()),
+        undoFor,
+        schema.maxFuture() == null ? null : spelled(schema.maxFuture()),
         schema.closedBefore() == null
             ? null
             : Instant.ofEpochMilli(schema.closedBefore()).toString());
@@ -140,7 +156,9 @@ public record TableDefinition(
                 Stream.ofNullable(field.expr())
                     .map(sql -> new Transform.Derived(required(field.name(), "name"), sql)))
             .toList();
-    TableSchema schema = (key == null ? plainSchema() : keyedSchema(key)).transformedBy(Transform.of(unstored, derived, where));
+    TableSchema schema =
+        (key == null ? plainSchema() : keyedSchema(key))
+            .transformedBy(Transform.of(unstored, derived, where));
     TableSchema input = Transform.asInput(schema);
     for (int column = schema.columns().size(); column < input.columns().size(); column++) {
       String name = input.columns().get(column).name();
@@ -154,7 +172,16 @@ public record TableDefinition(
 
   private TableSchema keyedSchema(List<String> given) {
     Time clock = requireNonNullElse(time, new Time(null, "iso", null));
-    if (Stream.of(clock.field(), clock.path(), segmentGranularity, clusterBy, unique, projections, retention, maxFuture, closedBefore)
+    if (Stream.of(
+            clock.field(),
+            clock.path(),
+            segmentGranularity,
+            clusterBy,
+            unique,
+            projections,
+            retention,
+            maxFuture,
+            closedBefore)
         .anyMatch(Objects::nonNull)) {
       throw badInput(
           "A table with a 'key' has no time, so it takes only 'columns', 'where', 'undoFor' and 'time.format'. For events that must count once, see 'unique'");

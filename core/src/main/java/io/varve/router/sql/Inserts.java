@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.query.sql.bind.InsertBinder;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi;
@@ -13,6 +12,7 @@ import io.varve.input.RowKind;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.bind.InsertBinder;
 import io.varve.query.sql.parse.Ddl;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
@@ -140,7 +140,9 @@ record Inserts(
             .map(column ->
                 given.contains(column)
                     ? rows.column(given.indexOf(column))
-                    : column.equals(Column.TIME) ? Vector.of(column.type(), new long[rows.rows()]) : Vector.ofNulls(column.type(), rows.rows()))
+                    : column.equals(Column.TIME)
+                        ? Vector.of(column.type(), new long[rows.rows()])
+                        : Vector.ofNulls(column.type(), rows.rows()))
             .toList();
     var withoutGaps =
         new TableSchema(table.time(), all, table.segmentGranularity(), List.of(), List.of(), null);

@@ -49,8 +49,9 @@ record BackfillRules(State state) {
   /** A retry gets the first try's arrival even if that has ended, so it hides no row in between. */
   Outcome announce(Command.AnnounceBackfill command, LockRules locks) {
     TableView table = state.table(command.table());
-DimensionRules.refuseOutsideRows(table);
- Interval hours = command.interval(); if (command.contents() != 0) {
+    DimensionRules.refuseOutsideRows(table);
+    Interval hours = command.interval();
+    if (command.contents() != 0) {
       Memory.Memo first = state.firstArrivals.find(command.contents());
       if (first != null && first.seq() == table.id() && resumes(table, hours, first.outcome())) {
         return first.outcome();

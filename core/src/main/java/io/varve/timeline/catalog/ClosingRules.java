@@ -43,7 +43,8 @@ record ClosingRules(State state) {
     TableView table = state.table(name);
     TableSchema schema = table.schema();
     if (schema.keyed()) {
-      throw Refusal.invalid("A dimension table has no time to close: keep its rows in a named snapshot");
+      throw Refusal.invalid(
+          "A dimension table has no time to close: keep its rows in a named snapshot");
     }
     long end = Objects.requireNonNullElse(before, Long.MIN_VALUE);
     if (end > state.wallMillis) {

@@ -70,7 +70,7 @@ record CompletenessRules(State state) {
               "has dropped rows before " + Instant.ofEpochMilli(retained)));
     }
     boolean timed = !table.schema().keyed();
- if (timed && table.streams().isEmpty()) {
+    if (timed && table.streams().isEmpty()) {
       gaps.add(new Gap(table.name() + "/pushed", "has no stream to tell how far it has come"));
     }
     addRejects(table, gaps);

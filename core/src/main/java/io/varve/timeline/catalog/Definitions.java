@@ -72,7 +72,10 @@ final class Definitions {
     requireColumns(schema, "columns", columns.stream().map(Column::name).toList());
     requireColumns(schema, "clusterBy", schema.clusterBy());
     requireIdentity(schema);
-    if (schema.keyed() && (!schema.hasIdentity() || schema.retention() != null || !schema.projections().isEmpty())) {
+    if (schema.keyed()
+        && (!schema.hasIdentity()
+            || schema.retention() != null
+            || !schema.projections().isEmpty())) {
       throw Refusal.invalid("A dimension table has a key, and neither retention nor projections");
     }
     schema.projections().forEach(projection -> requireValid(schema, projection));

@@ -1,22 +1,25 @@
 package io.varve.timeline.catalog;
 
-import java.util.ArrayList;
 import io.varve.timeline.Bucket;
-import io.varve.timeline.command.Command;
 import io.varve.timeline.Entry;
-import java.util.List;
-import java.util.Optional;
-import io.varve.timeline.command.Outcome;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
 /**
- * A dimension table's seals, each of which writes its one bucket anew, and what such a table
- * cannot do because of them.
+ * A dimension table's seals, each of which writes its one bucket anew, and what such a table cannot
+ * do because of them.
  */
 record DimensionRules(State state, FileRules files) {
   private static final long BUCKET = 0;
 
-  /** The seal is for the appends, and the bucket has not been replaced or sealed since its probe. */
+  /**
+   * The seal is for the appends, and the bucket has not been replaced or sealed since its probe.
+   */
   void show(TableView table, List<Entry> inputs, Command.Seal command) {
     BucketEditor buckets = new BucketEditor(state, table.name());
     List<Entry> old = buckets.open(BUCKET).committed();
@@ -28,7 +31,15 @@ record DimensionRules(State state, FileRules files) {
       buckets.requireIn(BUCKET, segment);
       InboxRules.requireIdentities(table.schema(), segment);
       files.refer(segment.file());
-      output.add(new Entry(state.nextId++, state.commit, Entry.Source.REPLACE, 0, segment, state.commit, state.commit));
+      output.add(
+          new Entry(
+              state.nextId++,
+              state.commit,
+              Entry.Source.REPLACE,
+              0,
+              segment,
+              state.commit,
+              state.commit));
     }
     long added = rowsOf(output) - rowsOf(old);
     if (output.isEmpty() || added < 0 || added > rowsOf(inputs)) {
@@ -56,7 +67,8 @@ record DimensionRules(State state, FileRules files) {
   static Optional<String> whyNoUndo(TableView table, long commit) {
     Bucket bucket = table.bucket(BUCKET);
     return table.schema().keyed() && bucket != null && !bucket.committedAfter(commit).isEmpty()
-        ? Optional.of("The dimension table has taken rows since, which an undo would lose: correct it with an UPDATE or a MERGE")
+        ? Optional.of(
+            "The dimension table has taken rows since, which an undo would lose: correct it with an UPDATE or a MERGE")
         : Optional.empty();
   }
 }

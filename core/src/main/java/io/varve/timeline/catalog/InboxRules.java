@@ -156,7 +156,8 @@ record InboxRules(State state, FileRules files) {
           throw Refusal.conflict(
               "Earlier rows of " + Instant.ofEpochMilli(start) + " are set aside");
         }
-        if (table.holdsSealsOut(start, state.timeline()) || (changed && hasChanged(table, start, probedAt))) {
+        if (table.holdsSealsOut(start, state.timeline())
+            || (changed && hasChanged(table, start, probedAt))) {
           return reserve(table, starts, start);
         }
       }
@@ -168,7 +169,8 @@ record InboxRules(State state, FileRules files) {
     }
     if (table.schema().keyed()) {
       new DimensionRules(state, files).show(table, inputs, command);
-    } else if (show(table, appends, command, closed) != command.repeated().stream().mapToLong(Long::longValue).sum()) {
+    } else if (show(table, appends, command, closed)
+        != command.repeated().stream().mapToLong(Long::longValue).sum()) {
       throw new Refusal(Outcome.Reason.MISMATCH, "The seal drops other rows than it counts");
     }
     for (int i = 0; i < appends.size(); i++) {

@@ -71,7 +71,7 @@ final class LockRules {
   }
 
   Outcome lock(Command.LockReplace command) {
- DimensionRules.refuseOutsideRows(state.table(command.table()));
+    DimensionRules.refuseOutsideRows(state.table(command.table()));
     if (command.lease().compareTo(MAX_LEASE) > 0 || !command.lease().isPositive()) {
       throw Refusal.invalid(
           "A lease must be positive, and at most " + MAX_LEASE.toSeconds() + " seconds");

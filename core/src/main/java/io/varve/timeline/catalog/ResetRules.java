@@ -1,9 +1,9 @@
 package io.varve.timeline.catalog;
 
-import io.varve.schema.TableSchema;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.varve.schema.TableSchema;
 import io.varve.timeline.catalog.TableBook.Offset;
 import io.varve.timeline.catalog.TableBook.Past;
 import io.varve.timeline.command.Command;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ResetRules(State state) {
   void requireNoRepeats(ResetStream reset, String topicId) {
- TableSchema schema = state.table(reset.table()).schema();
+    TableSchema schema = state.table(reset.table()).schema();
     if (!state.rules.since(Rules.V6)
         || reset.readAgain()
         || (schema.hasIdentity() && !schema.keyed())) {

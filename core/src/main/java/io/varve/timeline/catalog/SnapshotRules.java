@@ -64,7 +64,8 @@ final class SnapshotRules {
     List<TableView> kept =
         whole.stream()
             .map(table -> table.erased() == null ? table : table.withTombstones(List.of()))
-            .map(table -> interval == null || table.schema().keyed() ? table : partOf(table, interval))
+            .map(table ->
+                interval == null || table.schema().keyed() ? table : partOf(table, interval))
             .toList();
     state.snapshots =
         state.snapshots.with(

@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.segment.column.RowBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -24,6 +23,7 @@ import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Carry;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
@@ -226,14 +226,15 @@ final class JobWork {
   private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
     Timeline tables = scans.tables();
     ReplacePlan.Rows rows = plan.resolveRows(scans.schemas(), scans);
- PlannedQuery query = rows.query();
+    PlannedQuery query = rows.query();
     read.resultNow().check(query);
     retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
-    JobSource main = PartitionedSource.keysOf(query).isEmpty()
-        ? new SqlSource(context, tables, spec, query, () -> cancelled)
-        : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
- RowBatch more = rows.more();
- return more == null ? main : new ExtendedSource(context, main, more, writers(tables));
+    JobSource main =
+        PartitionedSource.keysOf(query).isEmpty()
+            ? new SqlSource(context, tables, spec, query, () -> cancelled)
+            : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
+    RowBatch more = rows.more();
+    return more == null ? main : new ExtendedSource(context, main, more, writers(tables));
   }
 
   /**

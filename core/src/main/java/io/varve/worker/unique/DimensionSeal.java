@@ -1,25 +1,27 @@
 package io.varve.worker.unique;
 
-import io.varve.timeline.BackfillCuts;
-import java.util.Collections;
-import io.varve.timeline.command.Command;
-import java.util.concurrent.CompletableFuture;
-import io.varve.timeline.Entry;
-import io.varve.worker.rewrite.InputSplit;
-import io.varve.worker.rewrite.Inputs;
-import java.util.List;
-import io.varve.timeline.command.Outcome;
-import io.varve.worker.rewrite.Passes;
-import io.varve.worker.env.Run;
 import io.varve.schema.Slots;
-import java.util.stream.Stream;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.BackfillCuts;
+import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.worker.env.Run;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.InputSplit;
+import io.varve.worker.rewrite.Inputs;
+import io.varve.worker.rewrite.Passes;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
 /** Writes a dimension table anew, with the last row of each key among its own and its inbox's. */
-record DimensionSeal(WorkerContext context, WorkerPool pool, Timeline timeline, TableView table, SealPlan plan) {
+record DimensionSeal(
+    WorkerContext context, WorkerPool pool, Timeline timeline, TableView table, SealPlan plan) {
   private static final long BUCKET = 0;
 
   CompletableFuture<Outcome> run() {
@@ -64,13 +66,15 @@ record DimensionSeal(WorkerContext context, WorkerPool pool, Timeline timeline, 
             plan.appends.getLast().commit(),
             Collections.nCopies(plan.appends.size(), 0L),
             rows);
-    return context.settle(seal).thenApply(outcome -> {
-      if (outcome instanceof Outcome.Done) {
-        context.metrics().rowsSealed().increment((double) Run.rowsOf(plan.inputs()));
-      } else if (!rows.isEmpty()) {
-        SealTask.condemn(context, rows);
-      }
-      return outcome;
-    });
+    return context
+        .settle(seal)
+        .thenApply(outcome -> {
+          if (outcome instanceof Outcome.Done) {
+            context.metrics().rowsSealed().increment((double) Run.rowsOf(plan.inputs()));
+          } else if (!rows.isEmpty()) {
+            SealTask.condemn(context, rows);
+          }
+          return outcome;
+        });
   }
 }

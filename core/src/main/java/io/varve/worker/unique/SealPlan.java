@@ -1,11 +1,11 @@
 package io.varve.worker.unique;
 
-import io.varve.timeline.Timeline;
 import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.worker.env.Run;
 import java.util.ArrayList;
@@ -191,7 +191,8 @@ final class SealPlan {
   }
 
   /** Whether it must wait for a job that is about to commit. */
-  boolean isHeld(Timeline timeline) { return buckets.stream().anyMatch(bucket -> table.holdsSealsOut(bucket, timeline));
+  boolean isHeld(Timeline timeline) {
+    return buckets.stream().anyMatch(bucket -> table.holdsSealsOut(bucket, timeline));
   }
 
   /**

@@ -110,7 +110,8 @@ public final class SealScheduler {
     var usual = new SealPlan(table, progress.lostFiles, outputRows, progress.reopened);
     boolean alone = suspects.includeAny(usual.appends);
     SealPlan plan = alone ? new SealPlan(table, progress.lostFiles, 1, progress.reopened) : usual;
-    if ((plan.appends.isEmpty() && plan.refusals.isEmpty()) || (plan.isHeld(timeline) && !plan.reserves())) {
+    if ((plan.appends.isEmpty() && plan.refusals.isEmpty())
+        || (plan.isHeld(timeline) && !plan.reserves())) {
       progress.busy = false;
       return;
     }
@@ -124,7 +125,10 @@ public final class SealScheduler {
         context.watching(
             pool,
             () -> suspects.namesOf(plan.appends, alone),
-            (own, threads) -> table.schema().keyed() ? new DimensionSeal(own, threads, timeline, table, plan).run() : new SealTask(own, threads, prober, timeline, table, plan).run()),
+            (own, threads) ->
+                table.schema().keyed()
+                    ? new DimensionSeal(own, threads, timeline, table, plan).run()
+                    : new SealTask(own, threads, prober, timeline, table, plan).run()),
         outcome -> {
           if (outcome instanceof Outcome.Refused refused
               && refused.reason() != Outcome.Reason.CONFLICT) {
@@ -139,7 +143,9 @@ public final class SealScheduler {
           goOnAfter(MIN_GAP.minusNanos(loop.nanos() - start), progress);
         },
         failure -> {
-          if (!table.schema().keyed()) { progress.lostFiles.suspect(plan.probed(), failure); }
+          if (!table.schema().keyed()) {
+            progress.lostFiles.suspect(plan.probed(), failure);
+          }
           fail(table, progress, failure);
         });
   }

@@ -1,6 +1,5 @@
 package io.varve.worker.unique;
 
-import java.util.function.Function;
 import io.varve.schema.TableSchema;
 import io.varve.segment.IdentitySlices;
 import io.varve.segment.Segment;
@@ -13,6 +12,7 @@ import io.varve.worker.env.WorkerPool;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -57,14 +57,18 @@ public record Sieve(
 
   /** The same where a row loses to any later one. */
   CompletableFuture<List<Verdict>> keepLast(List<Segment> segments) {
-    return judged(segments, rows -> {
-      int last = rows.identities().rows() - 1;
-      RowBatch backwards = rows.identities().take(IntStream.rangeClosed(0, last).map(row -> last - row).toArray());
-      BitSet losers = new BitSet();
-      Identities.of(backwards).repeats().stream().forEach(row -> losers.set(last - row));
-      rows.lose(losers);
-      return CompletableFuture.allOf();
-    });
+    return judged(
+        segments,
+        rows -> {
+          int last = rows.identities().rows() - 1;
+          RowBatch backwards =
+              rows.identities()
+                  .take(IntStream.rangeClosed(0, last).map(row -> last - row).toArray());
+          BitSet losers = new BitSet();
+          Identities.of(backwards).repeats().stream().forEach(row -> losers.set(last - row));
+          rows.lose(losers);
+          return CompletableFuture.allOf();
+        });
   }
 
   private CompletableFuture<List<Verdict>> judged(

@@ -170,7 +170,14 @@ public final class Appender {
         .await(
             new Receipt.Request(
                 table.name(), table.id(), timeline.commit(), taken.commit(), ticket))
-        .thenApply(receipt -> table.schema().keyed() ? new Appended(taken.rows(), taken.sealed(receipt).commit(), taken.duplicate(), taken.filtered()) : taken.sealed(receipt));
+        .thenApply(receipt ->
+            table.schema().keyed()
+                ? new Appended(
+                    taken.rows(),
+                    taken.sealed(receipt).commit(),
+                    taken.duplicate(),
+                    taken.filtered())
+                : taken.sealed(receipt));
   }
 
   private void admit(Append append, MemoryBudget.Share share) {

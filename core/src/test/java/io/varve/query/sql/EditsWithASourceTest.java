@@ -1,24 +1,24 @@
 package io.varve.query.sql;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.sql.DriverManager;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.varve.base.VarveException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.base.VarveException;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.StringJoiner;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** MERGE, and DELETE and UPDATE with a source. */
 class EditsWithASourceTest {
@@ -35,17 +35,37 @@ class EditsWithASourceTest {
               "MERGE INTO t USING $S ON $M $A WHEN NOT MATCHED BY SOURCE AND t.v > $N THEN DELETE",
               "MERGE INTO t USING $S ON $M WHEN NOT MATCHED BY SOURCE THEN UPDATE SET v = -t.v $I"),
           'S',
-          List.of("s", "(SELECT k, MAX(w) AS w, MIN(name) AS name FROM s GROUP BY k) s", "(SELECT * FROM s WHERE w > $N) s", "(SELECT DISTINCT k, v AS w, 'x' AS name FROM t) s", "(VALUES (1, 2, 'a'), (NULL, 0, 'b'), (3, NULL, NULL)) s(k, w, name)"),
+          List.of(
+              "s",
+              "(SELECT k, MAX(w) AS w, MIN(name) AS name FROM s GROUP BY k) s",
+              "(SELECT * FROM s WHERE w > $N) s",
+              "(SELECT DISTINCT k, v AS w, 'x' AS name FROM t) s",
+              "(VALUES (1, 2, 'a'), (NULL, 0, 'b'), (3, NULL, NULL)) s(k, w, name)"),
           'M',
-          List.of("t.k = s.k", "s.k = t.k + 1 AND $C", "t.k = s.k AND t.v = s.w", "t.k = s.k AND t.v >= s.w AND t.v < s.w + 2", "t.v BETWEEN s.k * 3 AND s.w", "t.k = s.k AND t.v > $N AND s.w IS NOT NULL"),
+          List.of(
+              "t.k = s.k",
+              "s.k = t.k + 1 AND $C",
+              "t.k = s.k AND t.v = s.w",
+              "t.k = s.k AND t.v >= s.w AND t.v < s.w + 2",
+              "t.v BETWEEN s.k * 3 AND s.w",
+              "t.k = s.k AND t.v > $N AND s.w IS NOT NULL"),
           'A',
-          List.of("WHEN MATCHED THEN UPDATE SET v = $V", "WHEN MATCHED THEN DELETE", "WHEN MATCHED AND $C THEN UPDATE SET v = $V, name = s.name"),
+          List.of(
+              "WHEN MATCHED THEN UPDATE SET v = $V",
+              "WHEN MATCHED THEN DELETE",
+              "WHEN MATCHED AND $C THEN UPDATE SET v = $V, name = s.name"),
           'E',
           List.of("DELETE", "DO NOTHING", "UPDATE SET name = t.name || s.name"),
           'I',
-          List.of("WHEN NOT MATCHED THEN INSERT (__time, k, v) VALUES (DATE '2027-01-05', s.k, s.w)", "WHEN NOT MATCHED AND s.k > $N THEN INSERT VALUES (DATE '2027-01-05', s.k, 7, s.name)"),
+          List.of(
+              "WHEN NOT MATCHED THEN INSERT (__time, k, v) VALUES (DATE '2027-01-05', s.k, s.w)",
+              "WHEN NOT MATCHED AND s.k > $N THEN INSERT VALUES (DATE '2027-01-05', s.k, 7, s.name)"),
           'C',
-          List.of("s.w > $N", "t.v IS DISTINCT FROM s.w", "s.name = t.name", "t.k IN (SELECT w FROM s)"),
+          List.of(
+              "s.w > $N",
+              "t.v IS DISTINCT FROM s.w",
+              "s.name = t.name",
+              "t.k IN (SELECT w FROM s)"),
           'V',
           List.of("s.w", "t.v + s.w", "CASE WHEN $C THEN s.k END", "$N"),
           'N',
@@ -70,30 +90,43 @@ class EditsWithASourceTest {
         String source = filled("$S", random);
         String match = filled("$M", random);
         List<String> forms = CHOICES.get('W');
-        String sql = filled(forms.get(random.nextInt(forms.size())).replace("$S", source).replace("$M", match), random);
-        if (rowsOf(oracle, "SELECT 1 FROM t JOIN %s ON %s GROUP BY t.rowid HAVING COUNT(*) > 1".formatted(source, match)).isEmpty()) {
+        String sql =
+            filled(
+                forms.get(random.nextInt(forms.size())).replace("$S", source).replace("$M", match),
+                random);
+        if (rowsOf(
+                oracle,
+                "SELECT 1 FROM t JOIN %s ON %s GROUP BY t.rowid HAVING COUNT(*) > 1"
+                    .formatted(source, match))
+            .isEmpty()) {
           oracle.execute(sql);
           assertThat(Stream.of(both.write(sql).split("; ", -1)).filter(row -> !row.isEmpty()))
               .as("seed %d: %s", seed, sql)
               .containsExactlyInAnyOrderElementsOf(rowsOf(oracle, "SELECT k, v, name FROM t"));
         } else {
           failed++;
-          assertThatThrownBy(() -> both.write(sql), "seed %d: %s", seed, sql).hasMessageContaining("matches several rows");
+          assertThatThrownBy(() -> both.write(sql), "seed %d: %s", seed, sql)
+              .hasMessageContaining("matches several rows");
         }
       }
     }
     assertThat(failed).isBetween(count / 20, count / 2);
   }
 
-  private static void fill(SmallTables tables, Statement oracle, String name, String value, int count, Random random) throws SQLException {
+  private static void fill(
+      SmallTables tables, Statement oracle, String name, String value, int count, Random random)
+      throws SQLException {
     List<String> rows = new ArrayList<>();
-    oracle.execute("CREATE OR REPLACE TABLE %s (__time TIMESTAMP, k BIGINT, %s BIGINT, name VARCHAR)".formatted(name, value));
+    oracle.execute(
+        "CREATE OR REPLACE TABLE %s (__time TIMESTAMP, k BIGINT, %s BIGINT, name VARCHAR)"
+            .formatted(name, value));
     for (int i = 0; i < count; i++) {
       String key = random.nextInt(8) == 0 ? "null" : "" + random.nextInt(7);
       String number = random.nextInt(8) == 0 ? "null" : "" + random.nextInt(7);
       char text = (char) ('a' + random.nextInt(2));
       rows.add(key + " " + number + " " + text);
-      oracle.execute("INSERT INTO %s VALUES (NULL, %s, %s, '%s')".formatted(name, key, number, text));
+      oracle.execute(
+          "INSERT INTO %s VALUES (NULL, %s, %s, '%s')".formatted(name, key, number, text));
     }
     tables.with(name, "k long, " + value + " long, name string", String.join("; ", rows));
   }
@@ -113,10 +146,12 @@ class EditsWithASourceTest {
   }
 
   private static String filled(String template, Random random) {
-    return Pattern.compile("\\$.").matcher(template).replaceAll(mark -> {
-      List<String> choices = CHOICES.get(mark.group().charAt(1));
-      return filled(choices.get(random.nextInt(choices.size())), random);
-    });
+    return Pattern.compile("\\$.")
+        .matcher(template)
+        .replaceAll(mark -> {
+          List<String> choices = CHOICES.get(mark.group().charAt(1));
+          return filled(choices.get(random.nextInt(choices.size())), random);
+        });
   }
 
   @ParameterizedTest
@@ -157,6 +192,8 @@ class EditsWithASourceTest {
           MERGE INTO t USING s ON t.k = s.k WHEN MATCHED THEN UPDATE SET v = = 1 => column 68
           """)
   void refuses(String sql, String message) {
-    assertThatThrownBy(() -> tables.write(sql)).isInstanceOf(VarveException.class).hasMessageContaining(message);
+    assertThatThrownBy(() -> tables.write(sql))
+        .isInstanceOf(VarveException.class)
+        .hasMessageContaining(message);
   }
 }

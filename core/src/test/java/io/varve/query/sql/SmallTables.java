@@ -156,7 +156,10 @@ final class SmallTables implements Schemas, PlanRunner {
             ? plan.resolveRows(this, this)
             : new ReplacePlan.Rows(plan.resolveEdit(this, this).rewrite(), null);
     RowBatch main = run(rows.query(), false).join();
-    return spelled(rows.more() == null ? main : RowBatch.concat(List.of(main, rows.more())), tables.get(plan.target()).columns(), 1);
+    return spelled(
+        rows.more() == null ? main : RowBatch.concat(List.of(main, rows.more())),
+        tables.get(plan.target()).columns(),
+        1);
   }
 
   RowBatch rowsOf(String table) {

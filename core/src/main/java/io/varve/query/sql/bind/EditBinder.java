@@ -1,27 +1,25 @@
 package io.varve.query.sql.bind;
 
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.TreeMap;
-import io.varve.query.sql.expr.Typed;
-import java.util.function.UnaryOperator;
-import io.varve.query.plan.Value;
 import io.varve.base.Interval;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
+import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.AssignmentCast;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.operator.Operator.Scan;
 import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Operator.Union;
 import io.varve.query.sql.operator.Subquery;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.Statement;
+import io.varve.query.sql.parse.Statement.Action;
+import io.varve.query.sql.parse.Statement.Action.Rows;
+import io.varve.query.sql.parse.Statement.Action.Verb;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.run.JobPlan;
 import io.varve.query.sql.run.ReplacePlan;
@@ -29,24 +27,20 @@ import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlDelete;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlUpdate;
 import org.jspecify.annotations.Nullable;
-
-import io.varve.query.sql.operator.Operator.Union;
-import io.varve.query.sql.parse.Statement.Action;
-import io.varve.query.sql.parse.Statement.Action.Rows;
-import io.varve.query.sql.parse.Statement.Action.Verb;
 
 /**
  * Binds a DELETE, an UPDATE or a MERGE. One that only deletes or only updates is two queries: one
@@ -72,22 +66,32 @@ public final class EditBinder {
       return Stream.concat(Stream.of(condition), values.values().stream());
     }
 
-    /** As it applies to a row of the table, of which {@code matched} says whether it has a match. */
+    /**
+     * As it applies to a row of the table, of which {@code matched} says whether it has a match.
+     */
     Clause on(Expr matched, UnaryOperator<Expr> reading) {
       Expr applies = rows == Rows.MATCHED ? matched : new Expr.Not(matched);
       Map<Integer, Expr> read = new TreeMap<>(values);
       read.replaceAll((_, value) -> reading.apply(value));
       return new Clause(
-          rows, verb, condition.equals(Exprs.TRUE) ? applies : either(applies, reading.apply(condition), Exprs.FALSE), read);
+          rows,
+          verb,
+          condition.equals(Exprs.TRUE)
+              ? applies
+              : either(applies, reading.apply(condition), Exprs.FALSE),
+          read);
     }
   }
 
-  public EditBinder(QueryBinder queries, Function<String, @Nullable TableSchema> tables, Statement.Edit edit) {
+  public EditBinder(
+      QueryBinder queries, Function<String, @Nullable TableSchema> tables, Statement.Edit edit) {
     this.queries = queries;
     this.binding = queries.binding();
     this.edit = edit;
     List<SqlNode> names =
-        edit.target() instanceof SqlCall as && as.getKind() == SqlKind.AS ? as.getOperandList() : List.of(edit.target());
+        edit.target() instanceof SqlCall as && as.getKind() == SqlKind.AS
+            ? as.getOperandList()
+            : List.of(edit.target());
     if (names.size() > 2
         || !(names.getFirst() instanceof SqlIdentifier name)
         || !(QueryBinder.sourceNamed(name) instanceof Source.Table table)) {
@@ -102,48 +106,76 @@ public final class EditBinder {
     rows = new Scan(target, schema.sqlColumns());
     own =
         Scope.of(
-            names.size() == 1 ? List.of(Source.Table.SCHEMA, target.name()) : ((SqlIdentifier) names.getLast()).names,
+            names.size() == 1
+                ? List.of(Source.Table.SCHEMA, target.name())
+                : ((SqlIdentifier) names.getLast()).names,
             schema.sqlColumns());
   }
 
   public ReplacePlan bind() {
     if (edit.source() != null) {
-      return withSource(new EditSource(queries.from(edit.source()), schema.columns().size(), binding.coercion()));
+      return withSource(
+          new EditSource(queries.from(edit.source()), schema.columns().size(), binding.coercion()));
     }
     ExprBinder conditions = ExprBinder.ofRows(queries, "WHERE", own);
-    List<Expr> terms = termsOf(edit.condition()).stream().map(conditions::condition).map(TimePredicates::simplify).toList();
+    List<Expr> terms =
+        termsOf(edit.condition()).stream()
+            .map(conditions::condition)
+            .map(TimePredicates::simplify)
+            .toList();
     Expr matches = terms.isEmpty() ? Exprs.TRUE : Exprs.and(terms);
-    return editing(List.of(clause(edit.actions().getFirst(), own).on(matches, value -> value)), matches, terms);
+    return editing(
+        List.of(clause(edit.actions().getFirst(), own).on(matches, value -> value)),
+        matches,
+        terms);
   }
 
   private ReplacePlan withSource(EditSource source) {
     Scope both = Scope.joined(own, source.scope(), List.of(), List.of());
-    termsOf(edit.condition()).forEach(term -> source.addTerm(term, ExprBinder.ofRows(queries, "The match", both)));
+    termsOf(edit.condition())
+        .forEach(term -> source.addTerm(term, ExprBinder.ofRows(queries, "The match", both)));
     List<Clause> all =
         edit.actions().stream()
-            .map(action -> clause(action, switch (action.rows()) {
-              case MATCHED -> both;
-              case ONLY_IN_SOURCE -> source.scope();
-              case ONLY_IN_TARGET -> own;
-            }))
+            .map(action ->
+                clause(
+                    action,
+                    switch (action.rows()) {
+                      case MATCHED -> both;
+                      case ONLY_IN_SOURCE -> source.scope();
+                      case ONLY_IN_TARGET -> own;
+                    }))
             .toList();
     EditSource.Numbered numbered = source.numbered(all.stream().flatMap(Clause::exprs).toList());
     Expr match = numbered.match();
     List<Clause> changes =
         all.stream()
             .filter(clause -> clause.rows != Rows.ONLY_IN_SOURCE)
-            .map(clause -> clause.on(new Expr.Not(new Expr.IsNull(match)), expr -> numbered.at(match, expr)))
+            .map(clause ->
+                clause.on(new Expr.Not(new Expr.IsNull(match)), expr -> numbered.at(match, expr)))
             .toList();
-    List<Expr> bounds = all.stream().anyMatch(clause -> clause.rows == Rows.ONLY_IN_TARGET) ? List.of() : source.termsOfTarget();
-    List<Verb> verbs = all.stream().map(Clause::verb).filter(verb -> verb != Verb.NOTHING).distinct().toList();
+    List<Expr> bounds =
+        all.stream().anyMatch(clause -> clause.rows == Rows.ONLY_IN_TARGET)
+            ? List.of()
+            : source.termsOfTarget();
+    List<Verb> verbs =
+        all.stream().map(Clause::verb).filter(verb -> verb != Verb.NOTHING).distinct().toList();
     if (verbs.isEmpty()) {
       throw SqlErrors.invalid("The MERGE has no UPDATE, DELETE or INSERT");
     }
     if (verbs.size() == 1 && verbs.getFirst() != Verb.INSERT) {
-      Expr changed = chosen(changes, clause -> clause.verb == Verb.NOTHING ? Exprs.FALSE : Exprs.TRUE, Exprs.FALSE);
-      return editing(changes, Exprs.and(Stream.concat(bounds.stream(), Stream.of(changed)).toList()), bounds);
+      Expr changed =
+          chosen(
+              changes,
+              clause -> clause.verb == Verb.NOTHING ? Exprs.FALSE : Exprs.TRUE,
+              Exprs.FALSE);
+      return editing(
+          changes, Exprs.and(Stream.concat(bounds.stream(), Stream.of(changed)).toList()), bounds);
     }
-    return replacing(changes, all.stream().filter(clause -> clause.rows == Rows.ONLY_IN_SOURCE).toList(), numbered, intervalOf(bounds));
+    return replacing(
+        changes,
+        all.stream().filter(clause -> clause.rows == Rows.ONLY_IN_SOURCE).toList(),
+        numbered,
+        intervalOf(bounds));
   }
 
   private ReplacePlan editing(List<Clause> changes, Expr matches, List<Expr> terms) {
@@ -156,29 +188,42 @@ public final class EditBinder {
         List.of());
   }
 
-  private ReplacePlan replacing(List<Clause> changes, List<Clause> inserts, EditSource.Numbered source, Interval interval) {
+  private ReplacePlan replacing(
+      List<Clause> changes, List<Clause> inserts, EditSource.Numbered source, Interval interval) {
     List<Expr> filter = new ArrayList<>();
     Expr time = rows.columns().getFirst();
     if (interval.start() != Long.MIN_VALUE) {
-      filter.add(new Expr.Compare(Expr.Compare.Op.GE, time, new Expr.Literal(Value.ofTimestamp(interval.start()))));
+      filter.add(
+          new Expr.Compare(
+              Expr.Compare.Op.GE, time, new Expr.Literal(Value.ofTimestamp(interval.start()))));
     }
     if (interval.end() != Long.MAX_VALUE) {
-      filter.add(new Expr.Compare(Expr.Compare.Op.LT, time, new Expr.Literal(Value.ofTimestamp(interval.end()))));
+      filter.add(
+          new Expr.Compare(
+              Expr.Compare.Op.LT, time, new Expr.Literal(Value.ofTimestamp(interval.end()))));
     }
     if (changes.stream().anyMatch(clause -> clause.verb == Verb.DELETE)) {
       filter.add(kept(changes));
     }
     Stage result = Stage.projecting(rows, Exprs.andIfAny(filter), updated(changes));
     if (inserts.stream().anyMatch(clause -> clause.verb == Verb.INSERT)) {
-      Expr wanted = chosen(inserts, clause -> clause.verb == Verb.INSERT ? Exprs.TRUE : Exprs.FALSE, Exprs.FALSE);
-      List<Expr> values = valuesOf(inserts, Exprs.map(rows.columns(), column -> Typed.like(column, Exprs.nullOf(column.type()))));
+      Expr wanted =
+          chosen(
+              inserts,
+              clause -> clause.verb == Verb.INSERT ? Exprs.TRUE : Exprs.FALSE,
+              Exprs.FALSE);
+      List<Expr> values =
+          valuesOf(
+              inserts,
+              Exprs.map(rows.columns(), column -> Typed.like(column, Exprs.nullOf(column.type()))));
       result = Stage.of(new Union(List.of(result, source.unmatched(rows, wanted, values))));
     }
     return new ReplacePlan(target.name(), interval, planOf(result), null, List.of());
   }
 
   private static Expr kept(List<Clause> changes) {
-    return chosen(changes, clause -> clause.verb == Verb.DELETE ? Exprs.FALSE : Exprs.TRUE, Exprs.TRUE);
+    return chosen(
+        changes, clause -> clause.verb == Verb.DELETE ? Exprs.FALSE : Exprs.TRUE, Exprs.TRUE);
   }
 
   /** One for each id, so null for a dropped column. */
@@ -195,13 +240,20 @@ public final class EditBinder {
         .mapToObj(id ->
             clauses.stream().noneMatch(clause -> clause.values.containsKey(id))
                 ? otherwise.get(id)
-                : chosen(clauses, clause -> clause.values.getOrDefault(id, otherwise.get(id)), otherwise.get(id)))
+                : chosen(
+                    clauses,
+                    clause -> clause.values.getOrDefault(id, otherwise.get(id)),
+                    otherwise.get(id)))
         .toList();
   }
 
   /** A value of the first clause whose condition is true. A null one does not count. */
   private static Expr chosen(List<Clause> clauses, Function<Clause, Expr> value, Expr otherwise) {
-    return new Expr.Case(clauses.stream().map(Clause::condition).toList(), clauses.stream().map(value).toList(), otherwise, otherwise.type());
+    return new Expr.Case(
+        clauses.stream().map(Clause::condition).toList(),
+        clauses.stream().map(value).toList(),
+        otherwise,
+        otherwise.type());
   }
 
   private static Expr either(Expr condition, Expr matched, Expr otherwise) {
@@ -210,20 +262,30 @@ public final class EditBinder {
 
   private Clause clause(Action action, Scope scope) {
     Expr condition =
-        action.condition() == null ? Exprs.TRUE : ExprBinder.ofRows(queries, "WHEN", scope).condition(action.condition());
+        action.condition() == null
+            ? Exprs.TRUE
+            : ExprBinder.ofRows(queries, "WHEN", scope).condition(action.condition());
     List<Expr> values = ExprBinder.ofRows(queries, SET, scope).bindAll(action.values());
     List<String> names =
-        action.verb() == Verb.INSERT && action.columns().isEmpty() ? own.names() : action.columns().stream().map(this::nameOf).toList();
+        action.verb() == Verb.INSERT && action.columns().isEmpty()
+            ? own.names()
+            : action.columns().stream().map(this::nameOf).toList();
     if (names.size() != values.size()) {
-      throw SqlErrors.invalid("The INSERT gives %d values for the columns %s".formatted(values.size(), names));
+      throw SqlErrors.invalid(
+          "The INSERT gives %d values for the columns %s".formatted(values.size(), names));
     }
     Map<String, Expr> given = new HashMap<>();
     for (int i = 0; i < names.size(); i++) {
       if (given.put(names.get(i), values.get(i)) != null) {
-        throw SqlErrors.invalid("The %s sets the column %s twice".formatted(action.verb(), names.get(i)));
+        throw SqlErrors.invalid(
+            "The %s sets the column %s twice".formatted(action.verb(), names.get(i)));
       }
     }
-    return new Clause(action.rows(), action.verb(), condition, action.verb() == Verb.INSERT ? inserted(given) : set(given));
+    return new Clause(
+        action.rows(),
+        action.verb(),
+        condition,
+        action.verb() == Verb.INSERT ? inserted(given) : set(given));
   }
 
   private String nameOf(SqlNode column) {
@@ -244,7 +306,9 @@ public final class EditBinder {
             "An UPDATE cannot set %s, which is part of %s: use a REPLACE"
                 .formatted(name, schema.keyed() ? "the table's key" : "a unique table's identity"));
       }
-      values.put(id, AssignmentCast.of(value, this::storedAt, schema.columns().get(id), binding.coercion()));
+      values.put(
+          id,
+          AssignmentCast.of(value, this::storedAt, schema.columns().get(id), binding.coercion()));
     });
     return values;
   }
@@ -266,7 +330,8 @@ public final class EditBinder {
   }
 
   private JobPlan planOf(Stage result) {
-    return binding.jobPlan(new BoundQuery(result, schema.columns().stream().map(Column::name).toList()));
+    return binding.jobPlan(
+        new BoundQuery(result, schema.columns().stream().map(Column::name).toList()));
   }
 
   private JobPlan counting(@Nullable Expr filter) {

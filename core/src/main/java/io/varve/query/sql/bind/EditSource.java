@@ -1,31 +1,31 @@
 package io.varve.query.sql.bind;
 
 import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.rows.Window;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Comparisons;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operator.Join;
+import io.varve.query.sql.operator.Operator.Shared;
+import io.varve.query.sql.operator.Operator.Stage;
+import io.varve.query.sql.operator.Operator.Windowed;
+import io.varve.query.sql.operator.Subquery;
+import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.BitSet;
-import io.varve.query.sql.expr.Coercion;
-import io.varve.schema.ColumnType;
-import io.varve.query.sql.expr.Comparisons;
-import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.operator.Operator.Join;
 import java.util.List;
-import io.varve.query.sql.operator.Operator;
 import java.util.function.Predicate;
-import io.varve.query.sql.expr.Scope;
-import io.varve.query.plan.Select;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import io.varve.query.sql.operator.Operator.Stage;
-import io.varve.query.sql.expr.Stages;
-import java.util.stream.Stream;
-import io.varve.query.sql.operator.Subquery;
-import io.varve.query.sql.expr.TimePredicates;
-import io.varve.query.sql.expr.Typed;
-import io.varve.query.rows.Window;
-import io.varve.query.sql.operator.Operator.Shared;
-import io.varve.query.sql.operator.Operator.Windowed;
 
 /**
  * The rows that an edit matches its table's with. They are computed once and numbered, and each of
@@ -47,7 +47,9 @@ final class EditSource {
     this.split = split;
     this.coercion = coercion;
     List<Expr> columns = new ArrayList<>();
-    from.scope().reachable().forEach(column -> columns.add(Typed.standIn(column, split + columns.size())));
+    from.scope()
+        .reachable()
+        .forEach(column -> columns.add(Typed.standIn(column, split + columns.size())));
     own = from.scope().with(columns);
   }
 
@@ -85,12 +87,22 @@ final class EditSource {
     List<Expr> all = from.scope().reachable();
     read.stream().forEach(column -> columns.add(all.get(column - split)));
     var number =
-        new Window(Window.Function.ROW_NUMBER, -1, 0, new Window.Ordering(List.of(), List.of()), new Window.Frame(true, null, null));
+        new Window(
+            Window.Function.ROW_NUMBER,
+            -1,
+            0,
+            new Window.Ordering(List.of(), List.of()),
+            new Window.Frame(true, null, null));
     return new Numbered(
-        new Shared(Stage.of(new Windowed(from.giving(columns), List.of(number), List.of(ColumnType.LONG)))), read);
+        new Shared(
+            Stage.of(
+                new Windowed(from.giving(columns), List.of(number), List.of(ColumnType.LONG)))),
+        read);
   }
 
-  /** The source's rows, with the columns that are {@code read} between a constant and the number. */
+  /**
+   * The source's rows, with the columns that are {@code read} between a constant and the number.
+   */
   final class Numbered {
     private final Operator rows;
     private final BitSet read;
@@ -105,15 +117,21 @@ final class EditSource {
     /** For a row of the table, the number of its match, or null. */
     Expr match() {
       Predicate<Expr> ofSource = term -> Exprs.readsOnly(term, split, Integer.MAX_VALUE);
-      List<Expr> outputs = new ArrayList<>(keys.stream().map(key -> overRows(key.right())).toList());
+      List<Expr> outputs =
+          new ArrayList<>(keys.stream().map(key -> overRows(key.right())).toList());
       outputs.add(number);
       Stage candidates =
-          Stage.projecting(rows, Exprs.andIfAny(ofBoth.stream().filter(ofSource).map(this::overRows).toList()), outputs);
+          Stage.projecting(
+              rows,
+              Exprs.andIfAny(ofBoth.stream().filter(ofSource).map(this::overRows).toList()),
+              outputs);
       Expr tested = new Subquery(Subquery.Kind.CANDIDATE, candidates, List.of(), ColumnType.LONG);
-      List<Expr> rest = ofBoth.stream().filter(ofSource.negate()).map(term -> at(tested, term)).toList();
+      List<Expr> rest =
+          ofBoth.stream().filter(ofSource.negate()).map(term -> at(tested, term)).toList();
       List<Expr> operands = new ArrayList<>(keys.stream().map(Join.Key::left).toList());
       operands.add(rest.isEmpty() ? Exprs.TRUE : Exprs.and(rest));
-      Expr match = new Subquery(Subquery.Kind.MATCH, candidates, List.copyOf(operands), ColumnType.LONG);
+      Expr match =
+          new Subquery(Subquery.Kind.MATCH, candidates, List.copyOf(operands), ColumnType.LONG);
       return ofTarget.isEmpty() ? match : Exprs.onlyIf(Exprs.and(ofTarget), match);
     }
 
@@ -129,10 +147,15 @@ final class EditSource {
     /** Some values, for each row that meets a condition and is the match of none of the table's. */
     Stage unmatched(Operator table, Expr condition, List<Expr> values) {
       Expr match = match();
-      Select taken = Stages.group(Exprs.andIfAny(ofTarget), List.of(match), List.of(Aggregate.countRows()));
+      Select taken =
+          Stages.group(Exprs.andIfAny(ofTarget), List.of(match), List.of(Aggregate.countRows()));
       Expr lonely =
-          new Expr.IsNull(new Subquery(Subquery.Kind.LOOKUP, new Stage(table, taken), List.of(number), ColumnType.LONG));
-      Expr wanted = new Expr.Case(List.of(lonely), List.of(overRows(condition)), Exprs.FALSE, ColumnType.BOOLEAN);
+          new Expr.IsNull(
+              new Subquery(
+                  Subquery.Kind.LOOKUP, new Stage(table, taken), List.of(number), ColumnType.LONG));
+      Expr wanted =
+          new Expr.Case(
+              List.of(lonely), List.of(overRows(condition)), Exprs.FALSE, ColumnType.BOOLEAN);
       return Stage.projecting(rows, wanted, Exprs.map(values, this::overRows));
     }
 

@@ -1,7 +1,5 @@
 package io.varve.query.sql.bind;
 
-import java.util.Collection;
-import io.varve.schema.TableSchema;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.AssignmentCast;
@@ -16,11 +14,13 @@ import io.varve.query.sql.parse.Statement;
 import io.varve.query.sql.relation.LocalStages;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.segment.column.Vector;
 import io.varve.values.BadValue;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
@@ -31,7 +31,7 @@ import org.apache.calcite.sql.SqlNode;
 public record InsertBinder(Binding binding, List<Column> targets) {
 
   /** Refuses a list of columns that lacks one which cannot be left null. */
- public static void requireGiven(TableSchema schema, Collection<String> names) {
+  public static void requireGiven(TableSchema schema, Collection<String> names) {
     for (Column column : schema.listedColumns()) {
       boolean derived =
           schema.transform() != null && schema.transform().sqlOf(column.name()) != null;
@@ -42,9 +42,9 @@ public record InsertBinder(Binding binding, List<Column> targets) {
                 + (derived ? ", whose 'expr' applies only to events" : ""));
       }
     }
-}
+  }
 
-/** The rows of a statement that is a VALUES. */
+  /** The rows of a statement that is a VALUES. */
   public RowBatch values() {
     SqlNode list = ((Statement.Query) Parser.parse(binding.statement())).query();
     if (list.getKind() != SqlKind.VALUES) {

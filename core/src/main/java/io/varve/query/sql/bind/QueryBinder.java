@@ -1,6 +1,5 @@
 package io.varve.query.sql.bind;
 
-import io.varve.schema.Column;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -15,6 +14,7 @@ import io.varve.query.sql.operator.Operator.Unnest;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
+import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.timeline.NamedSnapshot;
 import java.util.HashMap;
@@ -219,7 +219,7 @@ public record QueryBinder(
     Scope columns = table.scope();
     boolean named = columns.names().containsAll(LOOKUP_COLUMNS);
     int first = columns.names().contains(Column.TIME.name()) ? 1 : 0;
- if (columns.names().size() < first + 2) {
+    if (columns.names().size() < first + 2) {
       throw SqlErrors.invalid(
           "The table " + name + " needs a key column and a value column to be a lookup");
     }

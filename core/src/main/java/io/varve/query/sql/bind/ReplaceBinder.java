@@ -1,11 +1,10 @@
 package io.varve.query.sql.bind;
 
-import io.varve.query.sql.expr.Coercion;
-import java.util.function.ToIntFunction;
 import io.varve.base.Interval;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.AssignmentCast;
+import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.TimePredicates;
@@ -25,6 +24,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +70,7 @@ public final class ReplaceBinder {
   }
 
   private BoundQuery shapedAs(TableSchema schema, BoundQuery query) {
- List<Column> columns = schema.columns();
+    List<Column> columns = schema.columns();
     List<String> names = columns.stream().map(Column::name).toList();
     checkNames(query.names(), schema.listedColumns().stream().map(Column::name).toList());
     Relation rows = query.asRelation(List.of());
@@ -80,12 +80,19 @@ public final class ReplaceBinder {
 
   /** A value for each of a table's columns, from those that are given by name. */
   static List<Expr> rowOf(
-      TableSchema schema, Function<String, @Nullable Expr> given, ToIntFunction<Expr> stored, Coercion coercion) {
+      TableSchema schema,
+      Function<String, @Nullable Expr> given,
+      ToIntFunction<Expr> stored,
+      Coercion coercion) {
     return schema.columns().stream()
         .map(column ->
             schema.keyed() && column.equals(Column.TIME)
                 ? new Expr.Literal(Value.ofTimestamp(0))
-                : AssignmentCast.of(Objects.requireNonNullElse(given.apply(column.name()), Exprs.NULL), stored, column, coercion))
+                : AssignmentCast.of(
+                    Objects.requireNonNullElse(given.apply(column.name()), Exprs.NULL),
+                    stored,
+                    column,
+                    coercion))
         .toList();
   }
 

@@ -34,7 +34,8 @@ public sealed interface Ddl {
       List<Field> columns,
       @Nullable String granularity,
       List<String> clusterBy,
-      List<String> unique, List<String> key,
+      List<String> unique,
+      List<String> key,
       Map<String, String> options,
       @Nullable String query)
       implements Change {}

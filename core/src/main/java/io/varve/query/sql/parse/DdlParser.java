@@ -166,7 +166,9 @@ public final class DdlParser {
         columns,
         granularity,
         clusterBy,
-        unique, keys.isEmpty() ? List.of() : keys.getFirst(), options,
+        unique,
+        keys.isEmpty() ? List.of() : keys.getFirst(),
+        options,
         columns.isEmpty() ? rest() : null);
   }
 

@@ -1,19 +1,19 @@
 package io.varve.query.sql.parse;
 
+import io.varve.query.sql.parse.Statement.Action;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDelete;
+import org.apache.calcite.sql.SqlInsert;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
-import io.varve.query.sql.parse.Statement.Action;
-import org.apache.calcite.sql.SqlDelete;
-import org.apache.calcite.sql.SqlInsert;
 import org.apache.calcite.sql.SqlUpdate;
-import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a DELETE, an UPDATE or a MERGE into clauses that Calcite can parse. */
 final class EditParser {
@@ -71,7 +71,9 @@ final class EditParser {
   }
 
   private static SqlNode aliased(SqlNode table, @Nullable SqlNode alias) {
-    return alias == null ? table : SqlStdOperatorTable.AS.createCall(table.getParserPosition(), table, alias);
+    return alias == null
+        ? table
+        : SqlStdOperatorTable.AS.createCall(table.getParserPosition(), table, alias);
   }
 
   private Statement.Edit merge() {
@@ -89,7 +91,8 @@ final class EditParser {
       end = find("WHEN", start + 1);
       actions.add(action(start + 1, end));
     }
-    return new Statement.Edit(tables(2, using), tables(using + 1, on), expression(on + 1, when), List.copyOf(actions));
+    return new Statement.Edit(
+        tables(2, using), tables(using + 1, on), expression(on + 1, when), List.copyOf(actions));
   }
 
   /** What follows a WHEN. */
@@ -119,12 +122,16 @@ final class EditParser {
     if (!inserts && at(start, "DELETE") && start + 1 == end) {
       return new Action(rows, condition, Action.Verb.DELETE, List.of(), List.of());
     }
-    if (!inserts && at(start, "UPDATE") && at(start + 1, "SET")
+    if (!inserts
+        && at(start, "UPDATE")
+        && at(start + 1, "SET")
         && part("UPDATE t ", start + 1, end, SqlParser::parseStmt) instanceof SqlUpdate update
         && update.getCondition() == null) {
       return updating(rows, condition, update);
     }
-    if (inserts && at(start, "INSERT") && (at(start + 1, "(") || at(start + 1, "VALUES"))
+    if (inserts
+        && at(start, "INSERT")
+        && (at(start + 1, "(") || at(start + 1, "VALUES"))
         && part("INSERT INTO t ", start + 1, end, SqlParser::parseStmt) instanceof SqlInsert insert
         && insert.getSource() instanceof SqlCall values
         && values.getKind() == SqlKind.VALUES
@@ -138,11 +145,18 @@ final class EditParser {
     }
     throw parser.syntax(
         startOf(start),
-        inserts ? "expected INSERT [(columns)] VALUES (values) or DO NOTHING" : "expected UPDATE SET, DELETE or DO NOTHING");
+        inserts
+            ? "expected INSERT [(columns)] VALUES (values) or DO NOTHING"
+            : "expected UPDATE SET, DELETE or DO NOTHING");
   }
 
   private static Action updating(Action.Rows rows, @Nullable SqlNode condition, SqlUpdate update) {
-    return new Action(rows, condition, Action.Verb.UPDATE, update.getTargetColumnList(), update.getSourceExpressionList());
+    return new Action(
+        rows,
+        condition,
+        Action.Verb.UPDATE,
+        update.getTargetColumnList(),
+        update.getSourceExpressionList());
   }
 
   private SqlNode tables(int start, int end) {

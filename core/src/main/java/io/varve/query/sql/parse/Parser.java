@@ -44,8 +44,7 @@ public final class Parser {
       Pattern.compile(" (REPLACE|DELETE|UPDATE|MERGE)\\b", CASE_INSENSITIVE);
   private static final Pattern OTHER_STATEMENT =
       Pattern.compile(
-          "(INSERT|UPSERT|CREATE|ALTER|DROP|TRUNCATE|SET|SHOW|DESCRIBE|CALL)\\b",
-          CASE_INSENSITIVE);
+          "(INSERT|UPSERT|CREATE|ALTER|DROP|TRUNCATE|SET|SHOW|DESCRIBE|CALL)\\b", CASE_INSENSITIVE);
   private static final Pattern QUOTED_NAME = Pattern.compile("\"[^\"]*+\"");
   private static final Pattern WORD = Pattern.compile("[A-Za-z_]++");
 
@@ -169,7 +168,9 @@ public final class Parser {
       return syntax(end, "the statement ends too soon");
     }
     int offset =
-        Math.max(0, start + part.originOf(position == null ? 0 : Math.max(0, position.getColumnNum() - 1)));
+        Math.max(
+            0,
+            start + part.originOf(position == null ? 0 : Math.max(0, position.getColumnNum() - 1)));
     boolean unexpected = message.startsWith("Encountered") || message.startsWith("Incorrect");
     return syntax(
         offset,

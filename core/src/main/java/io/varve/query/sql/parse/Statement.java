@@ -18,12 +18,28 @@ public sealed interface Statement {
    * @param source what its rows are matched with, as in FROM
    * @param condition what makes a match
    */
-  record Edit(SqlNode target, @Nullable SqlNode source, @Nullable SqlNode condition, List<Action> actions) implements Statement {}
+  record Edit(
+      SqlNode target, @Nullable SqlNode source, @Nullable SqlNode condition, List<Action> actions)
+      implements Statement {}
 
   /** A WHEN clause. An INSERT without columns gives them all. */
-  record Action(Rows rows, @Nullable SqlNode condition, Verb verb, List<SqlNode> columns, List<SqlNode> values) {
-    public enum Rows { MATCHED, ONLY_IN_SOURCE, ONLY_IN_TARGET }
+  record Action(
+      Rows rows,
+      @Nullable SqlNode condition,
+      Verb verb,
+      List<SqlNode> columns,
+      List<SqlNode> values) {
+    public enum Rows {
+      MATCHED,
+      ONLY_IN_SOURCE,
+      ONLY_IN_TARGET
+    }
 
-    public enum Verb { UPDATE, DELETE, INSERT, NOTHING }
+    public enum Verb {
+      UPDATE,
+      DELETE,
+      INSERT,
+      NOTHING
+    }
   }
 }

@@ -66,7 +66,9 @@ public final class Executor {
 
   /** The same, where a union's first branch is what is left, and only the others are run. */
   ReplacePlan.Rows streamed(Plan plan) {
-    if (!(plan.root() instanceof Stage(Union union, Select stage)) || !Stages.mapsEachRow(stage) || !stage.order().isEmpty()) {
+    if (!(plan.root() instanceof Stage(Union union, Select stage))
+        || !Stages.mapsEachRow(stage)
+        || !stage.order().isEmpty()) {
       return new ReplacePlan.Rows(lastOf(plan), null);
     }
     List<Stage> branches =
@@ -75,7 +77,8 @@ public final class Executor {
             .map(branch -> branch.fusible() ? branch.fusedWith(stage) : new Stage(branch, stage))
             .toList();
     return new ReplacePlan.Rows(
-        filled(lowered(branches.getFirst()), plan.columns(), false), union(branches.subList(1, branches.size())));
+        filled(lowered(branches.getFirst()), plan.columns(), false),
+        union(branches.subList(1, branches.size())));
   }
 
   /** The same for one stage over a table, which stays one stage. */

@@ -1,18 +1,19 @@
 package io.varve.query.sql.run;
 
-import java.util.ArrayList;
-import io.varve.schema.ColumnType;
+import io.varve.query.function.OnlyMatch;
 import io.varve.query.plan.Expr;
-import io.varve.query.sql.expr.Exprs;
-import java.util.IdentityHashMap;
-import java.util.stream.IntStream;
 import io.varve.query.rows.KeyIndex;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.operator.Subquery;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatch;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import io.varve.query.function.OnlyMatch;
-import io.varve.segment.column.RowBatch;
-import io.varve.query.sql.parse.SqlErrors;
-import io.varve.query.sql.operator.Subquery;
+import java.util.stream.IntStream;
+
 /**
  * Lowers a {@link Subquery.Kind#MATCH} to lookups: one for the first row of each key, one for the
  * second, and so on.
@@ -34,10 +35,14 @@ final class Matches {
     List<Expr> keys = match.operands().subList(0, rows.width() - 1);
     Expr test = match.operands().getLast();
     List<Expr> found = new ArrayList<>();
-    for (RowBatch layer : layers.computeIfAbsent(rows, _ -> layersOf(rows, test.equals(Exprs.TRUE)))) {
+    for (RowBatch layer :
+        layers.computeIfAbsent(rows, _ -> layersOf(rows, test.equals(Exprs.TRUE)))) {
       Expr number = executor.matching(layer, keys).value(keys.size());
       Expr present = new Expr.Not(new Expr.IsNull(number));
-      found.add(test.equals(Exprs.TRUE) ? number : Exprs.onlyIf(present, Exprs.onlyIf(testing(test, number), number)));
+      found.add(
+          test.equals(Exprs.TRUE)
+              ? number
+              : Exprs.onlyIf(present, Exprs.onlyIf(testing(test, number), number)));
     }
     return switch (found.size()) {
       case 0 -> Exprs.nullOf(ColumnType.LONG);
@@ -56,7 +61,9 @@ final class Matches {
               .formatted(count, MAX_CANDIDATES));
     }
     return IntStream.range(0, byKeysAlone ? Math.min(count, 2) : count)
-        .mapToObj(layer -> rows.take(IntStream.range(0, rows.rows()).filter(row -> earlier[row] == layer).toArray()))
+        .mapToObj(layer ->
+            rows.take(
+                IntStream.range(0, rows.rows()).filter(row -> earlier[row] == layer).toArray()))
         .toList();
   }
 

@@ -1,11 +1,11 @@
 package io.varve.query.sql.run;
 
-import io.varve.segment.column.RowBatch;
 import io.varve.base.Interval;
 import io.varve.query.sql.operator.Operator;
 import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Schemas;
+import io.varve.segment.column.RowBatch;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -46,7 +46,9 @@ public record ReplacePlan(
 
   /** For a REPLACE. This runs its parts, and waits for them. */
   public Rows resolveRows(Schemas schemas, PlanRunner runner) {
-    return compound() ? rows.executor(schemas, runner).streamed(rows.plan()) : new Rows(query(), null);
+    return compound()
+        ? rows.executor(schemas, runner).streamed(rows.plan())
+        : new Rows(query(), null);
   }
 
   /** For a DELETE or an UPDATE. This runs any subqueries, and waits for them. */

@@ -18,7 +18,10 @@ import java.util.List;
 
 /** Runs the subqueries in expressions, and puts their rows in as constants. */
 record Subqueries(Executor executor, Matches matches) {
- Subqueries(Executor executor) { this(executor, new Matches(executor)); }
+  Subqueries(Executor executor) {
+    this(executor, new Matches(executor));
+  }
+
   Stage answeredIn(Stage stage) {
     return (Stage) answeredIn((Operator) stage);
   }
@@ -49,8 +52,8 @@ record Subqueries(Executor executor, Matches matches) {
       case EXISTS -> new Expr.Literal(Value.ofBoolean(rows.rows() > 0));
       case IN -> among(subquery.operands().getFirst(), subquery.operands().getLast(), rows);
       case LOOKUP -> executor.matching(rows, subquery.operands()).value(1);
- case MATCH -> matches.numberOf(subquery, rows);
- case CANDIDATE -> subquery;
+      case MATCH -> matches.numberOf(subquery, rows);
+      case CANDIDATE -> subquery;
     };
   }
 
