@@ -20,14 +20,12 @@ final class EditParser {
   private static final String SELECT = "SELECT * FROM ";
 
   private final Parser parser;
-  private final String text;
 
   /** The tokens outside parentheses and CASE, and then an empty one. */
   private final List<Token> outer = new ArrayList<>();
 
   EditParser(Parser parser, String text) {
     this.parser = parser;
-    this.text = text;
     int parentheses = 0;
     int cases = 0;
     for (Token token : Token.of(text)) {
