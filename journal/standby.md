@@ -52,13 +52,14 @@ All but the first had `--history-hours 72 --history-rows 50000 --duration 30`, t
 | 100,000, 4 | 6.7, 7.3, 8.2 | 5.8, 6.1, 6.9 | 43, 37, 46 | Exact |
 | 300,000, 6 | 7.6, 9.2 | 5.6, 6.2 | **122, 140** | Not checked: the run was stopped by mistake |
 | 300,000, 6, no warm-up | 8.1, 7.3 | 6.5, 6.4 | 37, 42 | Not checked: the drill timed out as it cleared the second site away |
+| The same, watched for 10 s | 7.8 | 5.7 | 31 | Exact |
 
 The lag's floor is the 5 s between rounds. The follower took 0.5 to 0.8 cores in its first minute, compiling included.
 
 **The miss at 300,000 is the stores' warm-up.** With more writers than half the cores, `up` gives them 90 s, and one logged `Warmed up on 3481 made-up queries in 93439 ms`. The streams had caught up by then.
-Without the warm-up, answers were marked lagging until 103 and 113 s after the kill.
+Without the warm-up, answers were marked lagging until 103, 113 and 71 s after the kill.
 
-That time-out was a wait for a SeaweedFS that was dead already, through `onExit` on a virtual thread. Its cause was not found. The drill now polls from platform threads.
+That time-out was a wait for a SeaweedFS that was dead already, through `onExit` on a virtual thread. Its cause was not found.
 
 The first drill killed at a time drawn from the seconds after a replace's start. None of its five promoted states, the first two rows, had a running job. It now kills by turns while the original runs one, and once the standby has copied one.
 
