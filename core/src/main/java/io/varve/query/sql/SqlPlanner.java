@@ -42,6 +42,7 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.View;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -349,5 +350,10 @@ public final class SqlPlanner {
 
   private static String quoted(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** See {@link InsertBinder#requireGiven}. */
+  public static void requireGiven(TableSchema table, Collection<String> names) {
+    InsertBinder.requireGiven(table, names);
   }
 }

@@ -99,7 +99,7 @@ record Inserts(
         throw SqlErrors.invalid("The INSERT names the column " + name + " twice");
       }
     }
-    InsertBinder.requireGiven(schema, names);
+    SqlPlanner.requireGiven(schema, names);
     return names.stream().map(name -> schema.columns().get(schema.indexOf(name))).toList();
   }
 

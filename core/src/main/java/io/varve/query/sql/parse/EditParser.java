@@ -26,6 +26,7 @@ final class EditParser {
 
   EditParser(Parser parser, String text) {
     this.parser = parser;
+
     int parentheses = 0;
     int cases = 0;
     for (Token token : Token.of(text)) {

@@ -11,7 +11,6 @@ import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -25,7 +24,7 @@ final class Matches {
   private final Executor executor;
 
   /** Each column that a statement sets has a copy of the match. */
-  private final Map<RowBatch, List<RowBatch>> layers = new IdentityHashMap<>();
+  private final IdentityHashMap<RowBatch, List<RowBatch>> layers = new IdentityHashMap<>();
 
   Matches(Executor executor) {
     this.executor = executor;
