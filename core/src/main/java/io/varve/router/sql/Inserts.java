@@ -12,7 +12,6 @@ import io.varve.input.RowKind;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
-import io.varve.query.sql.bind.InsertBinder;
 import io.varve.query.sql.parse.Ddl;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
