@@ -55,6 +55,7 @@ import picocli.CommandLine.Spec;
       YearsCommand.class,
       IdleCommand.class,
       HourCommand.class,
+      AttributionCommand.class,
       StandbyCommand.class
     },
     sortOptions = false,

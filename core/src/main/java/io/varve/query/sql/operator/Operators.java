@@ -41,14 +41,7 @@ public final class Operators {
     return switch (operator) {
       case Scan _ -> operator;
       case Stage it -> new Stage(f.apply(it.input()), it.select());
-      case Join it ->
-          new Join(
-              f.apply(it.left()),
-              f.apply(it.right()),
-              it.keys(),
-              it.condition(),
-              it.keepsLeft(),
-              it.keepsRight());
+      case Join it -> it.of(f.apply(it.left()), f.apply(it.right()));
       case Union it -> new Union(it.branches().stream().map(f).toList());
       case Unnest it -> new Unnest(f.apply(it.input()), it.array(), it.element());
       case Windowed it -> new Windowed(f.apply(it.input()), it.windows(), it.results());
@@ -84,7 +77,8 @@ public final class Operators {
                   .toList(),
               Exprs.mapIfAny(it.condition(), f),
               it.keepsLeft(),
-              it.keepsRight());
+              it.keepsRight(),
+              it.match());
       case Unnest it -> new Unnest(it.input(), f.apply(it.array()), it.element());
       case Sets it -> new Sets(it.input(), Exprs.map(it.groups(), f), it.sets());
     };

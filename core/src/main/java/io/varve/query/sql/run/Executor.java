@@ -1,13 +1,16 @@
 package io.varve.query.sql.run;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Batches;
+import io.varve.query.rows.HashJoin;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Computation;
+import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.Stages;
@@ -19,6 +22,7 @@ import io.varve.query.sql.operator.Operator.Sets;
 import io.varve.query.sql.operator.Operator.Shared;
 import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.operator.Operator.Union;
+import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.ExprSize;
 import io.varve.query.sql.parse.Lexed;
@@ -35,6 +39,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the plans of one statement. Routers and workers differ only in their {@link PlanRunner}.
@@ -49,6 +54,7 @@ public final class Executor {
   private final PlanRunner runner;
   private final Subqueries subqueries = new Subqueries(this);
   private final Map<Operator, CompletableFuture<RowBatch>> started = new HashMap<>();
+  private final Map<Operator, Long> counts = new HashMap<>();
   private final ExprSize planned = ExprSize.ofAllParts(QueryMemory.UNCOUNTED);
   private int parts;
 
@@ -128,6 +134,23 @@ public final class Executor {
     return rows(new Stage(Scan.of(input), stage));
   }
 
+  /** Joins rows that are at hand. The {@code condition} reads the joined rows. */
+  RowBatch joined(HashJoin.Shape shape, RowBatch left, RowBatch right, @Nullable Expr condition) {
+    return HashJoin.of(
+        shape, left, right, LocalStages.running(test(shape, condition), limits()), limits());
+  }
+
+  /**
+   * One stage that says of each of a join's pairs whether it meets a condition, if there is one.
+   */
+  @Nullable PlannedQuery test(HashJoin.Shape shape, @Nullable Expr condition) {
+    return condition == null
+        ? null
+        : part(
+            Stage.projecting(
+                Scan.of(RowBatch.empty(shape.columns())), null, List.of(Exprs.passes(condition))));
+  }
+
   /** The rows of an operator that others are matched with. */
   RowBatch lookup(Operator operator) {
     return await(start(operator, true));
@@ -170,13 +193,45 @@ public final class Executor {
       if (!atHand && ++parts > Plan.MAX_PARTS) {
         throw Plan.tooManyParts();
       }
-      rows = runner.run(part(lowered(Stage.of(operator))), lookup);
+      try {
+        rows = runner.run(planned(Stage.of(operator)), lookup);
+      } catch (VarveException failure) {
+        // A join that tries another strategy must not pay for its sides' failures again.
+        rows = CompletableFuture.failedFuture(failure);
+      }
       started.put(operator, rows);
     }
     return rows;
   }
 
+  /** Whether the runner takes a {@link Source.Joined}. */
+  boolean joinsLargeSides() {
+    return runner.joinsLargeSides();
+  }
+
+  /** A stage for the runner to run later, as a piece of another part. */
+  PlannedQuery planned(Stage stage) {
+    return part(lowered(stage));
+  }
+
+  /** Counts an operator's rows. */
+  long count(Operator operator) {
+    long rows = rows(new Stage(operator, Stages.group(null, List.of(), List.of()))).get(0, 0);
+    counts.put(operator, rows);
+    return rows;
+  }
+
+  /** Null unless they have been {@link #count counted}. */
+  @Nullable Long knownCount(Operator operator) {
+    return counts.get(operator);
+  }
+
   private PlannedQuery part(Stage lowered) {
+    if (Operators.belowStages(lowered) instanceof Scan(Source.Outer _, _)) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "This correlated EXISTS has too many rows, or too many for one key. Only one in the WHERE or the select list of a SELECT may have any number");
+    }
     return filled(
         lowered,
         lowered.select().outputs().stream().map(output -> Typed.column("", output)).toList(),
