@@ -106,6 +106,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 ## SQL
 
+- [The Postgres protocol](postgres-protocol.md)
 - [Calcite parses shapes, never values](plan-cache.md)
 - [A query's parts run while it is being bound](compound-queries.md), and later [SQL is planned into operators](operator-plans.md)
 - [Comparisons between types are exact or refused](exact-comparisons.md)
