@@ -16,7 +16,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /**
  * An open segment: immutable rows of one bucket, sorted by {@code clusterBy} and then time, with
@@ -154,11 +153,6 @@ public final class Segment implements RowSet {
   public void readOnce(Consumer<Segment> reader) {
     SegmentBytes own = raw.file.apart();
     reader.accept(own == null ? this : open(own, VERSION));
-  }
-
-  /** See {@link SegmentBytes#rankPagesBy}. */
-  public void rankPagesBy(IntSupplier takeUses) {
-    raw.file.rankPagesBy(takeUses);
   }
 
   /** See {@link SegmentBytes#takePagesRead}. */

@@ -3,7 +3,6 @@ package io.varve.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.base.EvictionOrder;
 import io.varve.base.VarveException;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
@@ -13,6 +12,7 @@ import io.varve.segment.bytes.Bits;
 import io.varve.segment.bytes.PagePool;
 import io.varve.segment.bytes.PageSource;
 import io.varve.segment.bytes.Presence;
+import io.varve.segment.bytes.SegmentBytes;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.Utf8List;
@@ -21,6 +21,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -108,7 +109,7 @@ final class PagePoolTest {
   }
 
   @Test
-  void aPoolStaysNearItsCapacityAndLoadsOnlyWhatIsRead() throws IOException {
+  void aPoolStaysWithinItsCapacityAndLoadsOnlyWhatIsRead() throws IOException {
     PagePool pool = new PagePool(2L * INTACT.length);
     List<Segment> segments = new ArrayList<>();
     for (int i = 0; i < 8; i++) {
@@ -119,14 +120,15 @@ final class PagePoolTest {
     segments.forEach(Segment::toBatch);
 
     assertThat(pool.readBytes()).isGreaterThan(4L * INTACT.length);
-    assertThat(pool.residentBytes()).isLessThan(3L * INTACT.length);
+    assertThat(pool.residentBytes()).isLessThanOrEqualTo(2L * INTACT.length);
   }
 
   @Test
   void aLongScanLeavesThePagesThatAreInUse() throws IOException {
     PagePool pool = new PagePool(4L * INTACT.length);
     Segment busy = Segment.open(pool.open(disk, INTACT.length));
-    busy.rankPagesBy(() -> EvictionOrder.MAX_USES);
+    busy.toBatch();
+    Segment.open(pool.open(disk, INTACT.length)).toBatch();
     busy.toBatch();
     for (int i = 0; i < 20; i++) {
       Segment.open(pool.open(disk, INTACT.length)).toBatch();
@@ -136,6 +138,79 @@ final class PagePoolTest {
     busy.toBatch();
 
     assertThat(pool.readBytes()).isEqualTo(read);
+  }
+
+  @Test
+  void aLongScanOfTheSameFilesLeavesThePagesThatAreInUse() throws IOException {
+    PagePool pool = new PagePool(4L * INTACT.length);
+    List<SegmentBytes> files = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      files.add(pool.open(disk, INTACT.length));
+    }
+    Runnable busy = () -> files.forEach(file -> file.getLong(Presence.PAGE_BYTES));
+    busy.run();
+    Segment.open(files.getFirst()).toBatch();
+    busy.run();
+    files.forEach(file -> Segment.open(file).toBatch());
+    long read = pool.readBytes();
+
+    busy.run();
+
+    assertThat(pool.readBytes()).isEqualTo(read);
+  }
+
+  @Test
+  void everyKindOfReadIsRightAcrossTheEndOfAPage() throws IOException {
+    SegmentBytes paged = new PagePool(3 * Presence.PAGE_BYTES).open(disk, INTACT.length);
+    SegmentBytes whole = new SegmentBytes(MemorySegment.ofArray(INTACT));
+
+    for (int seed = 0; seed < 20_000; seed++) {
+      assertThat(readNearAnEnd(paged, seed))
+          .as("seed %d", seed)
+          .isEqualTo(readNearAnEnd(whole, seed));
+    }
+    for (long outside : List.of(-8L, -1L, INTACT.length - 7L, (long) INTACT.length, 1L << 46)) {
+      assertThatThrownBy(() -> paged.getLong(outside))
+          .isInstanceOf(IndexOutOfBoundsException.class);
+    }
+  }
+
+  private static List<Object> readNearAnEnd(SegmentBytes file, int seed) {
+    Random random = new Random(seed);
+    long at = random.nextLong(1, 4) * Presence.PAGE_BYTES - random.nextInt(1 << (1 + seed % 13));
+    int count = 1 + random.nextInt(Block.ZONE_ROWS);
+    int width = random.nextInt(10) == 0 ? Long.SIZE : 1 + random.nextInt(Bits.MAX_UNALIGNED_WIDTH);
+    long bit = at * Byte.SIZE + (width == Long.SIZE ? 0 : random.nextInt(Byte.SIZE));
+    int stride = width + Byte.SIZE * random.nextInt(30);
+    List<Object> seen = new ArrayList<>(List.of(file.getInt(at), file.getLong(at)));
+
+    byte[] bytes = new byte[40 * count + Long.BYTES];
+    file.copy(at, bytes, 1, 40 * count);
+    seen.add(Arrays.hashCode(bytes));
+    file.copyWords(at, bytes, 0, count);
+    seen.add(Arrays.hashCode(Arrays.copyOf(bytes, count)));
+    int[] ints = new int[count + 1];
+    file.copy(at, ints, 1, count);
+    seen.add(Arrays.hashCode(ints));
+    long[] values = new long[count + 1];
+    file.copy(at, values, count);
+    seen.add(Arrays.hashCode(values));
+    file.unpack(bit, stride, width, 5, values, 1, count + 1);
+    seen.add(Arrays.hashCode(values));
+
+    IntStream rows = random.ints(count, 0, Block.ZONE_ROWS);
+    int[] selected = (random.nextBoolean() ? rows.sorted() : rows).toArray();
+    for (int done = 0; done < count; ) {
+      done = file.gatherInZone(bit, stride, width, 5, selected, done, count, values);
+    }
+    seen.add(Arrays.hashCode(values));
+
+    if (width < Long.SIZE) {
+      long[] bits = new long[Block.ZONE_ROWS / Long.SIZE + 2];
+      file.match(bit, width, count, 0, Bits.mask(width) / 2, bits);
+      seen.add(BitSet.valueOf(bits).get(0, count));
+    }
+    return seen;
   }
 
   @Test

@@ -36,7 +36,7 @@ public final class PageChecksums {
     int[] checksums = new int[PageSets.count(length)];
     CRC32C whole = new CRC32C();
     ByteBuffer stored = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    ByteBuffer buffer = BUFFERS.get();
+    ByteBuffer buffer = buffer();
     for (long at = 0; at < length; at += buffer.capacity()) {
       int size = (int) Math.min(buffer.capacity(), length - at);
       source.read(at, buffer.clear().limit(size));
@@ -85,6 +85,11 @@ public final class PageChecksums {
     return stored.putInt(end, (int) crc.getValue()).array();
   }
 
+  /** This thread's room for a few pages while they are checked. */
+  static ByteBuffer buffer() {
+    return BUFFERS.get().clear();
+  }
+
   int pages() {
     return checksums.length;
   }
@@ -106,7 +111,7 @@ public final class PageChecksums {
   public BitSet damagedIn(PageSource source, long length) {
     BitSet damaged = new BitSet();
     IntStream.range(0, pages()).filter(source::holds).forEach(damaged::set);
-    ByteBuffer buffer = BUFFERS.get();
+    ByteBuffer buffer = buffer();
     for (PageSets.Run run : PageSets.runs(damaged, 0, buffer.capacity() / PAGE_BYTES)) {
       boolean read = tryRead(source, run.position(), buffer.clear().limit(run.bytes(length)));
       for (int page = run.first(); page < run.end(); page++) {

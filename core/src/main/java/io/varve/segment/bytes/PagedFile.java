@@ -2,100 +2,71 @@ package io.varve.segment.bytes;
 
 import static io.varve.segment.bytes.Presence.PAGE_BYTES;
 
-import io.varve.base.EvictionOrder;
-import io.varve.base.SparseMemory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.Objects;
-import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A segment on a disk that is not trusted. Each page is copied to the process's own memory when it
  * is first needed, and checked there against its checksum. A page that the disk lacks is fetched.
  */
-final class PagedFile extends EvictionOrder.Item {
+final class PagedFile {
   /** A reader that is moving forward gets this many pages more than it asked for. */
   private static final int READ_AHEAD_PAGES = 3;
 
-  private static final ThreadLocal<@Nullable MemorySegment> PRIVATE_MEMORY = new ThreadLocal<>();
+  /** It holds a pass's dictionaries, and the pages that it has reached in each column. */
+  private static final long PRIVATE_BYTES = 32 << 20;
 
-  private static final BitSet NONE = new BitSet();
+  private static final ThreadLocal<PagePool> PRIVATE_POOLS =
+      ThreadLocal.withInitial(() -> new PagePool(PRIVATE_BYTES));
 
   private final PagePool pool;
   private final PageSource source;
-  private final MemorySegment memory;
-  private final long[] presence;
+  private final long length;
+  private final int[] presence;
   private final PageChecksums checksums;
 
   /** Held while the source is replaced, which must not stop those that only read it. */
   private final Object repair = new Object();
 
-  private long residentBytes;
-  private BitSet evicted = NONE;
-  private volatile IntSupplier uses = () -> 0;
+  // The pool's lock guards these two.
+  int residentPages;
+  BitSet evicted = new BitSet(0);
 
   PagedFile(PagePool pool, PageSource source, long length, PageChecksums checksums) {
     this.pool = pool;
     this.source = source;
+    this.length = length;
     this.checksums = checksums;
-    presence = Presence.ofNone(checksums.pages());
-    memory = SparseMemory.reserve(length);
+    presence = new int[checksums.pages()];
   }
 
-  /**
-   * Another reader of the same source, whose pages are in no shared pool. It is for this thread,
-   * and only until that makes another.
-   */
-  PagedFile(PagedFile original) {
-    pool = new PagePool(Long.MAX_VALUE);
-    source = original.source;
-    checksums = original.checksums;
-    presence = Presence.ofNone(checksums.pages());
-    long length = original.memory.byteSize();
-    MemorySegment spare = PRIVATE_MEMORY.get();
-    if (spare == null || spare.byteSize() < length) {
-      if (spare != null) {
-        SparseMemory.clear(spare);
-      }
-      spare = SparseMemory.reserve(2 * length);
-      PRIVATE_MEMORY.set(spare);
-    }
-    memory = spare.asSlice(0, length);
+  /** Another reader of the same source, whose pages are in a pool of this thread's own. */
+  PagedFile apart() {
+    PagePool own = PRIVATE_POOLS.get();
+    own.evictAll();
+    return new PagedFile(own, source, length, checksums);
   }
 
-  MemorySegment memory() {
-    return memory;
+  PagePool pool() {
+    return pool;
   }
 
-  long[] presence() {
+  long length() {
+    return length;
+  }
+
+  int[] presence() {
     return presence;
-  }
-
-  void rankBy(IntSupplier takeUses) {
-    uses = takeUses;
-  }
-
-  @Override
-  protected int takeUses() {
-    return uses.getAsInt();
   }
 
   boolean retired() {
     return source.retired();
   }
 
-  /** The pages that are in memory, or have been since the last call. */
-  synchronized BitSet takePagesRead() {
-    BitSet read = PageSets.plus(evicted, Presence.pages(presence));
-    evicted = NONE;
-    return read;
-  }
-
   boolean sourceIsWhole() {
-    return checksums.damagedIn(source, memory.byteSize()).isEmpty();
+    return checksums.damagedIn(source, length).isEmpty();
   }
 
   /** Reads the whole source, and replaces it if it is damaged. Tells whether it is then whole. */
@@ -111,106 +82,74 @@ final class PagedFile extends EvictionOrder.Item {
     }
   }
 
-  /** Brings in the bytes from {@code first} to {@code last}, and returns a stamp for them. */
-  long load(long first, long last) {
-    Objects.checkFromToIndex(first, last + 1, memory.byteSize());
-    pool.makeRoom();
-    long stamp = fill(first, last);
-    return stamp == Presence.ABSENT ? repairAndFill(first, last) : stamp;
+  /** Notes that a page is used, and gives its entry. An absent one is brought in first. */
+  int use(int page) {
+    int entry;
+    while ((entry = Presence.entry(presence, page)) < Presence.PRESENT) {
+      if (!fill(page)) {
+        repairAndFill(page);
+      }
+    }
+    Presence.markUsed(presence, page, entry);
+    return entry;
   }
 
-  private long repairAndFill(long first, long last) {
+  private void repairAndFill(int page) {
     source.beforeReplacing();
     synchronized (repair) {
-      long stamp = fillFromAnywhere(first, last);
-      if (stamp == Presence.ABSENT) {
-        source.replace();
+      if (Presence.has(presence, page) || fillFromAnywhere(page)) {
+        return;
       }
-      stamp = stamp == Presence.ABSENT ? fillFromAnywhere(first, last) : stamp;
-      if (stamp == Presence.ABSENT) {
+      source.replace();
+      if (!fillFromAnywhere(page)) {
         throw SegmentBytes.damaged("even a fresh copy from " + source + " fails its checksum");
       }
-      return stamp;
     }
   }
 
-  private long fillFromAnywhere(long first, long last) {
-    long stamp = fill(first, last);
-    if (stamp != Presence.ABSENT) {
-      return stamp;
+  private boolean fillFromAnywhere(int page) {
+    if (fill(page)) {
+      return true;
     }
-    long from = (long) Presence.pageOf(first) * PAGE_BYTES;
-    long to = (Presence.pageOf(last) + 1L) * PAGE_BYTES;
-    PageSource.Range fetched = source.fetchIfGone(from, to - from);
-    // The source may have got the pages since the first try.
-    return fetched == null ? fill(first, last) : fillFrom(fetched, first, last);
+    PageSource.Range fetched = source.fetchIfGone((long) page * PAGE_BYTES, PAGE_BYTES);
+    // The source may have got the page since the first try.
+    return fetched == null ? fill(page) : keep(page, ByteBuffer.wrap(fetched.bytes()));
   }
 
-  /** Pages that are present stay as they are, since readers trust them. */
-  private synchronized long fillFrom(PageSource.Range range, long first, long last) {
-    ByteBuffer pages = ByteBuffer.wrap(range.bytes());
-    long added = 0;
-    for (int at = 0; at < pages.limit(); at += PAGE_BYTES) {
-      int page = Presence.pageOf(range.position() + at);
-      if (!Presence.has(presence, page) && checksums.match(page, pages, at)) {
-        int size = Math.min(PAGE_BYTES, pages.limit() - at);
-        MemorySegment.copy(MemorySegment.ofBuffer(pages), at, memory, range.position() + at, size);
-        Presence.add(presence, page);
-        added += size;
-      }
+  /** False if the source lacks the page, or has damaged it. */
+  private boolean fill(int page) {
+    if (!source.holds(page)) {
+      return false;
     }
-    charge(added);
-    return Presence.stampIfPresent(presence, first, last);
-  }
-
-  /** Returns {@link Presence#ABSENT} if the source lacks a page, or has damaged it. */
-  private synchronized long fill(long first, long last) {
-    int page = Presence.pageOf(first);
-    int end = Presence.pageOf(last) + 1;
-    int ahead = page > 0 && Presence.has(presence, page - 1) ? READ_AHEAD_PAGES : 0;
-    int limit = Math.min(checksums.pages(), end + ahead);
-    while (page < end) {
-      int runEnd = page;
-      while (runEnd < limit && !Presence.has(presence, runEnd) && source.holds(runEnd)) {
-        runEnd++;
-      }
-      if (runEnd > page) {
-        readPages(page, runEnd);
-      }
-      page = runEnd + 1;
+    boolean forward =
+        page > 1 && Presence.has(presence, page - 1) && Presence.has(presence, page - 2);
+    int limit = Math.min(presence.length, page + 1 + (forward ? READ_AHEAD_PAGES : 0));
+    int end = page + 1;
+    while (end < limit && !Presence.has(presence, end) && source.holds(end)) {
+      end++;
     }
-    return Presence.stampIfPresent(presence, first, last);
-  }
-
-  /** A page that cannot be read, or fails its checksum, stays absent. */
-  private void readPages(int first, int end) {
-    long from = (long) first * PAGE_BYTES;
-    long size = Math.min((long) end * PAGE_BYTES, memory.byteSize()) - from;
-    ByteBuffer pages = memory.asSlice(from, size).asByteBuffer();
+    PageSets.Run run = new PageSets.Run(page, end);
+    ByteBuffer pages = PageChecksums.buffer().limit(run.bytes(length));
     try {
-      source.read(from, pages);
+      source.read(run.position(), pages);
     } catch (IOException unreadable) {
-      return;
+      return false;
     }
-    for (int page = first; page < end; page++) {
-      if (checksums.match(page, pages, (page - first) * PAGE_BYTES)) {
-        Presence.add(presence, page);
+    return keep(page, pages.position(0));
+  }
+
+  /** Keeps those of some pages that pass their checksums, and tells whether the first does. */
+  private boolean keep(int first, ByteBuffer pages) {
+    boolean good = false;
+    // The first is the one that is wanted, so it comes last, where no other can push it out.
+    for (int i = PageSets.count(pages.limit()) - 1; i >= 0; i--) {
+      int at = i * PAGE_BYTES;
+      good = checksums.match(first + i, pages, at);
+      if (good && !Presence.has(presence, first + i)) {
+        int size = Math.min(PAGE_BYTES, pages.limit() - at);
+        pool.put(this, first + i, MemorySegment.ofBuffer(pages).asSlice(at, size));
       }
     }
-    charge(size);
-  }
-
-  private void charge(long bytes) {
-    pool.charge(this, bytes);
-    residentBytes += bytes;
-  }
-
-  /** Frees all pages, whoever is reading them. */
-  synchronized void evict() {
-    evicted = takePagesRead();
-    Presence.clear(presence);
-    SparseMemory.clear(memory);
-    pool.discharge(this, residentBytes);
-    residentBytes = 0;
+    return good;
   }
 }

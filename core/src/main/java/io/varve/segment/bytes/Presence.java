@@ -2,72 +2,63 @@ package io.varve.segment.bytes;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
-import java.util.BitSet;
 
 /**
- * Which pages of a file are in memory, as an array that readers consult without a lock or a write.
- * Its first word is a <em>stamp</em> that counts evictions, and the rest has a bit for each page.
- * One thread at a time may change it.
+ * Where a file's pages are in a {@link PagePool}, as an array with an entry for each, which readers
+ * consult without a lock. A reader marks an entry as used, and otherwise writes nothing. Only the
+ * pool makes any other change.
+ *
+ * <pre>
+ * entry = used:1 present:1 frame:29    for a page that is in memory
+ *       | 0:2 leftAt:29                for any other, where 0 means never
+ * </pre>
  */
 public final class Presence {
   /** Larger pages take longer to fetch for one row, and smaller ones more heap for checksums. */
   static final int PAGE_SHIFT = 14;
 
   public static final int PAGE_BYTES = 1 << PAGE_SHIFT;
-  static final long ABSENT = -1;
 
-  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+  static final int USED = 1 << 30;
+  static final int PRESENT = 1 << 29;
+  static final int NUMBER = PRESENT - 1;
+
+  private static final VarHandle ENTRIES = MethodHandles.arrayElementVarHandle(int[].class);
 
   private Presence() {}
-
-  static long[] ofNone(int pages) {
-    return new long[1 + Math.ceilDiv(pages, Long.SIZE)];
-  }
 
   public static int pageOf(long offset) {
     return (int) (offset >>> PAGE_SHIFT);
   }
 
-  static boolean has(long[] presence, int page) {
-    return ((long) WORDS.getAcquire(presence, 1 + (page >>> 6)) >>> page & 1) != 0;
+  static int entry(int[] presence, int page) {
+    return (int) ENTRIES.getAcquire(presence, page);
   }
 
-  static BitSet pages(long[] presence) {
-    return BitSet.valueOf(Arrays.copyOfRange(presence, 1, presence.length));
+  static boolean has(int[] presence, int page) {
+    return entry(presence, page) >= PRESENT;
   }
 
-  /** The stamp if all bytes from {@code first} to {@code last} are there, or {@link #ABSENT}. */
-  static long stampIfPresent(long[] presence, long first, long last) {
-    long stamp = (long) WORDS.getAcquire(presence, 0);
-    int page = pageOf(first);
-    boolean all = has(presence, page) && (page == pageOf(last) || hasAll(presence, page, last));
-    return all ? stamp : ABSENT;
+  /** Where a byte of the file lies in the pool's memory, given its page's entry. */
+  static long placeOf(int entry, long offset) {
+    return (long) (entry & NUMBER) << PAGE_SHIFT | (offset & (PAGE_BYTES - 1));
   }
 
-  private static boolean hasAll(long[] presence, int firstPage, long last) {
-    for (int page = firstPage; page <= pageOf(last); page++) {
-      if (!has(presence, page)) {
-        return false;
-      }
+  /** A mark may be lost in a race, which does no harm. */
+  static void markUsed(int[] presence, int page, int entry) {
+    var _ = (boolean) ENTRIES.compareAndSet(presence, page, entry, entry | USED);
+  }
+
+  /** Whether a page was used since the last call. */
+  static boolean takeUse(int[] presence, int page) {
+    int entry = entry(presence, page);
+    if (entry >= USED) {
+      set(presence, page, entry - USED);
     }
-    return true;
+    return entry >= USED;
   }
 
-  /** Whether what was read since the stamp was taken must be thrown away. */
-  static boolean evictedSince(long[] presence, long stamp) {
-    VarHandle.acquireFence();
-    return (long) WORDS.getOpaque(presence, 0) != stamp;
-  }
-
-  /** Call once the page's bytes are in place and checked. */
-  static void add(long[] presence, int page) {
-    WORDS.setRelease(presence, 1 + (page >>> 6), presence[1 + (page >>> 6)] | 1L << page);
-  }
-
-  /** Call before the memory goes. A reader that sees the new stamp sees no bit. */
-  static void clear(long[] presence) {
-    Arrays.fill(presence, 1, presence.length, 0);
-    WORDS.setVolatile(presence, 0, presence[0] + 1);
+  static void set(int[] presence, int page, int entry) {
+    ENTRIES.setRelease(presence, page, entry);
   }
 }

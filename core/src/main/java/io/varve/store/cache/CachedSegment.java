@@ -1,6 +1,5 @@
 package io.varve.store.cache;
 
-import io.varve.base.EvictionOrder;
 import io.varve.segment.Segment;
 import io.varve.segment.bytes.PageSets;
 import io.varve.segment.bytes.WantedPages;
@@ -26,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An open one gains and loses pages, and is <em>whole</em> while it has them all.
  */
 public final class CachedSegment {
+  /** Uses are counted no further, so that the threads that share a file rarely write to it. */
+  private static final int MAX_USES = 3;
+
   /** An open segment, and its pages unless it can only be whole. */
   record Open(Segment segment, @Nullable PagedCopy copy) {}
 
@@ -67,9 +69,8 @@ public final class CachedSegment {
   private @Nullable CachedPages pages;
   private final List<Pin> pins = new ArrayList<>(0);
 
-  // Threads race for these, and a lost count does no harm.
+  /** Threads race for it, and a lost count does no harm. */
   private byte fileUses;
-  private byte pageUses;
 
   volatile @Nullable Open open;
 
@@ -129,11 +130,8 @@ public final class CachedSegment {
 
   /** Notes that a query reads it. It writes nothing if the file is known to be busy. */
   public void noteUse() {
-    if (fileUses < EvictionOrder.MAX_USES) {
+    if (fileUses < MAX_USES) {
       fileUses++;
-    }
-    if (pageUses < EvictionOrder.MAX_USES) {
-      pageUses++;
     }
   }
 
@@ -166,12 +164,6 @@ public final class CachedSegment {
     return uses;
   }
 
-  private int takePageUses() {
-    int uses = pageUses;
-    pageUses = 0;
-    return uses;
-  }
-
   /** Made when it is first needed, since most held segments may never be opened. */
   synchronized CachedPages pages() {
     if (pages == null) {
@@ -194,7 +186,6 @@ public final class CachedSegment {
   }
 
   void setOpen(Segment opened, @Nullable PagedCopy copy) {
-    opened.rankPagesBy(this::takePageUses);
     open = new Open(opened, copy);
   }
 

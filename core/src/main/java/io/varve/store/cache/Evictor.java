@@ -1,6 +1,5 @@
 package io.varve.store.cache;
 
-import io.varve.base.EvictionOrder;
 import io.varve.segment.bytes.PageSets;
 import java.util.BitSet;
 
@@ -12,8 +11,11 @@ import java.util.BitSet;
  * only after a lap that freed little, so a long scan cannot flush the cache.
  */
 final class Evictor {
+  /** Newcomers take this part of the cache before they push out each other. */
+  static final int PROBATION_PART = 8;
+
   /** Probation lasts about two laps. */
-  static final int LAP_PART = 2 * EvictionOrder.PROBATION_PART;
+  static final int LAP_PART = 2 * PROBATION_PART;
 
   /** The toll rises with each lap that frees nothing. After so many, no credit is left. */
   private static final int MAX_FRUITLESS_LAPS = 13;

@@ -2,7 +2,6 @@ package io.varve.store.cache;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
-import io.varve.base.EvictionOrder;
 import io.varve.segment.Segment;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
@@ -128,7 +127,7 @@ public final class SegmentCache {
     boolean fit =
         bytes
                 <= Math.max(
-                    Loads.MIN_BYTES_AT_ONCE, space.capacityBytes() / EvictionOrder.PROBATION_PART)
+                    Loads.MIN_BYTES_AT_ONCE, space.capacityBytes() / Evictor.PROBATION_PART)
             || bytes <= loads.spareBytes();
     return loadAll(fit ? wanted : List.of());
   }

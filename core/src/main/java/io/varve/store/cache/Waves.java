@@ -2,7 +2,6 @@ package io.varve.store.cache;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.varve.base.EvictionOrder;
 import io.varve.base.Futures;
 import io.varve.segment.Segment;
 import io.varve.segment.bytes.PageSets;
@@ -52,7 +51,7 @@ final class Waves {
     this.queue = queue;
     room =
         new WaveRoom(
-            Math.max(Loads.MIN_BYTES_AT_ONCE, capacityBytes / EvictionOrder.PROBATION_PART));
+            Math.max(Loads.MIN_BYTES_AT_ONCE, capacityBytes / Evictor.PROBATION_PART));
   }
 
   /** See {@link SegmentCache#fetch}. */
