@@ -277,8 +277,16 @@ final class DiskCopy implements PageSource, PagedCopy {
     }
     monitor.stalled();
     long wanted = Math.min(Math.max(length, FETCHED_BYTES), file.length() - position);
-    return new Range(
-        position, ranges.get(file.key(), file.offset() + position, Math.toIntExact(wanted)));
+    for (int reads = 1; ; reads++) {
+      try {
+        return new Range(
+            position, ranges.get(file.key(), file.offset() + position, Math.toIntExact(wanted)));
+      } catch (VarveException failure) {
+        if (reads == Loads.READS_TO_CONFIRM || !UnreadableFiles.blamesTheFile(failure)) {
+          throw failure;
+        }
+      }
+    }
   }
 
   @Override

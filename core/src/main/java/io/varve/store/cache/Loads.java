@@ -34,6 +34,9 @@ final class Loads {
   /** In pages. A request takes half as long again for so many as for one. */
   static final int LONGEST_RUN = 64;
 
+  /** One bad reply may be a proxy's doing. A file is missing or damaged after so many in a row. */
+  static final int READS_TO_CONFIRM = 3;
+
   /**
    * What a call has set going.
    *
@@ -132,6 +135,7 @@ final class Loads {
     long bytes = run.bytes(entry.file.length());
     var _ =
         inRoom(
+                entry,
                 bytes,
                 reason,
                 () ->
@@ -215,7 +219,7 @@ final class Loads {
   private void start(List<Load> loads, Reason reason, boolean whole) {
     long bytes = loads.stream().mapToLong(Load::bytes).sum();
     var _ =
-        inRoom(bytes, reason, () -> bring(loads, reason, whole))
+        inRoom(loads.getFirst().entry, bytes, reason, () -> bring(loads, reason, whole))
             .whenComplete((segments, failure) -> {
               if (failure != null && loads.size() == 1) {
                 unreadable.note(loads.getFirst().entry, VarveException.of(failure));
@@ -235,18 +239,28 @@ final class Loads {
 
   /** Makes room for a request, which must end by admitting what it brought. */
   private <T> CompletableFuture<T> inRoom(
-      long bytes, Reason reason, Supplier<CompletableFuture<T>> request) {
+      CachedSegment entry, long bytes, Reason reason, Supplier<CompletableFuture<T>> request) {
     return fetching.pass(
         bytes,
         () ->
             space
                 .reserve(bytes, reason)
-                .thenCompose(_ -> request.get())
+                .thenCompose(_ -> untilConfirmed(request, entry.unreadable ? 1 : READS_TO_CONFIRM))
                 .whenComplete((_, failure) -> {
                   if (failure != null) {
                     space.giveUp(bytes);
                   }
                 }));
+  }
+
+  private static <T> CompletableFuture<T> untilConfirmed(
+      Supplier<CompletableFuture<T>> request, int reads) {
+    return request
+        .get()
+        .exceptionallyCompose(failure ->
+            reads > 1 && UnreadableFiles.blamesTheFile(VarveException.of(failure))
+                ? untilConfirmed(request, reads - 1)
+                : CompletableFuture.failedFuture(failure));
   }
 
   private Executor threadsFor(Reason reason) {

@@ -34,15 +34,19 @@ final class UnreadableFiles {
     this.clock = clock;
   }
 
+  static boolean blamesTheFile(VarveException failure) {
+    return failure.code() == ErrorCode.DAMAGED || failure.code() == ErrorCode.NOT_FOUND;
+  }
+
   /**
    * A missing file costs one request to try. A damaged one must be fetched whole, so its pause
    * grows with its size, and with how long it has been damaged.
    */
   synchronized void note(CachedSegment entry, VarveException failure) {
-    boolean damaged = failure.code() == ErrorCode.DAMAGED;
-    if (!damaged && failure.code() != ErrorCode.NOT_FOUND) {
+    if (!blamesTheFile(failure)) {
       return;
     }
+    boolean damaged = failure.code() == ErrorCode.DAMAGED;
     entry.unreadable = true;
     long now = clock.nanos();
     Fault before = faults.get(entry);

@@ -23,6 +23,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.objects.RangeReader;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,7 +40,7 @@ final class PartialCopiesTest {
 
   private final VirtualLoop loop = new VirtualLoop();
   private final MemoryObjectStore objects = new MemoryObjectStore();
-  private final SegmentCache cache;
+  private SegmentCache cache;
   private int uploads;
 
   PartialCopiesTest(@TempDir Path folder) {
@@ -62,6 +68,36 @@ final class PartialCopiesTest {
     put(entry.file.key(), other);
 
     assertThatThrownBy(() -> open(entry)).hasMessageContaining("other rows than were committed");
+  }
+
+  @Test
+  void oneSpoiledReplyIsNoDamage(@TempDir Path folder) {
+    List<UnaryOperator<byte[]>> faults =
+        List.of(
+            bytes -> new byte[bytes.length],
+            _ -> {
+              throw new VarveException(ErrorCode.DAMAGED, "It ends too soon");
+            },
+            _ -> {
+              throw new VarveException(ErrorCode.NOT_FOUND, "It does not exist");
+            });
+    for (UnaryOperator<byte[]> fault : faults) {
+      Set<Long> spoiled = new HashSet<>();
+      RangeReader spoiling =
+          (key, at, length) ->
+              objects
+                  .fetch(key, at, length, Runnable::run)
+                  .thenApply(spoiled.add(at) ? fault : UnaryOperator.identity());
+      var copies = new DiskCopies(objects, spoiling, folder, new PagePool(LENGTH), 0);
+      cache = new SegmentCache(copies, Runnable::run, loop, 16L * LENGTH);
+
+      Segment part = read(hold(FILE), 3, 4);
+
+      assertThat(spoiled).as("the tail and a page").hasSize(2);
+      assertThat(cache.unreadableFiles()).isEmpty();
+      assertThat(SampleRows.bag(part.toBatch()))
+          .isEqualTo(SampleRows.bag(SampleRows.open(FILE).toBatch()));
+    }
   }
 
   @Test
