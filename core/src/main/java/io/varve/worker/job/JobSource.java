@@ -2,6 +2,7 @@ package io.varve.worker.job;
 
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
@@ -50,6 +51,7 @@ interface JobSource {
 
   /** The committed entries of an interval, one list for each bucket. */
   static List<List<Entry>> committedIn(TableView table, Interval interval) {
+    Archives.requireRowsIn(table, interval);
     return table.buckets(interval).stream()
         .map(Bucket::committed)
         .filter(entries -> !entries.isEmpty())
