@@ -1,5 +1,7 @@
 package io.varve.objects;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -46,6 +48,8 @@ final class S3Ranges implements ExecutionInterceptor {
   /** After a refusal, the SDK has all reads for so long. Only it backs off. */
   static final Duration REST = Duration.ofSeconds(1);
 
+  private static final int MAX_SIGNATURES = 4_096;
+
   private static final Pattern REGION = Pattern.compile("/\\d{8}/([^/]+)/s3/aws4_request");
   private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
   private static final CompletableFuture<byte[]> DECLINED =
@@ -55,9 +59,11 @@ final class S3Ranges implements ExecutionInterceptor {
    * How the SDK has reached the bucket.
    *
    * @param bucket a request whose path lacks only the key
+   * @param signed by object. A range is not signed, so one signature serves all of an object's.
    */
   private record Route(
-      SdkHttpRequest bucket, String region, AwsCredentials keys, RangeConnections connections) {}
+      SdkHttpRequest bucket, String region, AwsCredentials keys, RangeConnections connections,
+      Cache<String, SdkHttpRequest> signed) {}
 
   private final AwsCredentialsProvider credentials;
   private final Clock clock;
@@ -116,7 +122,12 @@ final class S3Ranges implements ExecutionInterceptor {
             : new RangeConnections(bucket.host(), bucket.port(), tlsOf(bucket));
     connections.connectTo(addresses);
     renewAtNanos.set(clock.nanos() + RENEW_EVERY.toNanos());
-    route = new Route(bucket, region, keys, connections);
+    route = new Route(bucket, region, keys, connections,
+        Caffeine.newBuilder()
+            .maximumSize(MAX_SIGNATURES)
+            .expireAfterWrite(RENEW_EVERY)
+            .executor(Runnable::run)
+            .build());
   }
 
   /** It trusts what the SDK trusts: the JVM's default store of certificates. */
@@ -131,7 +142,10 @@ final class S3Ranges implements ExecutionInterceptor {
     if (known == null || length == 0 || now - restUntilNanos < 0 || takeRenewal(now)) {
       return DECLINED;
     }
-    HttpRequest request = signed(known, key);
+    SdkHttpRequest signed = known.signed.get(key, _ -> sign(known, key));
+    HttpRequest request =
+        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, signed.encodedPath());
+    signed.forEachHeader(request.headers()::set);
     request.headers().set(HttpHeaderNames.RANGE, "bytes=" + offset + "-" + (offset + length - 1));
     return known.connections.send(
         request, length, limit, () -> restUntilNanos = clock.nanos() + REST.toNanos());
@@ -142,10 +156,9 @@ final class S3Ranges implements ExecutionInterceptor {
     return now - due >= 0 && renewAtNanos.compareAndSet(due, now + RENEW_EVERY.toNanos());
   }
 
-  private static HttpRequest signed(Route route, String key) {
+  private static SdkHttpRequest sign(Route route, String key) {
     String path = route.bucket.encodedPath() + SdkHttpUtils.urlEncodeIgnoreSlashes(key);
-    HttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
-    SIGNER
+    return SIGNER
         .sign(signing ->
             signing
                 .identity(route.keys)
@@ -155,8 +168,6 @@ final class S3Ranges implements ExecutionInterceptor {
                 .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
                 .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
                 .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
-        .request()
-        .forEachHeader(request.headers()::set);
-    return request;
+        .request();
   }
 }

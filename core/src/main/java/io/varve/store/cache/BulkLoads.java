@@ -37,6 +37,12 @@ public final class BulkLoads {
     }
   }
 
+  /** The same, even if other pages must make way. */
+  public void preloadAnyway(CachedSegment entry) {
+    entry.expected = true;
+    var _ = load(entry);
+  }
+
   /** Ends when a held segment has had its turn. If that failed, a query tries again and reports. */
   public CompletableFuture<?> load(CachedSegment entry) {
     if (!isLarge(entry)) {
@@ -58,7 +64,7 @@ public final class BulkLoads {
   }
 
   private CompletableFuture<Boolean> loadIfWanted(CachedSegment entry) {
-    return cache.worthLoading(entry)
+    return (entry.expected && entry.holders > 0) || cache.worthLoading(entry)
         ? cache.load(entry).thenApply(_ -> true)
         : CompletableFuture.completedFuture(false);
   }

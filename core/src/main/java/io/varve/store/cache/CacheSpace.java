@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,13 +24,21 @@ import org.jspecify.annotations.Nullable;
 final class CacheSpace {
   private static final int LIKELY_TURNS = 3;
 
-  /** Up to this part of the cache is promised before it is free. Beyond that, requests wait. */
-  private static final int OWED_PART = 32;
+  /**
+   * Up to this part of the cache is promised to long scans before it is free, and beyond that they
+   * wait. Queries pass them up to twice as much, and commits up to three times.
+   */
+  private static final int OWED_PART = 48;
+
+  /** A disk may take milliseconds to free each run of pages, but can free many at a time. */
+  private static final int LEAVING_AT_ONCE = 16;
 
   /** Why pages came. */
   enum Reason {
-    /** It may be a long scan, so they are on probation. */
+    /** They are on probation. */
     QUERY,
+    /** The same, and their request yields to those of queries. */
+    LONG_SCAN,
     /** There was room. Unless they are used, they are the first to go. */
     SPARE_ROOM,
     /** They are new rows, or an earlier run kept them. */
@@ -92,9 +103,13 @@ final class CacheSpace {
       long promised = owedBytes() - waitingBytes;
       // A commit's rows are not visible until they are loaded, so queries must not hold them up.
       // Nor does it wait for its own room.
-      if (reason == Reason.LIKELY_USE
-          ? promised - bytes <= 2 * mayOweBytes()
-          : promised <= mayOweBytes() && waiting.isEmpty()) {
+      boolean passes =
+          switch (reason) {
+            case LIKELY_USE -> promised - bytes <= 3 * mayOweBytes();
+            case QUERY -> promised <= 2 * mayOweBytes();
+            case LONG_SCAN, SPARE_ROOM -> promised <= mayOweBytes() && waiting.isEmpty();
+          };
+      if (passes) {
         room.complete(true);
       } else {
         waiting.add(new Waiter(bytes, room));
@@ -122,16 +137,37 @@ final class CacheSpace {
   private boolean evictWhatIsOwed() {
     copies.trimLeftovers(spareBytes());
     while (spareBytes() < 0) {
-      CachedSegment next = evictor.hasTurn(loadedSegments) ? nextInTurn() : null;
-      if (next == null) {
+      Map<CachedSegment, BitSet> leaving = chooseLeaving(-spareBytes());
+      if (leaving.isEmpty()) {
         return false;
       }
-      if (evictor.takeTurn(next)) {
-        count(next);
-        release(false);
-      }
+      copies.onDiskAtOnce(
+          List.copyOf(leaving.keySet()),
+          entry -> {
+            evictor.evict(entry, Objects.requireNonNull(leaving.get(entry)));
+            count(entry);
+            release(false);
+          });
     }
     return true;
+  }
+
+  /** Pages that make up some bytes, of so many segments at most, from the rest of one lap. */
+  private Map<CachedSegment, BitSet> chooseLeaving(long bytes) {
+    Map<CachedSegment, BitSet> leaving = new LinkedHashMap<>();
+    for (long found = 0; found < bytes && leaving.size() < LEAVING_AT_ONCE; ) {
+      boolean goesOn = leaving.isEmpty() ? evictor.hasTurn(loadedSegments) : evictor.isInLap();
+      CachedSegment next = goesOn ? nextInTurn() : null;
+      if (next == null) {
+        break;
+      }
+      BitSet pages = evictor.takeTurn(next);
+      if (!pages.isEmpty()) {
+        leaving.put(next, pages);
+        found += PageSets.bytes(pages, next.file.length());
+      }
+    }
+    return leaving;
   }
 
   private void endEvicting(boolean stuck) {

@@ -24,6 +24,9 @@ final class CachedPages {
 
   static final int MOST_TURNS = 48;
 
+  /** A page with more turns is <em>proven</em>. Only queries' use, or a fetch ahead, gives those. */
+  static final int UNPROVEN_TURNS = 4;
+
   /**
    * A miss costs a request however short it is, so the pages of a run share the turns that its use
    * buys. Each gets at least one, and at most half.
@@ -32,6 +35,9 @@ final class CachedPages {
 
   /** A region is one longest run. It is fetched whole at this miss, unless they come too seldom. */
   private static final int MISSES_TO_WIDEN = 3;
+
+  /** {@code spent} are the pages whose credit had run out. */
+  record Turn(BitSet spent, int provenPages) {}
 
   private record Coming(BitSet pages, CompletableFuture<?> done) {}
 
@@ -70,11 +76,19 @@ final class CachedPages {
   }
 
   void noteUse(BitSet pages) {
-    noteUse(pages, false);
+    noteUse(pages, false, MOST_TURNS);
+  }
+
+  void noteUseByLongScan(BitSet pages) {
+    noteUse(pages, false, UNPROVEN_TURNS);
   }
 
   /** A {@code brief} scan has lacked few files. */
   void noteUse(BitSet pages, boolean brief) {
+    noteUse(pages, brief, MOST_TURNS);
+  }
+
+  private void noteUse(BitSet pages, boolean brief, int mostTurns) {
     for (int first = pages.nextSetBit(0), end; first >= 0; first = pages.nextSetBit(end)) {
       end = pages.nextClearBit(first);
       int turns = turnsOf(end - first);
@@ -84,8 +98,8 @@ final class CachedPages {
         int before = credits[page];
         int after =
             before == 0 ? ON_PROBATION + firstTurns : Math.max(before, ON_PROBATION) + turns;
-        if (before < ON_PROBATION + MOST_TURNS) {
-          credits[page] = (byte) Math.min(after, ON_PROBATION + MOST_TURNS);
+        if (before < ON_PROBATION + mostTurns) {
+          credits[page] = (byte) Math.min(after, ON_PROBATION + mostTurns);
         }
       }
     }
@@ -135,16 +149,21 @@ final class CachedPages {
   }
 
   /**
-   * Takes the segment's turn, and gives the pages whose credit had run out.
+   * Takes the segment's turn.
    *
    * @param toll what it costs those that are past their probation
+   * @param provenToll the same for those that are proven
    */
-  synchronized BitSet takeTurn(int toll) {
+  synchronized Turn takeTurn(int toll, int provenToll) {
     BitSet spent = new BitSet(credits.length);
+    int proven = 0;
     for (int page = 0; page < credits.length; page++) {
       int credit = credits[page];
       if (credit <= LEAVING) {
         spent.set(page);
+      } else if (credit > ON_PROBATION + UNPROVEN_TURNS) {
+        credits[page] = (byte) Math.max(LEAVING, credit - provenToll);
+        proven++;
       } else {
         credits[page] =
             (byte) (credit == ON_PROBATION ? LEAVING : Math.max(LEAVING, credit - toll));
@@ -153,7 +172,7 @@ final class CachedPages {
     for (int region = 0; region < misses.length; region++) {
       misses[region] = (byte) Math.max(0, misses[region] - 1);
     }
-    return spent;
+    return new Turn(spent, proven);
   }
 
   /**

@@ -57,6 +57,9 @@ public final class CachedSegment {
   /** Whether the last try to load all of it failed, so that a query tries that again. */
   volatile boolean owedWhole;
 
+  /** Whether a commit is coming that will load all of it. */
+  volatile boolean expected;
+
   /** Of all of it. */
   final AtomicInteger loadsUnderWay = new AtomicInteger();
 
@@ -86,6 +89,10 @@ public final class CachedSegment {
     this.file = stored.file();
     keyColumn = stored.summary().keyColumn();
     cells = stored.summary().cells();
+  }
+
+  public long length() {
+    return file.length();
   }
 
   /** The segment while it is open. Unless it is whole, a read may wait for object storage. */

@@ -22,6 +22,11 @@ import java.lang.foreign.ValueLayout;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import io.varve.base.Futures;
+import io.varve.base.Pools;
+import java.util.ArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +51,8 @@ public final class DiskCopies implements LocalCopies {
 
   /** One request for all of such a segment costs less than two or three for parts. */
   static final int FETCHED_WHOLE_BYTES = 128 << 10;
+
+  private static final Executor DISK_THREADS = Pools.growing("evict");
 
   private final WriteBehind writeBehind = new WriteBehind();
   private final ObjectStore objects;
@@ -281,6 +288,16 @@ public final class DiskCopies implements LocalCopies {
     } else if (claimLeftover(file) > 0 && leftovers.take(pathOf(file))) {
       DiskCopy.delete(pathOf(file));
     }
+  }
+
+  @Override
+  public <T> void onDiskAtOnce(List<T> things, Consumer<T> action) {
+    List<CompletableFuture<?>> all = new ArrayList<>();
+    for (T thing : things) {
+      Executor thread = all.size() == things.size() - 1 ? Runnable::run : DISK_THREADS;
+      all.add(CompletableFuture.runAsync(() -> action.accept(thing), thread));
+    }
+    Futures.allOf(all).join();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.varve.store.cache;
 
 import io.varve.segment.bytes.PageSets;
+import io.varve.segment.bytes.Presence;
 import java.util.BitSet;
 
 /**
@@ -8,7 +9,9 @@ import java.util.BitSet;
  *
  * <p>A store may have a hundred million pages, so it is segments that take turns, and a turn judges
  * each page by its {@link CachedPages credit}. Pages that are past their probation pay for a turn
- * only after a lap that freed little, so a long scan cannot flush the cache.
+ * each time that the cache turns over, and after a lap that freed little. So a long scan cannot
+ * flush the cache. Proven pages are spared the second, unless they take most of the cache. So a
+ * flood of long scans cannot either, however often those meet each other's pages.
  */
 final class Evictor {
   /** Newcomers take this part of the cache before they push out each other. */
@@ -20,7 +23,11 @@ final class Evictor {
   /** The toll rises with each lap that frees nothing. After so many, no credit is left. */
   private static final int MAX_FRUITLESS_LAPS = 13;
 
+  /** Proven pages leave this part of the cache to the others. */
+  private static final int UNPROVEN_PART = 4;
+
   private final LocalCopies copies;
+  private final long mostProvenBytes;
   private final long leastLapBytes;
   private int turnsLeftInLap;
   private long freedBytes;
@@ -28,11 +35,14 @@ final class Evictor {
   private long freedInLapBefore;
   private int fruitlessLaps;
   private int toll;
+  private int provenToll;
+  private long provenInLap;
   private volatile long age;
 
   Evictor(LocalCopies copies, long capacityBytes) {
     this.copies = copies;
     leastLapBytes = capacityBytes / LAP_PART;
+    mostProvenBytes = capacityBytes - capacityBytes / UNPROVEN_PART;
     freedInLapBefore = capacityBytes;
   }
 
@@ -53,26 +63,31 @@ final class Evictor {
       return false;
     }
     boolean scant = freedInLap / 2 + freedInLapBefore / 2 < leastLapBytes;
-    toll = scant ? Math.max(1, fruitlessLaps - 1) : 0;
     freedBytes += freedInLap;
+    long turnovers = age / LAP_PART;
     age = freedBytes / Math.max(1, leastLapBytes);
+    int ageing = age / LAP_PART > turnovers ? 1 : 0;
+    toll = scant ? Math.max(1, fruitlessLaps - 1) : ageing;
+    boolean pressed = provenInLap > mostProvenBytes || fruitlessLaps > CachedPages.UNPROVEN_TURNS;
+    provenToll = pressed ? toll : ageing;
+    provenInLap = 0;
     freedInLapBefore = freedInLap;
     turnsLeftInLap = segments;
     freedInLap = 0;
     return true;
   }
 
-  /** Tells whether the segment may have lost pages. It blocks. */
-  boolean takeTurn(CachedSegment entry) {
+  boolean isInLap() {
+    return turnsLeftInLap > 0;
+  }
+
+  /** Gives the pages of the segment that are to leave. */
+  BitSet takeTurn(CachedSegment entry) {
     turnsLeftInLap--;
     BitSet leaving = leavingOf(entry);
-    if (leaving.isEmpty()) {
-      return false;
-    }
     // A nearly whole copy counts as a whole one, so the cache's count alone might show no gain.
     freedInLap += PageSets.bytes(leaving, entry.file.length());
-    evict(entry, leaving);
-    return true;
+    return leaving;
   }
 
   /** As a last resort it spares no page that is used or pinned. Readers then fetch their own. */
@@ -81,7 +96,9 @@ final class Evictor {
     pages.ageTo(age);
     entry.creditUses();
     BitSet held = entry.heldPages();
-    BitSet leaving = PageSets.minus(pages.takeTurn(toll), entry.pinnedPages());
+    CachedPages.Turn turn = pages.takeTurn(toll, provenToll);
+    provenInLap += Math.min(entry.file.length(), (long) turn.provenPages() * Presence.PAGE_BYTES);
+    BitSet leaving = PageSets.minus(turn.spent(), entry.pinnedPages());
     leaving.and(held);
     if (fruitlessLaps == MAX_FRUITLESS_LAPS && freedInLap == 0) {
       leaving = held;
@@ -96,7 +113,8 @@ final class Evictor {
     return PageSets.minus(pages, CachedPages.tailOf(entry.stored).pages());
   }
 
-  private void evict(CachedSegment entry, BitSet pages) {
+  /** For any thread. It blocks. */
+  void evict(CachedSegment entry, BitSet pages) {
     synchronized (entry.shrinking) {
       CachedSegment.Open opened = entry.open;
       if (opened == null || (pages.equals(entry.heldPages()) && close(entry))) {

@@ -103,13 +103,13 @@ final class Loads {
   }
 
   /** Opens a segment with as little as will do. */
-  Begun open(CachedSegment entry) {
+  Begun open(CachedSegment entry, Reason reason) {
     Load load = new Load(entry, new CompletableFuture<>(), bytesToOpen(entry));
     CompletableFuture<Segment> result = entry.begin(load.result);
     if (result != load.result) {
       return new Begun(null, result);
     }
-    start(List.of(load), load.bytes == 0 ? Reason.LIKELY_USE : Reason.QUERY, entry.owedWhole);
+    start(List.of(load), load.bytes == 0 ? Reason.LIKELY_USE : reason, entry.owedWhole);
     return new Begun(result, result);
   }
 
@@ -264,7 +264,7 @@ final class Loads {
   }
 
   private Executor threadsFor(Reason reason) {
-    return reason == Reason.QUERY ? fetchers : loaders;
+    return reason == Reason.QUERY || reason == Reason.LONG_SCAN ? fetchers : loaders;
   }
 
   private CompletableFuture<List<Segment>> bring(List<Load> loads, Reason reason, boolean whole) {

@@ -5,6 +5,7 @@ import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,11 @@ public interface LocalCopies {
 
   /** Deletes a copy at once. A scan that has the segment open reads on from object storage. */
   void remove(FileRef file);
+
+  /** Does something that waits for the disk to each of some things, and ends when all have. */
+  default <T> void onDiskAtOnce(List<T> things, Consumer<T> action) {
+    things.forEach(action);
+  }
 
   /** Frees the memory that removed copies still take up. */
   default void reclaim() {}

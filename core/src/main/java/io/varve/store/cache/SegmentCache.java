@@ -22,7 +22,7 @@ public final class SegmentCache {
    * Threads enough for preloads and a restart's openings, and some more for what a commit is
    * waiting for.
    */
-  public static final int LOADERS = 2 * Preloads.AT_ONCE + 12;
+  public static final int LOADERS = 3 * Preloads.AT_ONCE + 12;
 
   /**
    * What the requests that queries wait for may use.
@@ -41,6 +41,7 @@ public final class SegmentCache {
   private final UnreadableFiles unreadable;
   private final Loads loads;
   private final Preloads preloads;
+  private final Preloads favourites;
   private final Preloads reopenings;
   private final Waves waves;
   private final Scrubber scrubber;
@@ -62,10 +63,15 @@ public final class SegmentCache {
     preloads =
         new Preloads(
             loads::worthLoading, entry -> load(entry, CacheSpace.Reason.SPARE_ROOM), loaders);
+    favourites =
+        new Preloads(
+            entry -> entry.holders > 0 && entry.segment == null,
+            entry -> load(entry, CacheSpace.Reason.LIKELY_USE),
+            loaders);
     reopenings =
         new Preloads(
             entry -> copies.claimLeftover(entry.file) > 0,
-            entry -> whileHeld(entry, held -> loads.open(held).done()),
+            entry -> whileHeld(entry, held -> loads.open(held, CacheSpace.Reason.QUERY).done()),
             loaders);
     waves = new Waves(holds, loads, new FetchQueue(fetchers.heapBytes), capacityBytes);
     scrubber = new Scrubber(space, preloads);
@@ -124,12 +130,14 @@ public final class SegmentCache {
    */
   public CompletableFuture<?> loadUnlessMany(List<CachedSegment> wanted) {
     long bytes = wanted.stream().mapToLong(loads::lackingBytes).sum();
-    boolean fit =
-        bytes
-                <= Math.max(
-                    Loads.MIN_BYTES_AT_ONCE, space.capacityBytes() / Evictor.PROBATION_PART)
-            || bytes <= loads.spareBytes();
+    boolean fit = isLittle(bytes) || bytes <= loads.spareBytes();
     return loadAll(fit ? wanted : List.of());
+  }
+
+  /** Whether so many new bytes are worth having even if others must make way. */
+  public boolean isLittle(long bytes) {
+    return bytes
+        <= Math.max(Loads.MIN_BYTES_AT_ONCE, space.capacityBytes() / Evictor.PROBATION_PART);
   }
 
   /** Loads segments now, the small ones with one request for each object. */
@@ -164,12 +172,21 @@ public final class SegmentCache {
     preloads.add(entry);
   }
 
+  /**
+   * The same for one that queries are likely to read, for which others make way. If the cache has
+   * some of it, queries have already shown what they read.
+   */
+  public void preloadFavourite(CachedSegment entry) {
+    boolean known = entry.opening() != null || copies.claimLeftover(entry.file) > 0;
+    (known ? preloads : favourites).add(entry);
+  }
+
   boolean worthLoading(CachedSegment entry) {
     return loads.worthLoading(entry);
   }
 
   public boolean preloading() {
-    return preloads.busy() || reopenings.busy();
+    return preloads.busy() || favourites.busy() || reopenings.busy();
   }
 
   public long capacityBytes() {

@@ -12,6 +12,18 @@ import org.jspecify.annotations.Nullable;
  *     later wave. The first never must.
  */
 public record Wave(List<@Nullable Segment> segments, Runnable unpin) implements AutoCloseable {
+  /** What pages are for. All the needs of one wave have the same. */
+  public enum Purpose {
+    QUERY,
+    /**
+     * A scan of many files, of which it lacks more than a few. Keeping some of its pages would
+     * spare no query its wait, so they take no room from those that do.
+     */
+    LONG_SCAN,
+    /** Queries that have yet to come. */
+    AHEAD
+  }
+
   /** What a scan will read of one file. */
   public interface Need {
     CachedSegment file();
@@ -22,9 +34,8 @@ public record Wave(List<@Nullable Segment> segments, Runnable unpin) implements 
      */
     void addPages(Segment segment, WantedPages pages);
 
-    /** Whether the pages are for queries that have yet to come. */
-    default boolean isAhead() {
-      return false;
+    default Purpose purpose() {
+      return Purpose.QUERY;
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -39,8 +40,11 @@ final class Waves {
   private final Loads loads;
   private final FetchQueue queue;
 
-  /** What all waves together bring is no more than newcomers may take of the cache. */
-  private final WaveRoom room;
+  /** What all waves of a kind bring is no more than newcomers may take of the cache. */
+  private final WaveRoom queriesRoom;
+
+  /** Long scans fill any room, and would leave a query that shared it one file a wave. */
+  private final WaveRoom othersRoom;
 
   private final LongAdder requests = new LongAdder();
   private final LongAdder requestedBytes = new LongAdder();
@@ -49,9 +53,9 @@ final class Waves {
     this.holds = holds;
     this.loads = loads;
     this.queue = queue;
-    room =
-        new WaveRoom(
-            Math.max(Loads.MIN_BYTES_AT_ONCE, capacityBytes / Evictor.PROBATION_PART));
+    long bytes = Math.max(Loads.MIN_BYTES_AT_ONCE, capacityBytes / Evictor.PROBATION_PART);
+    queriesRoom = new WaveRoom(bytes);
+    othersRoom = new WaveRoom(bytes);
   }
 
   /** See {@link SegmentCache#fetch}. */
@@ -61,7 +65,7 @@ final class Waves {
             FetchQueue.shareOf(tenant, lacking),
             lacking <= BRIEF_FILES,
             checkWanted,
-            Math.min(MAX_WAVE_BYTES, room.open()))
+            needs.getFirst().purpose())
         .run(needs);
   }
 
@@ -84,16 +88,24 @@ final class Waves {
     private final List<?> share;
     private final boolean brief;
     private final Runnable checkWanted;
+    private final Wave.Purpose purpose;
+    private final CacheSpace.Reason reason;
+    private final WaveRoom room;
     private final long maxBytes;
+    private final Executor planner = new OneAtATime();
     private final AtomicLong takenBytes = new AtomicLong();
     private final List<Part> parts = new ArrayList<>();
     private volatile @Nullable Throwable failure;
 
-    Fetch(List<?> share, boolean brief, Runnable checkWanted, long maxBytes) {
+    Fetch(List<?> share, boolean brief, Runnable checkWanted, Wave.Purpose purpose) {
       this.share = share;
       this.brief = brief;
       this.checkWanted = checkWanted;
-      this.maxBytes = maxBytes;
+      this.purpose = purpose;
+      boolean query = purpose == Wave.Purpose.QUERY;
+      reason = query ? CacheSpace.Reason.QUERY : CacheSpace.Reason.LONG_SCAN;
+      room = query ? queriesRoom : othersRoom;
+      maxBytes = Math.min(MAX_WAVE_BYTES, room.open());
     }
 
     CompletableFuture<Wave> run(List<? extends Wave.Need> needs) {
@@ -148,10 +160,10 @@ final class Waves {
     private CompletableFuture<@Nullable Segment> bring(Part part) {
       CompletableFuture<?> opened = part.file.opening();
       if (opened == null) {
-        opened = inTurn(() -> loads.bytesToOpen(part.file), () -> loads.open(part.file));
+        opened = inTurn(() -> loads.bytesToOpen(part.file), () -> loads.open(part.file, reason));
       }
       return opened
-          .<@Nullable Segment>thenCompose(_ -> step(part, MAX_STEPS))
+          .<@Nullable Segment>thenComposeAsync(_ -> step(part, MAX_STEPS), planner)
           .whenComplete((_, failed) -> {
             if (failed != null) {
               failure = failed;
@@ -166,10 +178,7 @@ final class Waves {
       if (copy == null) {
         return ready(part, open, file.heldPages());
       }
-      WantedPages wanted;
-      synchronized (this) {
-        wanted = file.wantedBy(part.need, open.segment(), copy);
-      }
+      WantedPages wanted = file.wantedBy(part.need, open.segment(), copy);
       part.pin.pages = wanted.all();
       BitSet missing = wanted.missing();
       if (missing.isEmpty() || stepsLeft == 0) {
@@ -182,29 +191,34 @@ final class Waves {
       CompletableFuture<?> hasRoom = part.first ? take(bytes) : CompletableFuture.allOf();
       return hasRoom
           .thenCompose(_ -> fetchPages(part, copy, missing))
-          .<@Nullable Segment>thenCompose(_ -> step(part, stepsLeft - 1));
+          .<@Nullable Segment>thenComposeAsync(_ -> step(part, stepsLeft - 1), planner);
     }
 
     private CompletableFuture<?> fetchPages(Part part, PagedCopy copy, BitSet missing) {
       CachedSegment file = part.file;
       CachedPages pages = file.pages();
-      pages.noteMiss(missing, part.missedRegions);
+      boolean widens = purpose != Wave.Purpose.LONG_SCAN;
+      if (widens) {
+        pages.noteMiss(missing, part.missedRegions);
+      }
       List<CompletableFuture<?>> runs = new ArrayList<>();
       for (PageSets.Run run : PageSets.runs(missing, BRIDGED_GAP, Loads.LONGEST_RUN)) {
+        Supplier<PageSets.Run> asked = () -> widens ? pages.widen(run) : run;
         runs.add(
             inTurn(
-                () -> pages.widen(run).bytes(file.file.length()),
-                () -> loads.fetch(file, copy, pages.widen(run), CacheSpace.Reason.QUERY)));
+                () -> asked.get().bytes(file.file.length()),
+                () -> loads.fetch(file, copy, asked.get(), reason)));
       }
       return Futures.allOf(runs);
     }
 
     private CompletableFuture<@Nullable Segment> ready(
         Part part, CachedSegment.Open open, BitSet used) {
-      if (part.need.isAhead()) {
-        part.file.pages().trust(used, CachedPages.MOST_TURNS);
-      } else {
-        part.file.pages().noteUse(used, brief);
+      CachedPages pages = part.file.pages();
+      switch (purpose) {
+        case QUERY -> pages.noteUse(used, brief);
+        case LONG_SCAN -> pages.noteUseByLongScan(used);
+        case AHEAD -> pages.trust(used, CachedPages.MOST_TURNS);
       }
       return CompletableFuture.<@Nullable Segment>completedFuture(open.segment());
     }

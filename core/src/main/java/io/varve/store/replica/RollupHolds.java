@@ -3,7 +3,6 @@ package io.varve.store.replica;
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
 import io.varve.cluster.RollupCover;
-import io.varve.schema.Granularity;
 import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
 import io.varve.store.cache.CachedSegment;
@@ -26,6 +25,8 @@ import java.util.TreeMap;
 
 /** Holds one share's files of a table's stored rollups. It is told only what changes. */
 final class RollupHolds {
+  private static final int FAVOURED_PART = 4;
+
   private final ShardRange range;
   private final SegmentCache cache;
   private Rollups followed = Rollups.NONE;
@@ -64,22 +65,30 @@ final class RollupHolds {
     return gained;
   }
 
-  /** Loads files while there is room, first those of recent times that take few bytes a day. */
-  void preload(List<HeldRollup> rollups) {
-    record Ranked(FileSet files, double cost) {}
-    long newest = rollups.stream().mapToLong(each -> each.stored().span().end()).max().orElse(0);
+  /**
+   * Loads files while there is room, first those of recent times that take few bytes a day. A layer
+   * is loaded in any case if its like, from its time to the {@code newest}, would fit in a part of
+   * the cache. Raw rows that nobody has read then make way for it.
+   */
+  void preload(List<HeldRollup> rollups, long newest) {
+    record Ranked(FileSet files, double bytes) {}
     List<Ranked> layers = new ArrayList<>();
     for (HeldRollup rollup : rollups) {
       Interval span = rollup.stored().span();
-      double age = (double) (newest - span.end() + Granularity.DAY.millis());
+      double spans = Math.max(1, (double) (newest - span.start()) / Rollups.lengthOf(span));
       for (HeldRollup.Layer layer : rollup.layers()) {
-        double rows = layer.files().all().stream().mapToDouble(HeldFile::rows).sum();
-        layers.add(new Ranked(layer.files(), age * rows / (double) Rollups.lengthOf(span)));
+        long bytes = layer.files().all().stream().mapToLong(file -> file.copy().length()).sum();
+        layers.add(new Ranked(layer.files(), spans * bytes));
       }
     }
     // The cache starts with the latest request.
-    layers.sort(Comparator.comparingDouble(Ranked::cost).reversed());
-    layers.forEach(layer -> layer.files.all().forEach(file -> cache.preload(file.copy())));
+    layers.sort(Comparator.comparingDouble(Ranked::bytes).reversed());
+    for (Ranked layer : layers) {
+      boolean favoured = layer.bytes <= (double) cache.capacityBytes() / FAVOURED_PART;
+      layer.files.all().stream()
+          .map(HeldFile::copy)
+          .forEach(favoured ? cache::preloadFavourite : cache::preload);
+    }
   }
 
   /** Lets go of the files. The cache keeps them for a while, and fetches them again if need be. */

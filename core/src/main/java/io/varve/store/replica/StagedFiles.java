@@ -40,7 +40,11 @@ final class StagedFiles {
           .filter(segment -> shares.stream().anyMatch(share -> share.mayOverlap(segment)))
           .forEach(segment -> next.add(cache.hold(segment)));
     }
-    next.stream().filter(file -> file.segment == null).forEach(inTurn::preload);
+    // So little is loaded at the commit in any case, and later rows would wait for that.
+    boolean certain = cache.isLittle(next.stream().mapToLong(CachedSegment::length).sum());
+    next.stream()
+        .filter(file -> file.segment == null)
+        .forEach(certain ? inTurn::preloadAnyway : inTurn::preload);
     held.forEach(cache::release);
     held = next;
   }

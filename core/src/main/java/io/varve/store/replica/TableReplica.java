@@ -231,7 +231,9 @@ public final class TableReplica {
             .forEach(entry -> places.spill(bucket.start(), entry));
       }
     }
-    rollups.preload(gained);
+    if (!gained.isEmpty()) {
+      rollups.preload(gained, table.buckets().isEmpty() ? 0 : table.buckets().getLast().start());
+    }
   }
 
   private void noteNews() {

@@ -222,8 +222,8 @@ final class FetchAhead {
     }
 
     @Override
-    public boolean isAhead() {
-      return true;
+    public Wave.Purpose purpose() {
+      return Wave.Purpose.AHEAD;
     }
   }
 }

@@ -47,6 +47,10 @@ final class Pieces {
 
   private static final int FEW_FILES = 8;
 
+  /** A month of days, with the hours at both its ends, has fewer. */
+  private static final int MANY_FILES = 96;
+
+
   private static final Piece NOTHING = _ -> {};
 
   /** A result that was found earlier. */
@@ -94,6 +98,11 @@ final class Pieces {
     @Override
     public void addPages(Segment segment, WantedPages pages) {
       estimator.want(viewOf(segment), times, pages);
+    }
+
+    @Override
+    public Wave.Purpose purpose() {
+      return purpose;
     }
 
     /** Prefetching would touch pages that the read does not. */
@@ -155,6 +164,7 @@ final class Pieces {
   private volatile boolean satisfied;
   private boolean prefetches = true;
   private boolean metParts;
+  private Wave.Purpose purpose = Wave.Purpose.QUERY;
 
   /** The cells of the keys that the query lists in some column, or null for all. */
   private @Nullable BitSet cells;
@@ -313,7 +323,9 @@ final class Pieces {
    * use. If all of the scan would fit, its pages gain by being fetched again soon after they left.
    */
   void noteUses() {
-    if (missing.size() <= Math.max(FEW_FILES, files.size())) {
+    if (missing.size() > FEW_FILES && missing.size() + pageUses.size() > MANY_FILES) {
+      purpose = Wave.Purpose.LONG_SCAN;
+    } else if (missing.size() <= Math.max(FEW_FILES, files.size())) {
       files.forEach(CachedSegment::noteUse);
       pageUses.forEach(Runnable::run);
     }

@@ -64,6 +64,18 @@ final class BulkLoadsTest {
     assertThat(fetched).containsExactly("first");
   }
 
+  @Test
+  void aFullCacheLoadsOnlyWhatACommitWouldWaitFor() {
+    SegmentCache full = new SegmentCache(failing, loaders::add, Clock.SYSTEM, 1);
+    BulkLoads inTurn = new BulkLoads(full, 1, Runnable::run);
+
+    inTurn.preload(full.hold(HeapCopies.named("spare", BulkLoads.LARGE_BYTES)));
+    inTurn.preloadAnyway(full.hold(HeapCopies.named("staged", BulkLoads.LARGE_BYTES)));
+    runLoaders();
+
+    assertThat(fetched).containsExactly("staged");
+  }
+
   private CachedSegment large(String key) {
     return cache.hold(HeapCopies.named(key, BulkLoads.LARGE_BYTES));
   }

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -145,6 +146,73 @@ final class PartialCopiesTest {
   }
 
   @Test
+  void aFloodOfLongScansThatMeetEachOthersPagesLeavesThoseOfQueries() {
+    CachedSegment busy = hold(FILE);
+    for (int use = 0; use < 3; use++) {
+      read(busy, 3, 4);
+    }
+
+    for (CachedSegment other : holdMany(200)) {
+      for (int use = 0; use < 30; use++) {
+        read(allForALongScan(other));
+      }
+    }
+
+    assertThat(busy.heldPages().get(3)).isTrue();
+  }
+
+  @Test
+  void provenPagesThatNobodyReadsLeaveInTheEnd() {
+    CachedSegment once = hold(FILE);
+    for (int use = 0; use < 3; use++) {
+      read(once, 3, 4);
+    }
+
+    holdMany(20 * CachedPages.MOST_TURNS).forEach(other -> read(allForALongScan(other)));
+
+    assertThat(once.opened()).isNull();
+  }
+
+  @Test
+  void aQueryGetsAllItsFilesInOneWaveWhileALongScanFillsItsRoom() {
+    List<Pages> few =
+        holdMany(2).stream().map(each -> new Pages(each, 3, 4, Wave.Purpose.QUERY)).toList();
+    try (Wave _ = fetch(List.of(allForALongScan(hold(FILE))));
+        Wave _ = fetch(List.of(allForALongScan(hold(FILE))));
+        Wave query = fetch(few)) {
+      assertThat(query.segments()).hasSameSizeAs(few).doesNotContainNull();
+    }
+  }
+
+  @Test
+  void aLongScanBringsNoMoreThanItReads() {
+    CachedSegment entry = hold(FILE);
+
+    for (int page = 0; page < 6; page += 2) {
+      read(new Pages(entry, page, page + 1, Wave.Purpose.LONG_SCAN));
+    }
+
+    assertThat(entry.heldPages().get(6)).isFalse();
+  }
+
+  @Test
+  void aFavouriteTakesThePlaceOfWhatNobodyHasRead() {
+    CachedSegment busy = hold(FILE);
+    read(busy, 3, 4);
+    read(busy, 3, 4);
+    holdMany(20).forEach(cache::preload);
+    CachedSegment usual = hold(FILE);
+    CachedSegment favourite = hold(FILE);
+
+    cache.preload(usual);
+    cache.preloadFavourite(favourite);
+
+    assertThat(usual.opened()).isNull();
+    assertThat(favourite.segment).isNotNull();
+    assertThat(busy.heldPages().get(3)).isTrue();
+  }
+
+  @Test
   void theWorkingSetIsWhatWasReadAgainEvenIfItDoesNotFit() {
     List<CachedSegment> busy = holdMany(24);
     for (int use = 0; use < 2; use++) {
@@ -188,17 +256,30 @@ final class PartialCopiesTest {
   }
 
   private Segment read(CachedSegment entry, int firstPage, int endPage) {
-    record Pages(CachedSegment file, int first, int end) implements Wave.Need {
-      @Override
-      public void addPages(Segment segment, WantedPages pages) {
-        for (long page = first; page < end; page++) {
-          pages.add(page * Presence.PAGE_BYTES, page * Presence.PAGE_BYTES);
-        }
-      }
-    }
-    try (Wave wave =
-        cache.fetch(List.of(new Pages(entry, firstPage, endPage)), "", 1, () -> {}).join()) {
+    return read(new Pages(entry, firstPage, endPage, Wave.Purpose.QUERY));
+  }
+
+  private Segment read(Pages pages) {
+    try (Wave wave = fetch(List.of(pages))) {
       return Objects.requireNonNull(wave.segments().getFirst());
+    }
+  }
+
+  private Wave fetch(List<Pages> needs) {
+    return cache.fetch(needs, "", needs.size(), () -> {}).orTimeout(20, TimeUnit.SECONDS).join();
+  }
+
+  private static Pages allForALongScan(CachedSegment entry) {
+    return new Pages(entry, 0, PageSets.count(LENGTH), Wave.Purpose.LONG_SCAN);
+  }
+
+  private record Pages(CachedSegment file, int first, int end, Wave.Purpose purpose)
+      implements Wave.Need {
+    @Override
+    public void addPages(Segment segment, WantedPages pages) {
+      for (long page = first; page < end; page++) {
+        pages.add(page * Presence.PAGE_BYTES, page * Presence.PAGE_BYTES);
+      }
     }
   }
 
