@@ -62,7 +62,10 @@ final class S3Ranges implements ExecutionInterceptor {
    * @param signed by object. A range is not signed, so one signature serves all of an object's.
    */
   private record Route(
-      SdkHttpRequest bucket, String region, AwsCredentials keys, RangeConnections connections,
+      SdkHttpRequest bucket,
+      String region,
+      AwsCredentials keys,
+      RangeConnections connections,
       Cache<String, SdkHttpRequest> signed) {}
 
   private final AwsCredentialsProvider credentials;
@@ -122,12 +125,17 @@ final class S3Ranges implements ExecutionInterceptor {
             : new RangeConnections(bucket.host(), bucket.port(), tlsOf(bucket));
     connections.connectTo(addresses);
     renewAtNanos.set(clock.nanos() + RENEW_EVERY.toNanos());
-    route = new Route(bucket, region, keys, connections,
-        Caffeine.newBuilder()
-            .maximumSize(MAX_SIGNATURES)
-            .expireAfterWrite(RENEW_EVERY)
-            .executor(Runnable::run)
-            .build());
+    route =
+        new Route(
+            bucket,
+            region,
+            keys,
+            connections,
+            Caffeine.newBuilder()
+                .maximumSize(MAX_SIGNATURES)
+                .expireAfterWrite(RENEW_EVERY)
+                .executor(Runnable::run)
+                .build());
   }
 
   /** It trusts what the SDK trusts: the JVM's default store of certificates. */

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The only way to a segment's bytes, which are either all in memory or a {@link PagedFile}.
  *
  * <p>Paged bytes are read a page at a time. Each such read first has its page loaded, and runs
- * again if the pool has changed meanwhile. So what it returns always came from checked bytes. A load
- * may run past a field's end, into some other page, but those bits are masked off.
+ * again if the pool has changed meanwhile. So what it returns always came from checked bytes. A
+ * load may run past a field's end, into some other page, but those bits are masked off.
  */
 public final class SegmentBytes {
   private static final int CHECKSUM_CHUNK_BYTES = 1 << 16;

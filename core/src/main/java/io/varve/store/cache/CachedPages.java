@@ -24,7 +24,9 @@ final class CachedPages {
 
   static final int MOST_TURNS = 48;
 
-  /** A page with more turns is <em>proven</em>. Only queries' use, or a fetch ahead, gives those. */
+  /**
+   * A page with more turns is <em>proven</em>. Only queries' use, or a fetch ahead, gives those.
+   */
   static final int UNPROVEN_TURNS = 4;
 
   /**

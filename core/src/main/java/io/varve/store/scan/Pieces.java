@@ -50,7 +50,6 @@ final class Pieces {
   /** A month of days, with the hours at both its ends, has fewer. */
   private static final int MANY_FILES = 96;
 
-
   private static final Piece NOTHING = _ -> {};
 
   /** A result that was found earlier. */
