@@ -53,7 +53,7 @@ final class HedgedReadsTest {
     List<CompletableFuture<byte[]>> reads =
         Stream.generate(() -> reader.fetch("a", 0, 3)).limit(100).toList();
     while (sent.get() < 2 * reads.size()) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
     out.set(false);
 

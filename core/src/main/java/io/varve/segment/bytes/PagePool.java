@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,8 @@ public final class PagePool {
   private static final int MAX_LEAVING_AT_ONCE = 128;
 
   private static final int LEAVING_PART = 64;
+
+  private static final long FILLING_NANOS = 10_000;
 
   /** The stamp is in the middle of its array, so that no other write takes its cache line. */
   private static final int STAMP = 8;
@@ -113,7 +116,7 @@ public final class PagePool {
   void put(PagedFile file, int page, MemorySegment bytes) {
     Frame frame;
     while ((frame = takeFrame()) == null) {
-      Thread.yield(); // Other threads are filling every frame.
+      LockSupport.parkNanos(FILLING_NANOS); // Other threads are filling every frame.
     }
     MemorySegment.copy(bytes, 0, memory, Presence.placeOf(frame.index, 0), bytes.byteSize());
     publish(frame, file, page);

@@ -94,7 +94,7 @@ final class CachedPages {
     for (int first = pages.nextSetBit(0), end; first >= 0; first = pages.nextSetBit(end)) {
       end = pages.nextClearBit(first);
       int turns = turnsOf(end - first);
-      int firstTurns = brief && end - first <= Waves.BRIDGED_GAP ? turns / 2 : 0;
+      int firstTurns = brief && end - first <= Waves.BRIDGED_GAP ? UNPROVEN_TURNS : 0;
       for (int page = first; page < end; page++) {
         noteRead(page / Long.SIZE, 1L << page);
         int before = credits[page];

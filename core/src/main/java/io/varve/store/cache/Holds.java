@@ -3,6 +3,9 @@ package io.varve.store.cache;
 import io.varve.base.Clock;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
+import io.varve.schema.Granularity;
+import io.varve.segment.SegmentSummary;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,12 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each file one {@link CachedSegment}, and counts who wants it. Safe for many threads. */
 final class Holds {
+  private static final long HOUR = Granularity.HOUR.millis();
+
   private final Clock clock;
   private final AtomicLong ids = new AtomicLong();
   private final Map<FileRef, CachedSegment> entries = new HashMap<>();
 
   /** Those that nothing holds, in the order that they were let go. */
   private final SequencedSet<CachedSegment> released = new LinkedHashSet<>();
+
+  /** The size of the files that something holds, by the hour of their last rows. */
+  private final Long2LongOpenHashMap bytesByHour = new Long2LongOpenHashMap();
+
+  private long heldBytes;
 
   Holds(Clock clock) {
     this.clock = clock;
@@ -33,7 +43,9 @@ final class Holds {
     CachedSegment entry =
         entries.computeIfAbsent(stored.file(), _ -> new CachedSegment(stored, nextId()));
     entry.hopeful += hopeful ? 1 : 0;
-    entry.holders++;
+    if (entry.holders++ == 0) {
+      count(entry, entry.length());
+    }
     released.remove(entry);
     return entry;
   }
@@ -43,8 +55,35 @@ final class Holds {
     entry.holders--;
     entry.hopeful -= hopeful ? 1 : 0;
     if (entry.holders == 0) {
+      count(entry, -entry.length());
       markReleased(entry);
     }
+  }
+
+  private void count(CachedSegment entry, long bytes) {
+    heldBytes += bytes;
+    if (bytesByHour.addTo(hourOf(entry), bytes) == -bytes) {
+      bytesByHour.remove(hourOf(entry));
+    }
+  }
+
+  private static long hourOf(CachedSegment entry) {
+    return Math.floorDiv(entry.stored.summary().maxTime(), HOUR);
+  }
+
+  synchronized long heldBytes() {
+    return heldBytes;
+  }
+
+  /**
+   * What the files from one's bucket until now would take, if all had as many as its own. The last
+   * two buckets count for nothing, since they are read however large they are.
+   */
+  synchronized double bytesSince(CachedSegment entry) {
+    SegmentSummary rows = entry.stored.summary();
+    double span = Math.max(HOUR, (double) rows.maxTime() - (double) rows.minTime());
+    double age = (double) clock.wallMillis() - (double) rows.minTime();
+    return (double) bytesByHour.get(hourOf(entry)) * Math.max(0, age / span - 2);
   }
 
   synchronized List<CachedSegment> all() {

@@ -165,7 +165,7 @@ final class Loads {
         && (entry.loadsUnderWay.get() > 0 || lackingBytes(entry) <= spareBytes());
   }
 
-  long spareBytes() {
+  private long spareBytes() {
     return space.room() - comingBytes.get();
   }
 

@@ -34,6 +34,8 @@ public final class SegmentCache {
   /** For scans that are starting, and ad hoc ones that will want it again. */
   private static final Duration KEEP_RELEASED = Duration.ofSeconds(8);
 
+  private static final int FAVOURED_PART = 4;
+
   private final LocalCopies copies;
   private final Clock clock;
   private final Holds holds;
@@ -62,7 +64,7 @@ public final class SegmentCache {
     loads = new Loads(copies, space, unreadable, loaders, fetchers.threads);
     preloads =
         new Preloads(
-            loads::worthLoading, entry -> load(entry, CacheSpace.Reason.SPARE_ROOM), loaders);
+            this::worthLoading, entry -> load(entry, CacheSpace.Reason.SPARE_ROOM), loaders);
     favourites =
         new Preloads(
             entry -> entry.holders > 0 && entry.segment == null,
@@ -125,13 +127,32 @@ public final class SegmentCache {
   }
 
   /**
-   * The same as {@link #loadAll}, unless the segments would push much else out of the cache.
-   * Queries then fetch what they need of them.
+   * The same as {@link #loadAll}, but it leaves out large segments that are unlikely to be read. If
+   * the others would push much else out of the cache, they are only preloaded. Queries then fetch
+   * what they need of them.
    */
   public CompletableFuture<?> loadUnlessMany(List<CachedSegment> wanted) {
-    long bytes = wanted.stream().mapToLong(loads::lackingBytes).sum();
-    boolean fit = isLittle(bytes) || bytes <= loads.spareBytes();
-    return loadAll(fit ? wanted : List.of());
+    List<CachedSegment> likely =
+        wanted.stream().filter(entry -> !BulkLoads.isLarge(entry) || isLikely(entry)).toList();
+    if (isLittle(likely.stream().mapToLong(loads::lackingBytes).sum())) {
+      return loadAll(likely);
+    }
+    likely.forEach(this::preload);
+    return loadAll(List.of());
+  }
+
+  /**
+   * Whether a held segment is worth loading before a query asks for it. If the cache cannot have
+   * them all, only the newest are. Filling it with others would keep the disk and the network busy
+   * just when queries need them, and each page that those fetch would first have to evict one.
+   */
+  boolean isLikely(CachedSegment entry) {
+    return holds.heldBytes() <= capacityBytes() || isFavoured(holds.bytesSince(entry));
+  }
+
+  /** Whether files of one kind are worth loading back to a time, if they take so many bytes. */
+  public boolean isFavoured(double bytes) {
+    return bytes <= (double) capacityBytes() / FAVOURED_PART;
   }
 
   /** Whether so many new bytes are worth having even if others must make way. */
@@ -167,7 +188,7 @@ public final class SegmentCache {
     waves.export(metrics);
   }
 
-  /** Loads a segment in the background, latest request first, while there is room. */
+  /** Loads a segment in the background, latest request first, if it is likely and has room. */
   public void preload(CachedSegment entry) {
     preloads.add(entry);
   }
@@ -182,7 +203,7 @@ public final class SegmentCache {
   }
 
   boolean worthLoading(CachedSegment entry) {
-    return loads.worthLoading(entry);
+    return loads.worthLoading(entry) && isLikely(entry);
   }
 
   public boolean preloading() {

@@ -25,8 +25,6 @@ import java.util.TreeMap;
 
 /** Holds one share's files of a table's stored rollups. It is told only what changes. */
 final class RollupHolds {
-  private static final int FAVOURED_PART = 4;
-
   private final ShardRange range;
   private final SegmentCache cache;
   private Rollups followed = Rollups.NONE;
@@ -84,7 +82,7 @@ final class RollupHolds {
     // The cache starts with the latest request.
     layers.sort(Comparator.comparingDouble(Ranked::bytes).reversed());
     for (Ranked layer : layers) {
-      boolean favoured = layer.bytes <= (double) cache.capacityBytes() / FAVOURED_PART;
+      boolean favoured = cache.isFavoured(layer.bytes);
       layer.files.all().stream()
           .map(HeldFile::copy)
           .forEach(favoured ? cache::preloadFavourite : cache::preload);

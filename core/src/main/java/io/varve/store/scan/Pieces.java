@@ -47,6 +47,12 @@ final class Pieces {
 
   private static final int FEW_FILES = 8;
 
+  /**
+   * A scan that lacks more may wait for seconds, and what it found cached would be gone by then. So
+   * it leaves all further files to its waves, which pin their pages.
+   */
+  private static final int LOOKED_INTO_UNTIL = 32;
+
   /** A month of days, with the hours at both its ends, has fewer. */
   private static final int MANY_FILES = 96;
 
@@ -305,7 +311,7 @@ final class Pieces {
     } else {
       metParts = true;
       PartRead<S> read = new PartRead<>(copy, view, times, use);
-      segment = copy.readyFor(read, pageUses);
+      segment = missing.size() > LOOKED_INTO_UNTIL ? null : copy.readyFor(read, pageUses);
       if (segment == null) {
         read.end = into == null ? NOTHING : into.include(NOTHING);
         missing.add(read);

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 final class BulkLoadsTest {
   private final List<String> fetched = new ArrayList<>();
   private final Deque<Runnable> loaders = new ArrayDeque<>();
+  private long takenBytes;
   private final LocalCopies failing =
       new LocalCopies() {
         @Override
@@ -32,6 +33,11 @@ final class BulkLoadsTest {
 
         @Override
         public void remove(FileRef file) {}
+
+        @Override
+        public long claimedBytes() {
+          return takenBytes;
+        }
       };
   private final SegmentCache cache =
       new SegmentCache(failing, loaders::add, Clock.SYSTEM, Long.MAX_VALUE);
@@ -66,7 +72,8 @@ final class BulkLoadsTest {
 
   @Test
   void aFullCacheLoadsOnlyWhatACommitWouldWaitFor() {
-    SegmentCache full = new SegmentCache(failing, loaders::add, Clock.SYSTEM, 1);
+    takenBytes = 10 * BulkLoads.LARGE_BYTES;
+    SegmentCache full = new SegmentCache(failing, loaders::add, Clock.SYSTEM, takenBytes);
     BulkLoads inTurn = new BulkLoads(full, 1, Runnable::run);
 
     inTurn.preload(full.hold(HeapCopies.named("spare", BulkLoads.LARGE_BYTES)));

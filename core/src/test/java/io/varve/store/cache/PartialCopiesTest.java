@@ -29,6 +29,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import io.varve.schema.Granularity;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -200,7 +202,7 @@ final class PartialCopiesTest {
     CachedSegment busy = hold(FILE);
     read(busy, 3, 4);
     read(busy, 3, 4);
-    holdMany(20).forEach(cache::preload);
+    cache.loadAll(holdMany(16)).join();
     CachedSegment usual = hold(FILE);
     CachedSegment favourite = hold(FILE);
 
@@ -242,13 +244,29 @@ final class PartialCopiesTest {
   @Test
   void aLargeCommitIsLoadedOnlyIntoSpareRoom() {
     List<CachedSegment> first = holdMany(14);
+    cache.loadUnlessMany(first).join();
     List<CachedSegment> second = holdMany(14);
 
-    cache.loadUnlessMany(first).join();
     cache.loadUnlessMany(second).join();
 
     assertThat(first).allMatch(entry -> entry.segment != null);
     assertThat(second).allMatch(entry -> entry.opened() == null);
+  }
+
+  @Test
+  void aCacheThatCannotHaveAllPreloadsOnlyTheNewest() {
+    long hour = Granularity.HOUR.millis();
+    long now = Granularity.HOUR.floor(loop.wallMillis());
+    List<CachedSegment> byAge =
+        IntStream.range(0, 20)
+            .mapToObj(age -> SampleRows.random(new Random(1), 10_000, now - age * hour))
+            .map(rows -> hold(SegmentWriter.write(SampleRows.schema(List.of("key")), rows)))
+            .toList();
+
+    byAge.reversed().forEach(cache::preload);
+
+    assertThat(byAge.subList(0, 4)).allMatch(entry -> entry.segment != null);
+    assertThat(byAge.subList(8, 20)).allMatch(entry -> entry.opened() == null);
   }
 
   private Segment open(CachedSegment entry) {
