@@ -7,6 +7,7 @@ import io.varve.cli.admin.DownCommand;
 import io.varve.cli.admin.FinalizeUpgradeCommand;
 import io.varve.cli.admin.MoveReplicaCommand;
 import io.varve.cli.admin.NodeCommand;
+import io.varve.cli.admin.PrepareCommand;
 import io.varve.cli.admin.PromoteCommand;
 import io.varve.cli.admin.RestoreCommand;
 import io.varve.cli.admin.SecretsCommand;
@@ -37,6 +38,7 @@ public final class Main {
           StartCommand.class,
           DownCommand.class,
           NodeCommand.class,
+          PrepareCommand.class,
           SqlCommand.class,
           LoadCommand.class,
           ExportCommand.class,
