@@ -64,7 +64,8 @@ public final class BulkLoads {
   }
 
   private CompletableFuture<Boolean> loadIfWanted(CachedSegment entry) {
-    return (entry.expected && entry.holders > 0 && cache.isLikely(entry)) || cache.worthLoading(entry)
+    return (entry.expected && entry.holders > 0 && cache.isLikely(entry))
+            || cache.worthLoading(entry)
         ? cache.load(entry).thenApply(_ -> true)
         : CompletableFuture.completedFuture(false);
   }

@@ -1,10 +1,10 @@
 package io.varve.store.cache;
 
 import io.varve.base.Clock;
-import io.varve.timeline.FileRef;
-import io.varve.timeline.StoredSegment;
 import io.varve.schema.Granularity;
 import io.varve.segment.SegmentSummary;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
