@@ -2,6 +2,7 @@ package io.varve.store.cache;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
+import io.varve.base.Interval;
 import io.varve.segment.Segment;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
@@ -148,6 +149,12 @@ public final class SegmentCache {
    */
   boolean isLikely(CachedSegment entry) {
     return holds.heldBytes() <= capacityBytes() || isFavoured(holds.bytesSince(entry));
+  }
+
+  /** What files of one kind would take from a span until now, if each span had so many bytes. */
+  public double bytesSince(Interval span, long bytes) {
+    double age = (double) (clock.wallMillis() - span.start());
+    return (double) bytes * Math.max(1, age / (double) (span.end() - span.start()));
   }
 
   /** Whether files of one kind are worth loading back to a time, if they take so many bytes. */

@@ -65,18 +65,17 @@ final class RollupHolds {
 
   /**
    * Loads files while there is room, first those of recent times that take few bytes a day. A layer
-   * is loaded in any case if its like, from its time to the {@code newest}, would fit in a part of
+   * is loaded in any case if its like, from its time until now, would fit in a part of
    * the cache. Raw rows that nobody has read then make way for it.
    */
-  void preload(List<HeldRollup> rollups, long newest) {
+  void preload(List<HeldRollup> rollups) {
     record Ranked(FileSet files, double bytes) {}
     List<Ranked> layers = new ArrayList<>();
     for (HeldRollup rollup : rollups) {
       Interval span = rollup.stored().span();
-      double spans = Math.max(1, (double) (newest - span.start()) / Rollups.lengthOf(span));
       for (HeldRollup.Layer layer : rollup.layers()) {
         long bytes = layer.files().all().stream().mapToLong(file -> file.copy().length()).sum();
-        layers.add(new Ranked(layer.files(), spans * bytes));
+        layers.add(new Ranked(layer.files(), cache.bytesSince(span, bytes)));
       }
     }
     // The cache starts with the latest request.

@@ -231,9 +231,7 @@ public final class TableReplica {
             .forEach(entry -> places.spill(bucket.start(), entry));
       }
     }
-    if (!gained.isEmpty()) {
-      rollups.preload(gained, table.buckets().isEmpty() ? 0 : table.buckets().getLast().start());
-    }
+    rollups.preload(gained);
   }
 
   private void noteNews() {
