@@ -137,6 +137,8 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Reading segments by the page](range-reads.md)
 - [Why a month did not fit, and what its cache keeps now](month-cache.md)
 - [Fetching without threads](fetching-without-threads.md)
+- [Pages in frames that are reused](page-frames.md)
+- [What a cache owes to queries, long scans and its disk](cache-under-floods.md)
 - [Which store holds which rows](placement.md)
 - [A table on only the stores that it needs](table-widths.md)
 - [Widths that stay put](steady-widths.md)

@@ -35,8 +35,6 @@ public final class SegmentCache {
   /** For scans that are starting, and ad hoc ones that will want it again. */
   private static final Duration KEEP_RELEASED = Duration.ofSeconds(8);
 
-  private static final int FAVOURED_PART = 4;
-
   private final LocalCopies copies;
   private final Clock clock;
   private final Holds holds;
@@ -148,18 +146,13 @@ public final class SegmentCache {
    * just when queries need them, and each page that those fetch would first have to evict one.
    */
   boolean isLikely(CachedSegment entry) {
-    return holds.heldBytes() <= capacityBytes() || isFavoured(holds.bytesSince(entry));
+    return holds.heldBytes() <= capacityBytes() || isLittle((long) holds.bytesSince(entry));
   }
 
-  /** What files of one kind would take from a span until now, if each span had so many bytes. */
-  public double bytesSince(Interval span, long bytes) {
+  /** How many spans like this one have begun since it did, and at least one. */
+  public double spansSince(Interval span) {
     double age = (double) (clock.wallMillis() - span.start());
-    return (double) bytes * Math.max(1, age / (double) (span.end() - span.start()));
-  }
-
-  /** Whether files of one kind are worth loading back to a time, if they take so many bytes. */
-  public boolean isFavoured(double bytes) {
-    return bytes <= (double) capacityBytes() / FAVOURED_PART;
+    return Math.max(1, age / (double) (span.end() - span.start()));
   }
 
   /** Whether so many new bytes are worth having even if others must make way. */

@@ -25,6 +25,11 @@ import java.util.TreeMap;
 
 /** Holds one share's files of a table's stored rollups. It is told only what changes. */
 final class RollupHolds {
+  private static final int FAVOURED_PART = 4;
+
+  /** Further back, queries mostly read the rollups of longer spans. */
+  private static final int FAVOURED_SPANS = 36;
+
   private final ShardRange range;
   private final SegmentCache cache;
   private Rollups followed = Rollups.NONE;
@@ -69,22 +74,25 @@ final class RollupHolds {
    * the cache. Raw rows that nobody has read then make way for it.
    */
   void preload(List<HeldRollup> rollups) {
-    record Ranked(FileSet files, double bytes) {}
+    record Ranked(FileSet files, double bytes, boolean favoured) {}
     List<Ranked> layers = new ArrayList<>();
     for (HeldRollup rollup : rollups) {
       Interval span = rollup.stored().span();
+      double spans = cache.spansSince(span);
       for (HeldRollup.Layer layer : rollup.layers()) {
-        long bytes = layer.files().all().stream().mapToLong(file -> file.copy().length()).sum();
-        layers.add(new Ranked(layer.files(), cache.bytesSince(span, bytes)));
+        double bytes =
+            spans * layer.files().all().stream().mapToDouble(file -> file.copy().length()).sum();
+        boolean favoured =
+            spans <= FAVOURED_SPANS && bytes * FAVOURED_PART <= (double) cache.capacityBytes();
+        layers.add(new Ranked(layer.files(), bytes, favoured));
       }
     }
     // The cache starts with the latest request.
     layers.sort(Comparator.comparingDouble(Ranked::bytes).reversed());
     for (Ranked layer : layers) {
-      boolean favoured = cache.isFavoured(layer.bytes);
       layer.files.all().stream()
           .map(HeldFile::copy)
-          .forEach(favoured ? cache::preloadFavourite : cache::preload);
+          .forEach(layer.favoured ? cache::preloadFavourite : cache::preload);
     }
   }
 

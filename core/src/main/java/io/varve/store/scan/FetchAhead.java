@@ -45,8 +45,8 @@ final class FetchAhead {
   private static final int MIN_MOVES = 8;
 
   /**
-   * A round begins each time that the start has moved by a minute or more slots are asked for, and
-   * covers so many.
+   * A round begins each time that the start has moved by a minute, and covers so many. A slot that
+   * is first asked for in between gets a round of its own.
    */
   private static final int MINUTES_AHEAD = 3;
 
@@ -66,6 +66,7 @@ final class FetchAhead {
     long nextRoundAt = Long.MIN_VALUE;
     long roundAtMillis;
     long slots;
+    long fetchedSlots;
     int moves;
     boolean fetching;
   }
@@ -109,20 +110,20 @@ final class FetchAhead {
     if (windows.size() > MAX_WINDOWS) {
       windows.pollFirstEntry();
     }
-    if ((slots & ~window.slots) != 0) {
-      window.slots |= slots;
-      window.nextRoundAt = Long.MIN_VALUE;
-    }
+    window.slots |= slots;
     if (start > window.start) {
       window.moves = start - MINUTE < window.start ? Math.min(MIN_MOVES, window.moves + 1) : 0;
       window.start = start;
     }
-    if (window.moves < MIN_MOVES || window.fetching || start < window.nextRoundAt) {
+    boolean moved = start >= window.nextRoundAt;
+    long due = moved ? window.slots : window.slots & ~window.fetchedSlots;
+    if (window.moves < MIN_MOVES || window.fetching || due == 0) {
       return null;
     }
     long now = clock.wallMillis();
     window.fetching = true;
-    window.nextRoundAt = start + MINUTE;
+    window.fetchedSlots = window.slots;
+    window.nextRoundAt = moved ? start + MINUTE : window.nextRoundAt;
     window.roundAtMillis = now;
     long sliding =
         windows.entrySet().stream()
@@ -133,7 +134,7 @@ final class FetchAhead {
                 List.of(each.getKey().table, each.getKey().minutesAgo)) // These share most pages.
             .distinct()
             .count();
-    return new Round(window, cache.capacityBytes() / CACHE_PART / sliding);
+    return new Round(window, due, cache.capacityBytes() / CACHE_PART / sliding);
   }
 
   private synchronized void end(Window window, @Nullable Throwable failure) {
@@ -151,9 +152,9 @@ final class FetchAhead {
     private final List<Span> spans = new ArrayList<>();
     private long bytesLeft;
 
-    Round(Window window, long bytes) {
+    Round(Window window, long slots, long bytes) {
       this.window = window;
-      slots = window.slots;
+      this.slots = slots;
       ahead =
           new Interval(
               window.start, Granularity.MINUTE.floor(window.start) + MINUTES_AHEAD * MINUTE);
