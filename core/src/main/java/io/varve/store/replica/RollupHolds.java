@@ -70,8 +70,8 @@ final class RollupHolds {
 
   /**
    * Loads files while there is room, first those of recent times that take few bytes a day. A layer
-   * is loaded in any case if its like, from its time until now, would fit in a part of
-   * the cache. Raw rows that nobody has read then make way for it.
+   * is loaded in any case if its like, from its time until now, would fit in a part of the cache.
+   * Raw rows that nobody has read then make way for it.
    */
   void preload(List<HeldRollup> rollups) {
     record Ranked(FileSet files, double bytes, boolean favoured) {}
