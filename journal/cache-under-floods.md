@@ -7,7 +7,7 @@ The first runs of `23ce6fd9` there refused most queries on the last day in each 
 
 These are for one old week of raw rows, in 168 files.
 
-| | At best | Measured |
+| | At best | Today, estimated from a store's counters and profile |
 | --- | --- | --- |
 | Requests | 336, in two rounds | About 500 in three, and a quarter are sent twice |
 | Bytes | 39 KB of rows, in 5.5 MB of pages | 16 MB are read, most of them dictionaries and directories |
