@@ -81,7 +81,7 @@ final class Holds {
    */
   synchronized double bytesSince(CachedSegment entry) {
     SegmentSummary rows = entry.stored.summary();
-    double span = Math.max(HOUR, (double) rows.maxTime() - (double) rows.minTime());
+    double span = Math.max((double) HOUR, (double) rows.maxTime() - (double) rows.minTime());
     double age = (double) clock.wallMillis() - (double) rows.minTime();
     return (double) bytesByHour.get(hourOf(entry)) * Math.max(0, age / span - 2);
   }
