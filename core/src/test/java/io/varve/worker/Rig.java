@@ -301,7 +301,11 @@ public final class Rig {
   }
 
   public Segment open(Entry entry) {
-    FileRef file = entry.stored().file();
+    return open(entry.stored());
+  }
+
+  public Segment open(StoredSegment stored) {
+    FileRef file = stored.file();
     return Segment.open(
         MemorySegment.ofArray(objects.get(file.key())).asSlice(file.offset(), file.length()));
   }
@@ -363,6 +367,26 @@ public final class Rig {
                   new WorkerPool(task -> loop.schedule(readerStep, task), 1),
                   ReaderLane.USUAL_TIME_LIMIT));
       rollups = new RollupScheduler(context, heavy, Duration.ofSeconds(1));
+    }
+
+    /** Its context, with pools that run their work at once. */
+    public WorkerContext directContext() {
+      WorkerPool direct = new WorkerPool(Runnable::run, 1);
+      return new WorkerContext(
+          context.loop(),
+          context.random(),
+          context.metadata(),
+          context.session(),
+          context.objects(),
+          context.stores(),
+          direct,
+          direct,
+          direct,
+          direct,
+          context.scratch(),
+          context.capacity(),
+          context.metrics(),
+          context.suspects());
     }
 
     /** An hour is quiet after a second. */

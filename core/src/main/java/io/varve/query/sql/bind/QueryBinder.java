@@ -79,12 +79,7 @@ public record QueryBinder(
     binding.size().enter();
     BoundQuery bound =
         switch (query) {
-          case SqlSelect select -> {
-            Relation from = from(select.getFrom());
-            yield new SelectBinder(
-                    this, from, select.getWindowList(), ConstantKeys.of(select, from.scope()))
-                .bind(select, ending);
-          }
+          case SqlSelect select -> select(select, from(select.getFrom()), ending);
           case SqlWith with -> with(with).bind(with.body, ending);
           case SqlOrderBy ordered when ending == null -> bind(ordered.query, ordered);
           case SqlOrderBy ordered ->
@@ -99,6 +94,13 @@ public record QueryBinder(
       throw SqlErrors.pastLimit("number of nested queries", MAX_STAGES);
     }
     return bound;
+  }
+
+  BoundQuery select(SqlSelect select, Relation from, @Nullable SqlOrderBy ending) {
+    BoundQuery query =
+        new SelectBinder(this, from, select.getWindowList(), ConstantKeys.of(select, from.scope()))
+            .bind(select, ending);
+    return new BoundQuery(Correlations.joined(query.last(), from.rows()), query.names());
   }
 
   private static String describe(SqlNode node) {
