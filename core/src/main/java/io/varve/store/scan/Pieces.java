@@ -47,6 +47,15 @@ final class Pieces {
 
   private static final int FEW_FILES = 8;
 
+  /**
+   * A scan that lacks more may wait for seconds, and what it found cached would be gone by then. So
+   * it leaves all further files to its waves, which pin their pages.
+   */
+  private static final int LOOKED_INTO_UNTIL = 32;
+
+  /** A month of days, with the hours at both its ends, has fewer. */
+  private static final int MANY_FILES = 96;
+
   private static final Piece NOTHING = _ -> {};
 
   /** A result that was found earlier. */
@@ -94,6 +103,11 @@ final class Pieces {
     @Override
     public void addPages(Segment segment, WantedPages pages) {
       estimator.want(viewOf(segment), times, pages);
+    }
+
+    @Override
+    public Wave.Purpose purpose() {
+      return purpose;
     }
 
     /** Prefetching would touch pages that the read does not. */
@@ -155,6 +169,7 @@ final class Pieces {
   private volatile boolean satisfied;
   private boolean prefetches = true;
   private boolean metParts;
+  private Wave.Purpose purpose = Wave.Purpose.QUERY;
 
   /** The cells of the keys that the query lists in some column, or null for all. */
   private @Nullable BitSet cells;
@@ -296,7 +311,7 @@ final class Pieces {
     } else {
       metParts = true;
       PartRead<S> read = new PartRead<>(copy, view, times, use);
-      segment = copy.readyFor(read, pageUses);
+      segment = missing.size() > LOOKED_INTO_UNTIL ? null : copy.readyFor(read, pageUses);
       if (segment == null) {
         read.end = into == null ? NOTHING : into.include(NOTHING);
         missing.add(read);
@@ -313,7 +328,9 @@ final class Pieces {
    * use. If all of the scan would fit, its pages gain by being fetched again soon after they left.
    */
   void noteUses() {
-    if (missing.size() <= Math.max(FEW_FILES, files.size())) {
+    if (missing.size() > FEW_FILES && missing.size() + pageUses.size() > MANY_FILES) {
+      purpose = Wave.Purpose.LONG_SCAN;
+    } else if (missing.size() <= Math.max(FEW_FILES, files.size())) {
       files.forEach(CachedSegment::noteUse);
       pageUses.forEach(Runnable::run);
     }
