@@ -14,6 +14,8 @@ import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.worker.env.WorkerContext;
+import io.varve.worker.join.Flows;
+import io.varve.worker.join.Room;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Passes;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +60,15 @@ record JobScans(
         true);
   }
 
+  @Override
+  public boolean joinsLargeSides() {
+    return true;
+  }
+
+  Flows flows() {
+    return new Flows(Room.of(context, cancelled), new CommittedTables(context, tables), check);
+  }
+
   /** One part at a time, as each may take all the memory that those before have left. */
   @Override
   public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
@@ -79,6 +90,9 @@ record JobScans(
 
   CompletableFuture<RowBatch> start(PlannedQuery plan, Limits limits) {
     limits.check(heldBytes.get(), 0, 0);
+    if (plan.source() instanceof Source.Joined) {
+      return flows().gather(plan, limits.withMaxBytes(limits.maxBytes() - heldBytes.get()));
+    }
     if (!(plan.source() instanceof Source.Table(String name))) {
       return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits));
     }

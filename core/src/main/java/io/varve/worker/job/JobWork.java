@@ -20,6 +20,7 @@ import io.varve.objects.Lake;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;
@@ -230,9 +231,16 @@ final class JobWork {
     read.resultNow().check(query);
     retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
     JobSource main =
-        PartitionedSource.keysOf(query).isEmpty()
-            ? new SqlSource(context, tables, spec, query, () -> cancelled)
-            : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
+        query.source() instanceof Source.Joined
+            ? new JoinedSource(
+                context,
+                scans.flows(),
+                query,
+                tables.requireTable(spec.table()).schema(),
+                writers(tables))
+            : PartitionedSource.keysOf(query).isEmpty()
+                ? new SqlSource(context, tables, spec, query, () -> cancelled)
+                : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
     RowBatch more = rows.more();
     return more == null ? main : new ExtendedSource(context, main, more, writers(tables));
   }
@@ -429,7 +437,7 @@ final class JobWork {
           ? failure
           : new VarveException(
               ErrorCode.TOO_LARGE,
-              "A job holds a union, a subquery or a join's smaller side in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and follows no union or grouping"
+              "A job holds a union, a subquery or the smaller side of a join without an equality in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and follows no union or grouping"
                   .formatted(runner.limits().maxRows()),
               failure);
     }

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,31 @@ public record Scope(
       }
     }
     return new Scope(List.of(), names, exprs, List.of(left, right), Presence.PLAIN);
+  }
+
+  /** These names, and those of the query around that they do not hide. */
+  public Scope inside(Scope outer) {
+    Scope both = joined(this, outer, List.of(), List.of());
+    List<Integer> seen =
+        IntStream.range(0, both.names.size())
+            .filter(i -> i < names.size() || !names.contains(both.names.get(i)))
+            .boxed()
+            .toList();
+    Set<String> hidden =
+        named().map(table -> table.qualifier.getLast()).collect(Collectors.toSet());
+    return new Scope(
+        List.of(),
+        seen.stream().map(both.names::get).toList(),
+        seen.stream().map(both.exprs::get).toList(),
+        Stream.concat(
+                named(), outer.named().filter(table -> !hidden.contains(table.qualifier.getLast())))
+            .toList(),
+        Presence.PLAIN);
+  }
+
+  /** Its tables that have a qualifier. */
+  private Stream<Scope> named() {
+    return qualifier.isEmpty() ? tables.stream().flatMap(Scope::named) : Stream.of(this);
   }
 
   /** Every expression that a name can reach: its own, and then those of its tables. */

@@ -5,7 +5,6 @@ import static java.util.regex.Pattern.CASE_INSENSITIVE;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,13 +56,7 @@ final class ForeignWords {
     Deque<SqlNode> pending = new ArrayDeque<>(List.of(tree));
     while (!pending.isEmpty()) {
       SqlNode node = pending.pop();
-      List<SqlNode> parts =
-          switch (node) {
-            case SqlNodeList list -> list;
-            case SqlCall call -> call.getOperandList();
-            default -> List.of();
-          };
-      for (SqlNode part : parts.stream().filter(Objects::nonNull).toList()) {
+      for (SqlNode part : SqlTrees.partsOf(node)) {
         if (part.getKind() == SqlKind.AS) {
           check((SqlCall) part, /* item= */ node instanceof SqlNodeList);
         }
