@@ -113,7 +113,8 @@ final class NettyRpcTest {
 
       for (int key = 0; key < 2; key++) {
         CompletableFuture.completedFuture(store)
-.thenComposeAsync(to -> echo(rpc, to), ours.quickLoop(key)).join();
+            .thenComposeAsync(to -> echo(rpc, to), ours.quickLoop(key))
+            .join();
         rpc.call(address(store), COPY, new byte[1], LONG).join();
       }
 
