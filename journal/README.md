@@ -108,6 +108,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 - [Calcite parses shapes, never values](plan-cache.md)
 - [A query's parts run while it is being bound](compound-queries.md), and later [SQL is planned into operators](operator-plans.md)
+- [Large joins, ASOF and EXISTS share one hash join](large-joins.md)
 - [Comparisons between types are exact or refused](exact-comparisons.md)
 - [Exactness is a matter of type](exact-numbers.md)
 - [A result is whole before it is sent](whole-results.md)

@@ -180,8 +180,14 @@ public final class KeyIndex {
     long[][] wanted = forms(keys, count, skipped, false);
     long[] hashes = hashes(wanted, count);
     int[] likely = new int[count];
-    int passed = 0;
+    int sought = 0;
     for (int row = 0; row < count; row++) {
+      likely[sought] = row;
+      sought += skipped[row] ? 0 : 1;
+    }
+    int passed = 0;
+    for (int i = 0; i < sought; i++) {
+      int row = likely[i];
       likely[passed] = row;
       long lacking = KeyHashes.twoBitsOf(hashes[row]) & ~filter[wordOf(hashes[row])];
       passed += (int) ((lacking | -lacking) >>> 63) ^ 1;
@@ -191,12 +197,10 @@ public final class KeyIndex {
     int last = NONE;
     for (int i = 0; i < passed; i++) {
       int row = likely[i];
-      if (!skipped[row]) {
-        // Rows come in runs of one key, and no two values of a single key have one hash.
+      // Rows come in runs of one key, and no two values of a single key have one hash.
         boolean again = wanted.length == 1 && last != NONE && hashes[last] == hashes[row];
         found[row] = again ? found[last] : table[place(hashes[row], wanted, row)];
         last = row;
-      }
     }
     return found;
   }

@@ -48,12 +48,12 @@ public final class Nearest {
     IntComparator order =
         (one, other) ->
             own[one] != own[other] ? Long.compare(own[one], own[other]) : compareTied(one, other);
-    int[] firsts = index.findAll(rows);
+    int[] repeats = index.repeats();
     int[] all = new int[rows.rows()];
     ranges = new long[rows.rows()];
     int size = 0;
     for (int first = 0; first < all.length; first++) {
-      if (firsts[first] != first) {
+      if (repeats[first] > 0) {
         continue;
       }
       int from = size;

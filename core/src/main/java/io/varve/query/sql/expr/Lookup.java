@@ -70,6 +70,11 @@ public final class Lookup {
     return widestBytes(maxBytes) <= LookupTable.MAX_BYTES;
   }
 
+  /** Whether stores can be sent what {@link #matches} needs. */
+  public boolean keysArePortable() {
+    return encoded(-1).length() <= LookupTable.MAX_BYTES;
+  }
+
   /** The size of the largest column, or the largest int if all do not fit in so many bytes. */
   public int widestBytes(long maxBytes) {
     long bytes = 0;

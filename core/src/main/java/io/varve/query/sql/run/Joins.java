@@ -48,16 +48,22 @@ record Joins(Executor executor) {
     int order = Long.compare(size(join.right()), size(join.left()));
     boolean single = join.match() != Match.ALL;
     boolean left = order > 0 || (order == 0 && single);
-    Supplier<Supplier<Stage>> guessed = () -> withSide(left, join, stage);
-    Supplier<Supplier<Stage>> other = () -> withSide(!left, join, stage);
+    Supplier<Stage> guessed = () -> withSide(left, join, stage).get();
+    Supplier<Stage> other = () -> withSide(!left, join, stage).get();
     LargeJoin large = new LargeJoin(executor, join, stage);
     if (!large.runsWhole()) {
-      return Shortcut.ifTooLarge(() -> Shortcut.ifTooLarge(guessed, other).get(), large::inShares);
+      // Counting costs far less than an attempt that fails.
+      return Shortcut.ifTooLarge(
+          guessed,
+          () ->
+              large.isFew(left ? join.right() : join.left())
+                  ? Shortcut.ifTooLarge(other, large::inShares)
+                  : Shortcut.ifTooLarge(large::inShares, other));
     }
     // Only lookups do better than such a runner, which holds whichever side turns out to fit.
     return left && single
         ? large.whole()
-        : Shortcut.ifTooLarge(() -> guessed.get().get(), large::whole);
+        : Shortcut.ifTooLarge(guessed, large::whole);
   }
 
   /** For a left side that must not be read. */

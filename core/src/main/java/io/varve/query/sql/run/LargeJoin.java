@@ -50,6 +50,11 @@ record LargeJoin(Executor executor, Join join, Select stage) {
     return new Stage(new Scan(joined, Stages.unnamed(sides.shape().columns())), sides.stage());
   }
 
+  /** Whether a side has no more rows than a share would give it. */
+  boolean isFew(Operator side) {
+    return executor.count(side) <= executor.limits().maxRows() / SHARES_A_RESULT;
+  }
+
   /** Fails as {@code TOO_LARGE} if it cannot help. */
   Stage inShares() {
     JoinSides sides = JoinSides.of(executor, join, stage, false);

@@ -1,5 +1,6 @@
 package io.varve.query.sql.run;
 
+import io.varve.query.sql.expr.Lookup;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -54,7 +55,7 @@ record RouterJoin(BroadcastJoin join, boolean eager) {
     Executor executor = join.executor();
     Expr condition = join.condition();
     Terms terms = Terms.of(whole.filter(), term -> !join.keepsSmall() && runsEarly(term));
-    Expr early = Exprs.andIfAny(terms.moved());
+    Expr early = Exprs.andIfAny(Stream.concat(terms.moved().stream(), matching()).toList());
     Select stage = terms.leftIn(whole);
     PartialAggregates split = PartialAggregates.of(stage);
     boolean groupsFirst =
@@ -94,6 +95,15 @@ record RouterJoin(BroadcastJoin join, boolean eager) {
                 Exprs.map(stage.groupBy(), restate),
                 partial -> orUnmatched(partial, split.after(pieces.size()).apply(partial))))
         : new Stage(Scan.of(joined), Stages.mapInput(stage, restate));
+  }
+
+  /** A smaller side with many keys suggests a larger one with far more, most of them unmatched. */
+  private Stream<Expr> matching() {
+    if (join.keepsLarge() || join.keys().isEmpty() || join.small().rows() <= Lookup.MAX_LISTED) {
+      return Stream.empty();
+    }
+    Lookup lookup = join.executor().matching(join.small(), join.keys());
+    return lookup.keysArePortable() ? Stream.of(lookup.matches()) : Stream.empty();
   }
 
   /** Its keys, the pieces, and then the aggregates if it is grouped. */

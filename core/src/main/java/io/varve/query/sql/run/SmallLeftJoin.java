@@ -1,5 +1,9 @@
 package io.varve.query.sql.run;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -25,13 +29,25 @@ record SmallLeftJoin(Executor executor, JoinSides sides) {
   Stage lowered() {
     RowBatch left = executor.lookup(sides.left());
     List<Expr> keys = sides.keysOf(sides.right());
-    Expr wanted = among(left, keys);
-    RowBatch right =
-        sides.shape().match() == Match.ANY
-            ? rightRows(Stages.group(wanted, outputs(), List.of()))
-            : Shortcut.ifTooLarge(
-                () -> rightRows(Stages.project(wanted, outputs())),
-                () -> rightRows(Stages.project(nearest(left, keys, wanted), outputs())));
+    if (!keys.isEmpty() && left.rows() > executor.limits().maxRows() / 2) {
+      // Their matches would seldom fit, and it takes a scan to learn that. Shares will do.
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "Both sides of a join have too many rows: narrow the filter, or run it as a job");
+    }
+    Expr among = among(left, keys);
+    Expr wanted = Objects.requireNonNullElse(among, Exprs.TRUE);
+    Supplier<RowBatch> all = () -> rightRows(Stages.project(wanted, outputs()));
+    RowBatch right;
+    if (among == null) {
+      right = all.get(); // Unless they are few, this fails soon, and grouping them would not.
+    } else if (sides.shape().match() == Match.ANY) {
+      right = rightRows(Stages.group(wanted, outputs(), List.of()));
+    } else {
+      right =
+          Shortcut.ifTooLarge(
+              all, () -> rightRows(Stages.project(nearest(left, keys, wanted), outputs())));
+    }
     return new Stage(
         Scan.of(executor.joined(sides.shape(), left, right, sides.condition())), sides.stage());
   }
@@ -49,12 +65,15 @@ record SmallLeftJoin(Executor executor, JoinSides sides) {
     return executor.rows(new Stage(sides.right().input(), Stages.withFilter(stage, filter)));
   }
 
-  /** Whether some values are the first columns of one of some rows. It may be true of others. */
-  private Expr among(RowBatch rows, List<Expr> values) {
+  /** Whether some values are the first columns of one of some rows. Null if stores cannot be sent those. */
+  private @Nullable Expr among(RowBatch rows, List<Expr> values) {
     RowBatch firsts = RowBatch.of(rows.rows(), Batches.columns(rows, 0, values.size()));
     Lookup lookup = executor.matching(firsts, values);
-    if (values.isEmpty() || !lookup.portable(Lookup.MAX_BYTES_A_JOIN)) {
+    if (values.isEmpty()) {
       return Exprs.TRUE;
+    }
+    if (!lookup.keysArePortable()) {
+      return null;
     }
     List<Expr> terms = new ArrayList<>();
     // Stores can seek a few values of one key, such as the clustering key.
@@ -90,6 +109,7 @@ record SmallLeftJoin(Executor executor, JoinSides sides) {
             List.of(best));
     List<Expr> found = new ArrayList<>(runs.outputs());
     found.remove(keys.size());
-    return among(rightRows(Stages.withOutputs(runs, found)), outputs().subList(0, keys.size() + 1));
+    RowBatch bests = rightRows(Stages.withOutputs(runs, found));
+    return Objects.requireNonNullElse(among(bests, outputs().subList(0, keys.size() + 1)), wanted);
   }
 }
