@@ -198,9 +198,9 @@ public final class KeyIndex {
     for (int i = 0; i < passed; i++) {
       int row = likely[i];
       // Rows come in runs of one key, and no two values of a single key have one hash.
-        boolean again = wanted.length == 1 && last != NONE && hashes[last] == hashes[row];
-        found[row] = again ? found[last] : table[place(hashes[row], wanted, row)];
-        last = row;
+      boolean again = wanted.length == 1 && last != NONE && hashes[last] == hashes[row];
+      found[row] = again ? found[last] : table[place(hashes[row], wanted, row)];
+      last = row;
     }
     return found;
   }

@@ -61,9 +61,7 @@ record Joins(Executor executor) {
                   : Shortcut.ifTooLarge(large::inShares, other));
     }
     // Only lookups do better than such a runner, which holds whichever side turns out to fit.
-    return left && single
-        ? large.whole()
-        : Shortcut.ifTooLarge(guessed, large::whole);
+    return left && single ? large.whole() : Shortcut.ifTooLarge(guessed, large::whole);
   }
 
   /** For a left side that must not be read. */

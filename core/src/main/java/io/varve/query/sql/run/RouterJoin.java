@@ -1,11 +1,11 @@
 package io.varve.query.sql.run;
 
-import io.varve.query.sql.expr.Lookup;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.HashJoin;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.PartialAggregates;
 import io.varve.query.sql.expr.Positions;
 import io.varve.query.sql.expr.Stages;

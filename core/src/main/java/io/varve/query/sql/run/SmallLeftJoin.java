@@ -2,8 +2,6 @@ package io.varve.query.sql.run;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -19,7 +17,9 @@ import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds one match for each of a few left rows, in a right side of any size. Stores send only the
@@ -65,7 +65,10 @@ record SmallLeftJoin(Executor executor, JoinSides sides) {
     return executor.rows(new Stage(sides.right().input(), Stages.withFilter(stage, filter)));
   }
 
-  /** Whether some values are the first columns of one of some rows. Null if stores cannot be sent those. */
+  /**
+   * Whether some values are the first columns of one of some rows. Null if stores cannot be sent
+   * those.
+   */
   private @Nullable Expr among(RowBatch rows, List<Expr> values) {
     RowBatch firsts = RowBatch.of(rows.rows(), Batches.columns(rows, 0, values.size()));
     Lookup lookup = executor.matching(firsts, values);
