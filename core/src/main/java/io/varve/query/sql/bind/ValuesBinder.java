@@ -5,6 +5,7 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.Typed;
+import io.varve.query.sql.operator.Operator;
 import io.varve.query.sql.operator.Operator.Scan;
 import io.varve.query.sql.parse.Lexer;
 import io.varve.query.sql.parse.SqlErrors;
@@ -48,7 +49,8 @@ record ValuesBinder(Binding binding) {
     }
     List<String> names = IntStream.range(0, width).mapToObj(i -> "EXPR$" + i).toList();
     return Relation.of(
-        Scan.of(rows.build()), new Scope(List.of(), names, Exprs.references(models)));
+        new Operator.Shared(Scan.of(rows.build())),
+        new Scope(List.of(), names, Exprs.references(models)));
   }
 
   private List<Expr> row(SqlNode row) {

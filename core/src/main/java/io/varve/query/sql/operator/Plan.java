@@ -174,9 +174,8 @@ public record Plan(
         if (leaves++ > MAX_PARTS) {
           throw tooManyParts();
         }
-        if (scan.source() instanceof Source.Rows) {
-          compound = true;
-        } else if (!(scan.source() instanceof Source.Nothing
+        if (!(scan.source() instanceof Source.Nothing
+            || scan.source() instanceof Source.Rows
             || scan.source() instanceof Source.Outer)) {
           scans.add(scan);
         }
