@@ -106,6 +106,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 ## SQL
 
+- [The Postgres protocol](postgres-protocol.md)
 - [Calcite parses shapes, never values](plan-cache.md)
 - [A query's parts run while it is being bound](compound-queries.md), and later [SQL is planned into operators](operator-plans.md)
 - [Large joins, ASOF and EXISTS share one hash join](large-joins.md)
@@ -140,6 +141,8 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Reading segments by the page](range-reads.md)
 - [Why a month did not fit, and what its cache keeps now](month-cache.md)
 - [Fetching without threads](fetching-without-threads.md)
+- [Pages in frames that are reused](page-frames.md)
+- [What a cache owes to queries, long scans and its disk](cache-under-floods.md)
 - [Which store holds which rows](placement.md)
 - [A table on only the stores that it needs](table-widths.md)
 - [Widths that stay put](steady-widths.md)

@@ -3,7 +3,6 @@ package io.varve.store.replica;
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
 import io.varve.cluster.RollupCover;
-import io.varve.schema.Granularity;
 import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
 import io.varve.store.cache.CachedSegment;
@@ -26,6 +25,11 @@ import java.util.TreeMap;
 
 /** Holds one share's files of a table's stored rollups. It is told only what changes. */
 final class RollupHolds {
+  private static final int FAVOURED_PART = 4;
+
+  /** Further back, queries mostly read the rollups of longer spans. */
+  private static final int FAVOURED_SPANS = 36;
+
   private final ShardRange range;
   private final SegmentCache cache;
   private Rollups followed = Rollups.NONE;
@@ -64,22 +68,32 @@ final class RollupHolds {
     return gained;
   }
 
-  /** Loads files while there is room, first those of recent times that take few bytes a day. */
+  /**
+   * Loads files while there is room, first those of recent times that take few bytes a day. A layer
+   * is loaded in any case if its like, from its time until now, would fit in a part of the cache.
+   * Raw rows that nobody has read then make way for it.
+   */
   void preload(List<HeldRollup> rollups) {
-    record Ranked(FileSet files, double cost) {}
-    long newest = rollups.stream().mapToLong(each -> each.stored().span().end()).max().orElse(0);
+    record Ranked(FileSet files, double bytes, boolean favoured) {}
     List<Ranked> layers = new ArrayList<>();
     for (HeldRollup rollup : rollups) {
       Interval span = rollup.stored().span();
-      double age = (double) (newest - span.end() + Granularity.DAY.millis());
+      double spans = cache.spansSince(span);
       for (HeldRollup.Layer layer : rollup.layers()) {
-        double rows = layer.files().all().stream().mapToDouble(HeldFile::rows).sum();
-        layers.add(new Ranked(layer.files(), age * rows / (double) Rollups.lengthOf(span)));
+        double bytes =
+            spans * layer.files().all().stream().mapToDouble(file -> file.copy().length()).sum();
+        boolean favoured =
+            spans <= FAVOURED_SPANS && bytes * FAVOURED_PART <= (double) cache.capacityBytes();
+        layers.add(new Ranked(layer.files(), bytes, favoured));
       }
     }
     // The cache starts with the latest request.
-    layers.sort(Comparator.comparingDouble(Ranked::cost).reversed());
-    layers.forEach(layer -> layer.files.all().forEach(file -> cache.preload(file.copy())));
+    layers.sort(Comparator.comparingDouble(Ranked::bytes).reversed());
+    for (Ranked layer : layers) {
+      layer.files.all().stream()
+          .map(HeldFile::copy)
+          .forEach(layer.favoured ? cache::preloadFavourite : cache::preload);
+    }
   }
 
   /** Lets go of the files. The cache keeps them for a while, and fetches them again if need be. */
