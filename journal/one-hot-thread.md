@@ -14,7 +14,7 @@ All our profiles had added the threads of a pool together. Taken apart, these we
 
 A client's pool reuses the connection that it got back last, so a few of a router's threads read most queries. Each has its own connection to a store.
 The store gave connections to its threads in turn as it accepted them, but bulk and HTTP connections took turns too. So two busy ones often shared a thread.
-That thread was full at a third of the machine's capacity, and at low rates a light query waited there behind another's slice.
+We infer that such a thread was full in the run on 32 cores, whose threads were not recorded one by one. At low rates a light query also waits there behind another's slice.
 
 ## Options
 
@@ -24,6 +24,26 @@ That thread was full at a third of the machine's capacity, and at low rates a li
 | Move busy connections while they are in use | Replies in parts could be reordered. Reasoned only. |
 | After its greeting, a connection moves to the thread that has the fewest | Built. Bulk connections already moved then. |
 | A thread with over eight scans in hand gives them to the run queue | Built, for a small router before a large store, where no assignment helps. It stops once half of the cores are wanted, since changing threads cost a prototype 12 to 21% of a scan. |
+
+## What the two changes gave
+
+They were not timed apart. New and old ran alternately, twice each, on 8 cores of a machine with a load of 70 to 125. No answer was wrong.
+
+```sh
+bin/varve bench --meta 1 --writers 2 --partitions 4 --seed 1 --stores 1 --events 10000 --history-rows 3000 \
+  --warmup 35 --duration 15 --ladder 6000,9000,12000 --every-step --step 7
+```
+
+| | New | Old | New | Old |
+| --- | --- | --- | --- | --- |
+| The busiest thread's share at 1,500 a second, in the router and the store | 59%, 59% | 34%, 36% | 46%, 43% | 56%, **84%** |
+| The same on the ladder | 17%, 23% | 19%, 26% | 17%, 26% | 29%, **54%** |
+| p99 ms at 1,500 | 34 | 27 | 16 | 29 |
+| At 9,000 | 55 | 81 | 628 refused | 72 |
+| At 12,000 | 1,455, and 449 refused | 371 | 45 | 68 |
+
+The store's shares now follow the router's, where before that was luck. **These runs show no gain in latency, and both new runs refused queries where the old did not.**
+All eight cores were wanted and shared with other work, so they cannot show what idle cores would give. Another node's connection also takes a seat, so two of a router's still share one thread.
 
 ## Other things that were looked at
 
