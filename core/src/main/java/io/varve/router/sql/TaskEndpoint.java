@@ -28,6 +28,7 @@ import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.run.ReplacePlan;
+import io.varve.timeline.Archives;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.TableView;
@@ -233,6 +234,9 @@ record TaskEndpoint(
     boolean erases = context.isOn("final");
     if (erases && edit == null) {
       throw VarveException.badInput("Only a DELETE or an UPDATE can be final");
+    }
+    if (erases) {
+      Archives.requireErasable(planned.timeline().requireTable(plan.target()), plan.interval());
     }
     JobSpec.Mode mode =
         context.isOn("dryRun")
