@@ -193,7 +193,7 @@ public record JvmFlags(
       options.addAll(quickCompiler());
     } else if (role == Role.STORE || role == Role.ROUTER) {
       options.add(COMPILE_ONCE);
-    } else if (role == Role.WRITER) {
+    } else if (role == Role.WRITER || role == Role.WORKER) {
       options.addAll(OPTIMIZE_ONLY_ROWS);
     }
     if (!system.equals("Linux")) {
