@@ -30,6 +30,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [A column's id is its position](column-ids.md)
 - [Views go by ids, and a rename exchanges two names](views-and-ddl.md)
 - [Dimension tables, edits with a source, and forms from other dialects](dimension-tables.md)
+- [The console, from an empty cluster to a chart](console-first-table.md)
 - [Views and DDL, tried by someone who did not write them](views-and-ddl-tested.md)
 - [Testing changes of columns from outside](column-changes-tested.md)
 - [The commit holds each file's checksum](committed-checksums.md)
@@ -91,6 +92,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Object storage: a directory and S3 under one contract](object-storage.md)
 - [Slow storage, and one node without it](storage-trouble.md)
 - [A copy of storage must not call its original](copies-of-storage.md)
+- [A standby that a paused follower cannot harm](standby.md)
 - [Throttled storage](throttled-storage.md)
 - [A session's silence outlasts elections](session-silence.md)
 - [When to merge](merge-policy.md)
@@ -104,6 +106,7 @@ and B another broken promise. K was known at the release, and N was found while 
 
 ## SQL
 
+- [The Postgres protocol](postgres-protocol.md)
 - [Calcite parses shapes, never values](plan-cache.md)
 - [A query's parts run while it is being bound](compound-queries.md), and later [SQL is planned into operators](operator-plans.md)
 - [Comparisons between types are exact or refused](exact-comparisons.md)
@@ -137,6 +140,8 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Reading segments by the page](range-reads.md)
 - [Why a month did not fit, and what its cache keeps now](month-cache.md)
 - [Fetching without threads](fetching-without-threads.md)
+- [Pages in frames that are reused](page-frames.md)
+- [What a cache owes to queries, long scans and its disk](cache-under-floods.md)
 - [Which store holds which rows](placement.md)
 - [A table on only the stores that it needs](table-widths.md)
 - [Widths that stay put](steady-widths.md)

@@ -11,11 +11,13 @@ import io.varve.router.api.ApiRoutes;
 import io.varve.router.console.ConsoleRoutes;
 import io.varve.router.ingest.Appends;
 import io.varve.router.ingest.IngestRoutes;
+import io.varve.router.postgres.PostgresServer;
 import io.varve.router.scatter.Scatter;
 import io.varve.router.sql.SqlRoutes;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A router process. */
 public final class RouterNode implements RoleNode {
@@ -25,6 +27,7 @@ public final class RouterNode implements RoleNode {
   private final MetaClient meta;
   private final Scatter queries;
   private final CompletableFuture<Void> warm;
+  private final @Nullable PostgresServer postgres;
 
   private RouterNode(NodeContext node, StoredLog log) {
     meta = MetaClient.connect(node, log);
@@ -46,17 +49,11 @@ public final class RouterNode implements RoleNode {
     var unread = new UnreadRecords(meta, node.rpc());
     ApiRoutes.install(node, meta, queries, unread);
     ConsoleRoutes.install(node.routes(), meta.feed());
-    warm =
+    SqlRoutes.Installed sql =
         SqlRoutes.install(
-                node,
-                queries,
-                meta.feed(),
-                meta.metadata(),
-                meta.session(),
-                unread,
-                appends,
-                warming)
-            .thenRun(warming::close);
+            node, queries, meta.feed(), meta.metadata(), meta.session(), unread, appends, warming);
+    warm = sql.warm().thenRun(warming::close);
+    postgres = PostgresServer.start(node, sql);
   }
 
   public static RoleNode start(NodeContext node, StoredLog log) {
@@ -76,6 +73,9 @@ public final class RouterNode implements RoleNode {
 
   @Override
   public void close() {
+    if (postgres != null) {
+      postgres.close();
+    }
     meta.close();
     loop.close();
     warming.close();

@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.query.sql.bind.InsertBinder;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi;
@@ -99,7 +98,7 @@ record Inserts(
         throw SqlErrors.invalid("The INSERT names the column " + name + " twice");
       }
     }
-    InsertBinder.requireGiven(schema, names);
+    SqlPlanner.requireGiven(schema, names);
     return names.stream().map(name -> schema.columns().get(schema.indexOf(name))).toList();
   }
 
@@ -140,7 +139,9 @@ record Inserts(
             .map(column ->
                 given.contains(column)
                     ? rows.column(given.indexOf(column))
-                    : column.equals(Column.TIME) ? Vector.of(column.type(), new long[rows.rows()]) : Vector.ofNulls(column.type(), rows.rows()))
+                    : column.equals(Column.TIME)
+                        ? Vector.of(column.type(), new long[rows.rows()])
+                        : Vector.ofNulls(column.type(), rows.rows()))
             .toList();
     var withoutGaps =
         new TableSchema(table.time(), all, table.segmentGranularity(), List.of(), List.of(), null);

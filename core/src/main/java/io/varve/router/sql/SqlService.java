@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -307,7 +308,8 @@ final class SqlService {
             share,
             execution.limits(),
             table -> systemRows(table, snapshot.timeline(), execution),
-            part -> reading(part, execution));
+            part -> reading(part, execution),
+            execution::asking);
     return CompletableFuture.completedFuture(execution.query)
         .thenApplyAsync(
             lexed -> {
@@ -384,6 +386,10 @@ final class SqlService {
       }
     }
 
+    CompletableFuture<Answer> asking(Supplier<CompletableFuture<Answer>> scan) {
+      return entry == null ? scan.get() : entry.asking(scan);
+    }
+
     Duration left() {
       return Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()));
     }
@@ -438,7 +444,8 @@ final class SqlService {
         execution.entry.reads(table);
         execution.entry.caller.onTable().accept(table);
       }
-      CompletableFuture<Answer> answer = runner.run(execution.options, this::scanAt);
+      CompletableFuture<Answer> answer =
+          execution.asking(() -> runner.run(execution.options, this::scanAt));
       return plan.stages().size() == 1 && !plan.explain()
           ? answer.thenApply(this::finish)
           : answer

@@ -1,6 +1,5 @@
 package io.varve.worker.job;
 
-import io.varve.segment.column.RowBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -21,9 +20,11 @@ import io.varve.objects.Lake;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Carry;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
@@ -226,14 +227,22 @@ final class JobWork {
   private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
     Timeline tables = scans.tables();
     ReplacePlan.Rows rows = plan.resolveRows(scans.schemas(), scans);
- PlannedQuery query = rows.query();
+    PlannedQuery query = rows.query();
     read.resultNow().check(query);
     retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
-    JobSource main = PartitionedSource.keysOf(query).isEmpty()
-        ? new SqlSource(context, tables, spec, query, () -> cancelled)
-        : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
- RowBatch more = rows.more();
- return more == null ? main : new ExtendedSource(context, main, more, writers(tables));
+    JobSource main =
+        query.source() instanceof Source.Joined
+            ? new JoinedSource(
+                context,
+                scans.flows(),
+                query,
+                tables.requireTable(spec.table()).schema(),
+                writers(tables))
+            : PartitionedSource.keysOf(query).isEmpty()
+                ? new SqlSource(context, tables, spec, query, () -> cancelled)
+                : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
+    RowBatch more = rows.more();
+    return more == null ? main : new ExtendedSource(context, main, more, writers(tables));
   }
 
   /**
@@ -428,7 +437,7 @@ final class JobWork {
           ? failure
           : new VarveException(
               ErrorCode.TOO_LARGE,
-              "A job holds a union, a subquery or a join's smaller side in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and follows no union or grouping"
+              "A job holds a union, a subquery or the smaller side of a join without an equality in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and follows no union or grouping"
                   .formatted(runner.limits().maxRows()),
               failure);
     }

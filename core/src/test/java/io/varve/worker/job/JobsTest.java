@@ -33,7 +33,6 @@ import io.varve.timeline.command.Command;
 import io.varve.worker.Rig;
 import io.varve.worker.env.Run;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.env.WorkerPool;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -330,7 +329,7 @@ class JobsTest {
   @Test
   void aGroupingBesideAJoinFallsBackOnLookingUpEachRowWhenItsGroupsAreTooMany() {
     rig.queryBytes = 200_000;
-    WorkerContext context = directContext();
+    WorkerContext context = rig.startWorker().directContext();
     String sql =
         """
         REPLACE INTO t OVERWRITE ALL
@@ -346,7 +345,8 @@ class JobsTest {
   @Test
   void theBranchesOfAUnionShareAJobsMemory() {
     rig.queryBytes = 5_000_000;
-    var runner = new JobScans(directContext(), rig.timeline(), () -> false, _ -> {});
+    var runner =
+        new JobScans(rig.startWorker().directContext(), rig.timeline(), () -> false, _ -> {});
     String sql =
         IntStream.range(0, 100)
             .mapToObj(branch -> select("__time", "amount + " + branch))
@@ -361,27 +361,6 @@ class JobsTest {
     return SqlPlanner.planReplace(query, scans.tables(), QueryMemory.UNCOUNTED)
         .rows()
         .resolve(scans.schemas(), scans);
-  }
-
-  /** A worker's, with pools that run their work at once. */
-  private WorkerContext directContext() {
-    WorkerContext slow = rig.startWorker().context;
-    WorkerPool direct = new WorkerPool(Runnable::run, 1);
-    return new WorkerContext(
-        slow.loop(),
-        slow.random(),
-        slow.metadata(),
-        slow.session(),
-        slow.objects(),
-        slow.stores(),
-        direct,
-        direct,
-        direct,
-        direct,
-        slow.scratch(),
-        slow.capacity(),
-        slow.metrics(),
-        slow.suspects());
   }
 
   /** Runs a REPLACE on a new worker, and takes it back. */

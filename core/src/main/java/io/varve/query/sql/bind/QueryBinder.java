@@ -1,6 +1,5 @@
 package io.varve.query.sql.bind;
 
-import io.varve.schema.Column;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -15,6 +14,7 @@ import io.varve.query.sql.operator.Operator.Unnest;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
+import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.timeline.NamedSnapshot;
 import java.util.HashMap;
@@ -79,12 +79,7 @@ public record QueryBinder(
     binding.size().enter();
     BoundQuery bound =
         switch (query) {
-          case SqlSelect select -> {
-            Relation from = from(select.getFrom());
-            yield new SelectBinder(
-                    this, from, select.getWindowList(), ConstantKeys.of(select, from.scope()))
-                .bind(select, ending);
-          }
+          case SqlSelect select -> select(select, from(select.getFrom()), ending);
           case SqlWith with -> with(with).bind(with.body, ending);
           case SqlOrderBy ordered when ending == null -> bind(ordered.query, ordered);
           case SqlOrderBy ordered ->
@@ -99,6 +94,13 @@ public record QueryBinder(
       throw SqlErrors.pastLimit("number of nested queries", MAX_STAGES);
     }
     return bound;
+  }
+
+  BoundQuery select(SqlSelect select, Relation from, @Nullable SqlOrderBy ending) {
+    BoundQuery query =
+        new SelectBinder(this, from, select.getWindowList(), ConstantKeys.of(select, from.scope()))
+            .bind(select, ending);
+    return new BoundQuery(Correlations.joined(query.last(), from.rows()), query.names());
   }
 
   private static String describe(SqlNode node) {
@@ -219,7 +221,7 @@ public record QueryBinder(
     Scope columns = table.scope();
     boolean named = columns.names().containsAll(LOOKUP_COLUMNS);
     int first = columns.names().contains(Column.TIME.name()) ? 1 : 0;
- if (columns.names().size() < first + 2) {
+    if (columns.names().size() < first + 2) {
       throw SqlErrors.invalid(
           "The table " + name + " needs a key column and a value column to be a lookup");
     }
