@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import java.util.Comparator;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.kafka.ReadMemory.Stage;
 import io.varve.writer.source.RecordSource;
@@ -316,6 +317,9 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
             laneOf(asked, each.partitionIndex()).onFetched(each, request.sentAtNanos());
           }
         }
+        // Those that a full reply left out come first in the next. The sort keeps their order.
+        cursors.sort(
+            Comparator.comparing(each -> asked.containsKey(each.partition()) && each.hasRecords()));
       }
       case OffsetsForLeaderEpochResponse check -> {
         for (var topic : check.data().topics()) {

@@ -56,6 +56,9 @@ final class ScriptedBroker implements AutoCloseable {
   volatile boolean withholdsEndOfPartition0;
   volatile int partitions = 2;
 
+  /** A reply is full once so many partitions have records in it. */
+  volatile int partitionsInAReply = Integer.MAX_VALUE;
+
   /** Where an open transaction begins. */
   volatile long openFrom = Long.MAX_VALUE;
 
@@ -203,6 +206,7 @@ final class ScriptedBroker implements AutoCloseable {
     LockSupport.parkNanos(Duration.ofMillis(holds && nothing ? request.maxWaitMs() : 20).toNanos());
     var topic = new FetchResponseData.FetchableTopicResponse().setTopicId(TOPIC_ID);
     for (var asked : request.topics().getFirst().partitions()) {
+      boolean full = topic.partitions().size() >= partitionsInAReply;
       topic
           .partitions()
           .add(
@@ -212,7 +216,7 @@ final class ScriptedBroker implements AutoCloseable {
                   .setLastStableOffset(stableEnd())
                   .setPreferredReadReplica(nearest)
                   .setRecords(
-                      asked.fetchOffset() < 0 || asked.fetchOffset() >= stableEnd()
+                      full || asked.fetchOffset() < 0 || asked.fetchOffset() >= stableEnd()
                           ? MemoryRecords.EMPTY
                           : MemoryRecords.withRecords(
                               asked.fetchOffset(),
