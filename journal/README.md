@@ -57,6 +57,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [What a commit does to its segment](frequent-commits.md)
 - [How often a writer wakes](writer-pacing.md)
 - [What a row costs its writer](row-cost.md)
+- [Why a cold writer was slow](cold-writers.md)
 - [How many tasks read a stream, and how they hand over](tasks.md)
 - [What one task can read](broad-tasks.md)
 - [Pushing live rows](pushed-rows.md)

@@ -41,3 +41,24 @@ In the long run the worker took 0.86 cores before and 0.51 after, the cluster 2.
 
 Two thirds of a day's build are `RollupMerger.merge`, which sorts and copies all 23 lanes before it combines them, and does so again for every 136,000 new groups.
 A segment of about 100,000 such rows also keeps a rollup by key with 70% of its rows and more columns than they have, because `weightedShrink` takes chance for skew.
+
+## Beside 0.2.0
+
+The bench of today drove either release, through `-Dvarve.home`. The runs alternated, on 8 cores of a crowded machine, and no answer was wrong.
+
+```sh
+$B --stores 1 --events 60000 --history-hours 96 --history-rows 200000 --duration 60
+```
+
+| | 0.2.0 | Now |
+| --- | --- | --- |
+| The worker's CPU seconds | 15, 28, 17, 18 | 18, 15, 21, 20 |
+| The cluster's cores | 1.2, 1.4 in the first two | 1.4, 1.3, 1.8 in the first three |
+| Queries' p99, ms | 13.9, 12.1, 17.5, 14.1 | 10.2, 7.9, 20.5, 17.9 |
+
+**So it is within a fifth of 0.2.0, and not below it.** The first two runs of today's code had a profiler on, and so, probably, had the one that took 28. The replicas, the router and the store also took more in every pair.
+
+The optimizing compiler had a third of the first run's worker. Workers now have [a writer's thresholds](cold-writers.md), as in the three later runs, and its samples fell from 582 to 267.
+Of the other 10 s, merges take 3.6, and the four days' stored rollups 1.6, once. No other step has a tenth.
+
+`weightedShrink` would be unbiased with the asking row left out, as the sum of n × min(groups, n − 1) over that of n × (n − 1). That changes only segments of 80,000 to 135,000 such rows, which this load does not make, so it was left.

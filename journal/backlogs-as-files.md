@@ -97,6 +97,14 @@ Simulated storms with 2^31 added to their seeds have small fetches and surges. 1
 
 ## What is left
 
-- **Writers' start.** It takes 6 to 8.5 s until they are ready, and more while they compile.
+- **Writers' start.** It takes 6 to 8.5 s until they are ready, and more while they compile. [That has since been halved](cold-writers.md).
 - **One thread of each task** fetches, inflates, parses a quarter and joins the slices. It had 36% of a writer's samples in a backlog, the other parsers 17%, and the encoding of files 21%, of which rollups were over a third.
 - **An upload that hangs** is given up only after 20 s of silence, and its task commits nothing meanwhile.
+
+## Fair turns for partitions
+
+Two writers were restarted in turn at 400,000 events a second, and rows showed up to 24 to 26 s late. **Some partitions stood still for 18 s, while others were read to their ends.**
+A full reply holds four partitions, and the order turned by one for each request. So each was read in four replies running, a round took as many requests as there were partitions, and each new task began the round again.
+
+Partitions that a reply has served now go behind those that it left out. `FetcherTest` failed before that.
+The restarts were not timed again.

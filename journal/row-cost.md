@@ -99,3 +99,37 @@ But a task reads records again when it splits a chunk, meets a watershed, takes 
 **There is no builder for each hour.** Ordering by hour is 4% of the samples, and a chunk goes to stores as one batch with one dictionary, so the builders would have to be joined at about that price.
 
 What is left is flat. No method has over 7% of the samples, and the four steps take twice their floors on this machine.
+
+## Packed records
+
+The loop's four steps took 750 ns where a cluster's writer took 1,400 or more, so we profiled the writer. **The collector had 11%,** which the loop's thread clock had never shown. It copied a chunk's records, two objects each, whenever it met them alive.
+
+A fetch now keeps 64 records in a few arrays (`PackedRecords`), and the scanner reads their values in place. It is still a list of `SourceRecord`s, made on demand, so splits, watersheds and owed records need no second way.
+A commit's chunks also go to the segment writer without being joined.
+
+| In the loop, medians of two runs, ns | Inflate | Parse | Segment | Garbage, bytes |
+| --- | --- | --- | --- | --- |
+| Before | 172, 153 | 392, 339 | 178, 169 | 712 |
+| Packed | 169, 178 | 363, 375 | 167, 176 | 687 |
+| And not joined | 200, 174 | 445, 363 | 164, 155 | 614 |
+
+**So packing gains nothing on the thread,** against our guess of 130 ns. The copy that it saves had also fetched the bytes in order, and the scanner's first pass now met the misses. The scanner therefore touches them first.
+
+Three alternate runs of one writer showed nothing either: 8, 7 and 8 CPU seconds before, and 8, 8 and 9 after, on a crowded machine. So an old and a new writer ran side by side in one cluster, each with 24 partitions.
+The figures are for three stretches of 20 s. No answer was wrong.
+
+| CPU s | Old | New |
+| --- | --- | --- |
+| 200,000 events a second each, on 8 cores with priority: in all | 7.23, 6.95, 6.94 | 5.70, 5.60, 5.46 |
+| Fetching and parsing | 4.01, 3.88, 3.91 | 3.68, 3.62, 3.64 |
+| Encoding and uploading, where its threads lasted | 1.11, 1.12 | 0.94, 0.98 |
+| The collector | 0.84, 0.88, 0.98 | About 0.1 |
+| 100,000 each, on crowded cores: in all | 4.38, 3.72, 3.79 | 4.02, 3.98, 3.69 |
+
+That is **715,000 events a CPU second against 570,000** at the higher rate, and no clear gain at the lower. The goal of 800,000 is not shown. The same old code gave 680,000 on another day.
+
+Parsing while a batch is inflated would keep the values in the cache. By the profile that is worth about 60 ns of 1,400, and it would end the parsing of a backlog on several threads. It was not built.
+The largest step left is LZ4, at a tenth of the loop. In the same run, a store's tail took about 330 ns an event and a worker's merges 560, half of each for rollups.
+
+**A bug on the way.** A record whose length passed its batch's end was added to the chunk before that was noticed, while the position stayed before it. Each retry could then have added its row again.
+It takes a valid checksum over a malformed batch, which Kafka refuses to append. `FetchedLogTest` has the case.

@@ -23,7 +23,9 @@ The leader's own lease stays. It is quicker in calm weather, and it ends the ses
 - **A pulse is a call of its own.** An old follower answers a heartbeat with an error, and a new one would have had to as well.
 
 **What was lost (N2560).** The pings went with this change, and the counting waits for the upgrade. So in between, endless elections keep a killed writer's session, which 0.5.0 ended.
-Keeping the pings would cost about 70 lines that serve only that window. The test of 0.5.0 stays, as a known bug.
+Keeping the pings would cost about 70 lines that serve only that window. The test of 0.5.0 stayed, as a known bug.
+
+**It was fixed later** with fewer. Upgraded nodes send pulses anyway, so theirs now count at once. For a writer of 0.5.0, each replica pings, and takes an answer for a pulse. The test was rewritten, since it ran the leader without the count.
 
 ## Results
 

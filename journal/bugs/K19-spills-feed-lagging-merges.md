@@ -20,3 +20,7 @@ Answers that lack such rows are now [marked lagging](N1280-events-wait-in-kafka-
 
 **Third try.** The slow clearing was traced to a ramp, which is gone. [A backlog now goes straight to files](../backlogs-as-files.md), and full tails no longer hold it back. `BacklogFilesTest` and `FollowersTest` have a stall and full tails.
 Neither the marked test nor that rate has been run since, so this stays open.
+
+**One lost upload.** A request's deadline allowed for a link of 256 KiB a second, so a commit of 4 MB whose reply was lost held its task up for 18 s or more. The first try now gets 2 s and four times what the node's slowest recent upload would take.
+Against a server that never answered one upload of 8 MiB, the call ended within 2.5 s. A second upload beside the first was rejected, since it would add to the load of a storage that is only saturated. `S3DeadlinesTest` has the limits.
+After storage had been down for 20 s at 30,000 events a second, the latest row showed 23 s after it was sent.

@@ -23,3 +23,5 @@ changed version 3 of the rules, which had been released meanwhile. The cause is 
 **What is left.** A job whose pieces are each small enough can still make more segments than the least heaps hold.
 `ManySegmentsTest` is marked. It shows that the catalog takes such a job, and counts a store's heap by the figure above.
 Closing idle segments would save only half of that, and one query needs them all at once. A fix needs a timeline that stores hold in part, which was not tried.
+
+**A lead.** The store's cache is bounded only by bytes on disk, so tiny files are all opened. Charging each open file at least the capacity divided by what the heap can hold would bound them with no new mechanism. It was not tried.
