@@ -1,12 +1,12 @@
 package io.varve.writer.kafka;
 
-import java.util.Comparator;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.kafka.ReadMemory.Stage;
 import io.varve.writer.source.RecordSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
