@@ -123,6 +123,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Caching partial results in stores](result-cache.md)
 - [Stored rollups](stored-rollups.md)
 - [Rollups that outlive their rows](archives.md)
+- [Trying archives, closed periods and the standby](trying-archives-and-the-standby.md)
 - [Thin hours, and choosing rollups by cost](thin-hours.md)
 - [Queries without the key](queries-without-the-key.md)
 - [What a dashboard query costs, and what limits their rate](cpu-a-query.md)

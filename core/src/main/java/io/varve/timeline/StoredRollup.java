@@ -33,6 +33,8 @@ import tools.jackson.databind.annotation.JsonSerialize;
  *     #HOLE} where they have been replaced.
  * @param staleSlots those that it no longer answers for, since an edit has changed their rows
  * @param until where it ends, if that is before its span does
+ * @param forArchive whether it was built once its rows were due to go. No other may take their
+ *     place, since nothing would have noticed the loss of its files.
  * @param archivedIn the commit that dropped its rows, if it is one of the {@link Archives}, or 0
  */
 public record StoredRollup(
@@ -46,6 +48,7 @@ public record StoredRollup(
     long staleSlots,
     List<Layer> layers,
     @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long until,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forArchive,
     @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long archivedIn) {
   /** The cut in a bucket that it does not answer for. No entry is that early. */
   public static final long HOLE = 0;
@@ -164,6 +167,7 @@ public record StoredRollup(
         staleSlots,
         others,
         until,
+        forArchive,
         archivedIn);
   }
 
@@ -183,7 +187,7 @@ public record StoredRollup(
 
   public StoredRollup archivedIn(long commit) {
     return new StoredRollup(
-        span, cut, origin, builder, plan, totals, Map.of(), staleSlots, layers, until, commit);
+        span, cut, origin, builder, plan, totals, Map.of(), staleSlots, layers, until, forArchive, commit);
   }
 
   /** It keeps no sums, which are no longer true and could tell an erased value. */
@@ -199,6 +203,7 @@ public record StoredRollup(
         staleSlots | more,
         layers,
         until,
+        forArchive,
         archivedIn);
   }
 
@@ -206,6 +211,6 @@ public record StoredRollup(
     Map<Long, Long> cuts = new HashMap<>(raisedCuts);
     cuts.put(bucket, raised);
     return new StoredRollup(
-        span, cut, origin, builder, plan, totals, cuts, staleSlots, layers, until, archivedIn);
+        span, cut, origin, builder, plan, totals, cuts, staleSlots, layers, until, forArchive, archivedIn);
   }
 }

@@ -213,6 +213,31 @@ final class ArchivesTest {
   }
 
   @Test
+  void aRollupThatWasLostUnnoticedNeverTakesThePlaceOfItsRows() {
+    fill(6);
+    pass(30);
+    table()
+        .rollups()
+        .builtIndex()
+        .find(Rig.hours(daysAgo(5), daysAgo(4)))
+        .files()
+        .forEach(each -> rig.objects.delete(each.file().key()));
+    define(2, BY_KEY, BY_TEXT, PASSING);
+    pass(100);
+
+    assertThat(archives()).hasSize(4);
+    CHARTS.forEach(this::assertRight);
+  }
+
+  @Test
+  void aCompactionPassesOverArchives() {
+    archiveSomeDays();
+
+    assertThat(rig.await(rig.submit(Interval.ALL, null)).state()).isEqualTo(Job.State.SUCCEEDED);
+    assertRight(CHART);
+  }
+
+  @Test
   void lateRowsCountAtOnceAndThenGoIntoTheArchive() {
     archiveSomeDays();
     Change step = rig.image().history(Rig.TABLE).changes().getLast();

@@ -91,7 +91,7 @@ final class RollupChoice {
           || !reads.get(next).rollup().stored().span().encloses(archive)) {
         throw new VarveException(
             ErrorCode.CONFLICT,
-            "The query needs rows of %s, which retention has dropped. Begin at %s or later. Before that, a query may use only the columns of one projection that has a retention, and whole periods of its granularity."
+            "The query needs rows of %s, which retention has dropped. Begin at %s or later. Before that, a query may use only one projection that has a retention: its dimensions, either its measures or one of its sketches, and whole periods of its granularity."
                 .formatted(needed, Instant.ofEpochMilli(archives.getLast().end())));
       }
     }

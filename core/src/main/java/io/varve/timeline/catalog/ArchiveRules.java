@@ -94,6 +94,7 @@ final class ArchiveRules {
   /** It must also have its lasting layers apart, or their objects would keep the other values. */
   private boolean standsForAll(TableView table, StoredRollup rollup) {
     if (rollup.isArchive()
+        || !rollup.forArchive()
         || rollup.staleSlots() != 0
         || !rollup.holes().isEmpty()
         || table.buckets(rollup.span()).stream()

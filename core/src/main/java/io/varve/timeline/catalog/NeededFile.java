@@ -235,11 +235,12 @@ public record NeededFile(
                 + whose
                 + " in "
                 + rollup.span();
+        boolean derived = !rollup.isArchive() && !rollup.forArchive();
         rollup
             .files()
             .forEach(file ->
                 each.accept(
-                    new NeededFile(what, file.file(), file.summary(), !rollup.isArchive())));
+                    new NeededFile(what, file.file(), file.summary(), derived)));
       }
     }
 

@@ -81,6 +81,7 @@ final class RollupRules {
             0,
             List.of(),
             command.until(),
+            command.forArchive(),
             0);
     state.stagedRollups = state.stagedRollups.with(build);
     change(table.name(), all -> all.withBuilds(all.buildIndex().with(build)));

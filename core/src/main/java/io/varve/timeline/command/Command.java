@@ -571,10 +571,11 @@ public sealed interface Command {
       long session,
       Interval span,
       int plan,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long until)
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long until,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forArchive)
       implements Identified {
     public BeginRollup(long request, String table, long session, Interval span, int plan) {
-      this(request, table, session, span, plan, null);
+      this(request, table, session, span, plan, null, false);
     }
   }
 

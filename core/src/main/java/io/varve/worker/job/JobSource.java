@@ -52,6 +52,11 @@ interface JobSource {
   /** The committed entries of an interval, one list for each bucket. */
   static List<List<Entry>> committedIn(TableView table, Interval interval) {
     Archives.requireRowsIn(table, interval);
+    return entriesIn(table, interval);
+  }
+
+  /** The same for a job that needs no row which has gone into an archive. */
+  static List<List<Entry>> entriesIn(TableView table, Interval interval) {
     return table.buckets(interval).stream()
         .map(Bucket::committed)
         .filter(entries -> !entries.isEmpty())

@@ -128,7 +128,10 @@ final class TableRollups {
     RollupPlan plan = planOf(span);
     return built == null
         ? !plan.shapes().isEmpty() && deservesOne(span, plan, watch)
-        : !built.isArchive() && (built.plan() != plan.fingerprint() || built.staleSlots() != 0);
+        : !built.isArchive()
+            && (built.plan() != plan.fingerprint()
+                || built.staleSlots() != 0
+                || (awaitsArchive(span) && !built.forArchive()));
   }
 
   private long patienceOf(Interval span) {
@@ -252,13 +255,16 @@ final class TableRollups {
         table.schema().projections().stream().flatMap(it -> Stream.ofNullable(it.retention())));
   }
 
-  /** Whether a day's rows are due to go into its archive. */
-  private boolean holdsUpRetention(StoredRollup built) {
+  /** Whether a span is a day whose rows are due to go into an archive. */
+  boolean awaitsArchive(Interval span) {
     Duration retention = table.schema().retention();
-    return built.isArchive()
-        || (retention != null
-            && built.span().end() <= wallMillis - retention.toMillis()
-            && !planOf(built.span()).archived().isEmpty());
+    return retention != null
+        && span.end() <= wallMillis - retention.toMillis()
+        && !planOf(span).archived().isEmpty();
+  }
+
+  private boolean holdsUpRetention(StoredRollup built) {
+    return built.isArchive() || awaitsArchive(built.span());
   }
 
   /** {@code times} are those that a build would have now. */
