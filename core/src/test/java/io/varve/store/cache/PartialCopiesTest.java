@@ -3,9 +3,13 @@ package io.varve.store.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.FileCheck;
 import io.varve.objects.MemoryObjectStore;
+import io.varve.objects.RangeReader;
+import io.varve.schema.Granularity;
 import io.varve.segment.EncodedSegment;
 import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;
@@ -19,9 +23,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +43,7 @@ final class PartialCopiesTest {
 
   private final VirtualLoop loop = new VirtualLoop();
   private final MemoryObjectStore objects = new MemoryObjectStore();
-  private final SegmentCache cache;
+  private SegmentCache cache;
   private int uploads;
 
   PartialCopiesTest(@TempDir Path folder) {
@@ -62,6 +71,36 @@ final class PartialCopiesTest {
     put(entry.file.key(), other);
 
     assertThatThrownBy(() -> open(entry)).hasMessageContaining("other rows than were committed");
+  }
+
+  @Test
+  void oneSpoiledReplyIsNoDamage(@TempDir Path folder) {
+    List<UnaryOperator<byte[]>> faults =
+        List.of(
+            bytes -> new byte[bytes.length],
+            _ -> {
+              throw new VarveException(ErrorCode.DAMAGED, "It ends too soon");
+            },
+            _ -> {
+              throw new VarveException(ErrorCode.NOT_FOUND, "It does not exist");
+            });
+    for (UnaryOperator<byte[]> fault : faults) {
+      Set<Long> spoiled = new HashSet<>();
+      RangeReader spoiling =
+          (key, at, length) ->
+              objects
+                  .fetch(key, at, length, Runnable::run)
+                  .thenApply(spoiled.add(at) ? fault : UnaryOperator.identity());
+      var copies = new DiskCopies(objects, spoiling, folder, new PagePool(LENGTH), 0);
+      cache = new SegmentCache(copies, Runnable::run, loop, 16L * LENGTH);
+
+      Segment part = read(hold(FILE), 3, 4);
+
+      assertThat(spoiled).as("the tail and a page").hasSize(2);
+      assertThat(cache.unreadableFiles()).isEmpty();
+      assertThat(SampleRows.bag(part.toBatch()))
+          .isEqualTo(SampleRows.bag(SampleRows.open(FILE).toBatch()));
+    }
   }
 
   @Test
@@ -109,6 +148,73 @@ final class PartialCopiesTest {
   }
 
   @Test
+  void aFloodOfLongScansThatMeetEachOthersPagesLeavesThoseOfQueries() {
+    CachedSegment busy = hold(FILE);
+    for (int use = 0; use < 3; use++) {
+      read(busy, 3, 4);
+    }
+
+    for (CachedSegment other : holdMany(200)) {
+      for (int use = 0; use < 30; use++) {
+        read(allForALongScan(other));
+      }
+    }
+
+    assertThat(busy.heldPages().get(3)).isTrue();
+  }
+
+  @Test
+  void provenPagesThatNobodyReadsLeaveInTheEnd() {
+    CachedSegment once = hold(FILE);
+    for (int use = 0; use < 3; use++) {
+      read(once, 3, 4);
+    }
+
+    holdMany(20 * CachedPages.MOST_TURNS).forEach(other -> read(allForALongScan(other)));
+
+    assertThat(once.opened()).isNull();
+  }
+
+  @Test
+  void aQueryGetsAllItsFilesInOneWaveWhileALongScanFillsItsRoom() {
+    List<Pages> few =
+        holdMany(2).stream().map(each -> new Pages(each, 3, 4, Wave.Purpose.QUERY)).toList();
+    try (Wave _ = fetch(List.of(allForALongScan(hold(FILE))));
+        Wave _ = fetch(List.of(allForALongScan(hold(FILE))));
+        Wave query = fetch(few)) {
+      assertThat(query.segments()).hasSameSizeAs(few).doesNotContainNull();
+    }
+  }
+
+  @Test
+  void aLongScanBringsNoMoreThanItReads() {
+    CachedSegment entry = hold(FILE);
+
+    for (int page = 0; page < 6; page += 2) {
+      read(new Pages(entry, page, page + 1, Wave.Purpose.LONG_SCAN));
+    }
+
+    assertThat(entry.heldPages().get(6)).isFalse();
+  }
+
+  @Test
+  void aFavouriteTakesThePlaceOfWhatNobodyHasRead() {
+    CachedSegment busy = hold(FILE);
+    read(busy, 3, 4);
+    read(busy, 3, 4);
+    cache.loadAll(holdMany(16)).join();
+    CachedSegment usual = hold(FILE);
+    CachedSegment favourite = hold(FILE);
+
+    cache.preload(usual);
+    cache.preloadFavourite(favourite);
+
+    assertThat(usual.opened()).isNull();
+    assertThat(favourite.segment).isNotNull();
+    assertThat(busy.heldPages().get(3)).isTrue();
+  }
+
+  @Test
   void theWorkingSetIsWhatWasReadAgainEvenIfItDoesNotFit() {
     List<CachedSegment> busy = holdMany(24);
     for (int use = 0; use < 2; use++) {
@@ -138,13 +244,29 @@ final class PartialCopiesTest {
   @Test
   void aLargeCommitIsLoadedOnlyIntoSpareRoom() {
     List<CachedSegment> first = holdMany(14);
+    cache.loadUnlessMany(first).join();
     List<CachedSegment> second = holdMany(14);
 
-    cache.loadUnlessMany(first).join();
     cache.loadUnlessMany(second).join();
 
     assertThat(first).allMatch(entry -> entry.segment != null);
     assertThat(second).allMatch(entry -> entry.opened() == null);
+  }
+
+  @Test
+  void aCacheThatCannotHaveAllPreloadsOnlyTheNewest() {
+    long hour = Granularity.HOUR.millis();
+    long now = Granularity.HOUR.floor(loop.wallMillis());
+    List<CachedSegment> byAge =
+        IntStream.range(0, 20)
+            .mapToObj(age -> SampleRows.random(new Random(1), 10_000, now - age * hour))
+            .map(rows -> hold(SegmentWriter.write(SampleRows.schema(List.of("key")), rows)))
+            .toList();
+
+    byAge.reversed().forEach(cache::preload);
+
+    assertThat(byAge.subList(0, 4)).allMatch(entry -> entry.segment != null);
+    assertThat(byAge.subList(8, 20)).allMatch(entry -> entry.opened() == null);
   }
 
   private Segment open(CachedSegment entry) {
@@ -152,17 +274,30 @@ final class PartialCopiesTest {
   }
 
   private Segment read(CachedSegment entry, int firstPage, int endPage) {
-    record Pages(CachedSegment file, int first, int end) implements Wave.Need {
-      @Override
-      public void addPages(Segment segment, WantedPages pages) {
-        for (long page = first; page < end; page++) {
-          pages.add(page * Presence.PAGE_BYTES, page * Presence.PAGE_BYTES);
-        }
-      }
-    }
-    try (Wave wave =
-        cache.fetch(List.of(new Pages(entry, firstPage, endPage)), "", 1, () -> {}).join()) {
+    return read(new Pages(entry, firstPage, endPage, Wave.Purpose.QUERY));
+  }
+
+  private Segment read(Pages pages) {
+    try (Wave wave = fetch(List.of(pages))) {
       return Objects.requireNonNull(wave.segments().getFirst());
+    }
+  }
+
+  private Wave fetch(List<Pages> needs) {
+    return cache.fetch(needs, "", needs.size(), () -> {}).orTimeout(20, TimeUnit.SECONDS).join();
+  }
+
+  private static Pages allForALongScan(CachedSegment entry) {
+    return new Pages(entry, 0, PageSets.count(LENGTH), Wave.Purpose.LONG_SCAN);
+  }
+
+  private record Pages(CachedSegment file, int first, int end, Wave.Purpose purpose)
+      implements Wave.Need {
+    @Override
+    public void addPages(Segment segment, WantedPages pages) {
+      for (long page = first; page < end; page++) {
+        pages.add(page * Presence.PAGE_BYTES, page * Presence.PAGE_BYTES);
+      }
     }
   }
 

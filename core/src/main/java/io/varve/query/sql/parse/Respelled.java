@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ public final class Respelled {
           "EXCEPT",
           "INTERSECT");
 
+  private static final Set<String> KINDS_OF_JOIN =
+      Set.of("INNER", "LEFT", "RIGHT", "FULL", "OUTER", "CROSS");
+
   private final String shape;
   private final List<Token> tokens;
   private final StringBuilder text = new StringBuilder();
@@ -67,6 +71,11 @@ public final class Respelled {
 
   public static boolean isCall(@Nullable SqlNode node, String form) {
     return node instanceof SqlCall call && call.getOperator().getName().equals(form);
+  }
+
+  /** DuckDB's {@code ASOF} before a join is spelled {@code NATURAL}, which a user may not write. */
+  public static boolean isAsof(SqlJoin join) {
+    return join.isNatural();
   }
 
   String text() {
@@ -91,9 +100,18 @@ public final class Respelled {
     } else if (sees("GROUP", "BY", "ALL") && peek(3).isOneOf(AFTER_GROUP_BY)) {
       copy(2);
       instead(1, " \"" + ALL + "\"()");
+    } else if (sees("ASOF") && startsJoin(1)) {
+      instead(1, " NATURAL");
+    } else if (sees("NATURAL") && (startsJoin(1) || peek(1).is("ASOF"))) {
+      throw SqlErrors.unsupported("NATURAL JOIN");
     } else {
       copy(1);
     }
+  }
+
+  private boolean startsJoin(int ahead) {
+    return peek(ahead).is("JOIN")
+        || (ahead < 3 && peek(ahead).isOneOf(KINDS_OF_JOIN) && startsJoin(ahead + 1));
   }
 
   private void interval(int count, Token length) {

@@ -8,6 +8,7 @@ import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.PendingComparison;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operator.Join;
 import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.operator.Subquery;
@@ -15,6 +16,7 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Runs the subqueries in expressions, and puts their rows in as constants. */
 record Subqueries(Executor executor, Matches matches) {
@@ -41,20 +43,29 @@ record Subqueries(Executor executor, Matches matches) {
     return switch (Exprs.mapChildren(given, this::answered)) {
       case PendingComparison(var op, Expr left, Expr right) ->
           TimePredicates.simplify(executor.coercion().compare(op, left, right));
-      case Subquery subquery -> valueOf(subquery, executor.lookup(subquery.rows()));
+      case Subquery subquery -> valueOf(subquery);
       case Expr other -> other;
     };
   }
 
-  private Expr valueOf(Subquery subquery, RowBatch rows) {
+  private Expr valueOf(Subquery subquery) {
+    Supplier<RowBatch> rows = () -> executor.lookup(subquery.rows());
     return switch (subquery.kind()) {
-      case SCALAR -> only(rows);
-      case EXISTS -> new Expr.Literal(Value.ofBoolean(rows.rows() > 0));
-      case IN -> among(subquery.operands().getFirst(), subquery.operands().getLast(), rows);
-      case LOOKUP -> executor.matching(rows, subquery.operands()).value(1);
-      case MATCH -> matches.numberOf(subquery, rows);
+      case CORRELATED -> correlated(subquery);
+      case SCALAR -> only(rows.get());
+      case EXISTS -> new Expr.Literal(Value.ofBoolean(rows.get().rows() > 0));
+      case IN -> among(subquery.operands().getFirst(), subquery.operands().getLast(), rows.get());
+      case LOOKUP -> executor.matching(rows.get(), subquery.operands()).value(1);
+      case MATCH -> matches.numberOf(subquery, rows.get());
       case CANDIDATE -> subquery;
     };
+  }
+
+  /** The outer rows cannot be read here, so the join can only become lookups. */
+  private Expr correlated(Subquery subquery) {
+    Stage rows = (Stage) subquery.rows();
+    Stage row = new Joins(executor).withSmallRight((Join) answeredIn(rows.input()), rows.select());
+    return Exprs.substitute(row.select().outputs().getFirst(), subquery.operands()::get);
   }
 
   private static Expr only(RowBatch rows) {
