@@ -37,6 +37,6 @@ The manual and the error now say so. The better cure is a planner that splits su
 | Late rows, renamed, widened and dropped columns, a swap, and the undo of a drop on a promoted standby | The totals were right. |
 | `MERGE`, `UPDATE FROM`, `ALTER`, `DROP` and `PUT`s against a closed period | None changed it. |
 | Two followers, one killed and one paused across the promotion. Kafka fed a unique, a plain and a dimension table with repeats, beside replaces, archiving, an erasure and a drop. All nodes were killed. | Every event was there once. The erasure finished on the standby, and both followers ended with 1. |
-| Failing back to a cluster with fewer stores, with an erasure, an external lock and a queued job under way | Every event was there once. |
+| Failing back to a cluster with fewer stores, with an erasure, an external lock and a queued job under way | Every event was there once. The erased value left the copy, but the erasure waited for a store of the original, which the manual had not said. |
 
 Not tried: S3, a restore of the original beneath a follower, and single nodes that are paused.
