@@ -187,7 +187,18 @@ public record StoredRollup(
 
   public StoredRollup archivedIn(long commit) {
     return new StoredRollup(
-        span, cut, origin, builder, plan, totals, Map.of(), staleSlots, layers, until, forArchive, commit);
+        span,
+        cut,
+        origin,
+        builder,
+        plan,
+        totals,
+        Map.of(),
+        staleSlots,
+        layers,
+        until,
+        forArchive,
+        commit);
   }
 
   /** It keeps no sums, which are no longer true and could tell an erased value. */
@@ -211,6 +222,17 @@ public record StoredRollup(
     Map<Long, Long> cuts = new HashMap<>(raisedCuts);
     cuts.put(bucket, raised);
     return new StoredRollup(
-        span, cut, origin, builder, plan, totals, cuts, staleSlots, layers, until, forArchive, archivedIn);
+        span,
+        cut,
+        origin,
+        builder,
+        plan,
+        totals,
+        cuts,
+        staleSlots,
+        layers,
+        until,
+        forArchive,
+        archivedIn);
   }
 }

@@ -238,9 +238,8 @@ public record NeededFile(
         boolean derived = !rollup.isArchive() && !rollup.forArchive();
         rollup
             .files()
-            .forEach(file ->
-                each.accept(
-                    new NeededFile(what, file.file(), file.summary(), derived)));
+            .forEach(
+                file -> each.accept(new NeededFile(what, file.file(), file.summary(), derived)));
       }
     }
 

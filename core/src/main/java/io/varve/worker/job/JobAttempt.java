@@ -187,7 +187,12 @@ final class JobAttempt {
       case COMPACT, REPLACE, BACKFILL ->
           work.hidden()
               .thenApply(hidden -> hidden.tables().requireTable(spec.asSubmitted().table()))
-              .thenCompose(table -> carries.addAll(context, spec.compaction() ? JobSource.entriesIn(table, spec.interval()) : JobSource.committedIn(table, spec.interval())));
+              .thenCompose(table ->
+                  carries.addAll(
+                      context,
+                      spec.compaction()
+                          ? JobSource.entriesIn(table, spec.interval())
+                          : JobSource.committedIn(table, spec.interval())));
       default -> CompletableFuture.completedFuture(null);
     };
   }

@@ -143,7 +143,14 @@ public final class RollupScheduler {
     long request = context.random().nextLong();
     Long until = times.equals(span) ? null : times.end();
     var begin =
-        new Command.BeginRollup(request, table.name(), context.session().id(), span, plan, until, spans.awaitsArchive(span));
+        new Command.BeginRollup(
+            request,
+            table.name(),
+            context.session().id(),
+            span,
+            plan,
+            until,
+            spans.awaitsArchive(span));
     CompletableFuture<Outcome.Done> begun =
         context.settle(begin.meantFor(table), Outcome.Done.class);
     loop.await(

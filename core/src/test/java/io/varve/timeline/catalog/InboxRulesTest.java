@@ -90,7 +90,9 @@ final class InboxRulesTest {
 
   private void rollUpTheDay(StoredRollup.Shape shape, long rows) {
     Interval day = Granularity.DAY.bucketOf(H);
-    long cut = world.done(new Command.BeginRollup(world.request(), TABLE, world.worker, day, 0, null, true));
+    long cut =
+        world.done(
+            new Command.BeginRollup(world.request(), TABLE, world.worker, day, 0, null, true));
     var summary = new SegmentSummary(1, 0, 0, -1, 1, 0, new long[] {1, 1}, new long[] {0, rows});
     var layer = new StoredRollup.Layer(shape, List.of(new StoredSegment(newFile(), summary)));
     world.done(new Command.StageRollup(world.request(), cut, List.of(layer)));

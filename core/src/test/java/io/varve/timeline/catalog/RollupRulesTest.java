@@ -280,7 +280,8 @@ final class RollupRulesTest {
     long later = THE_DAY.end();
     world.push(later, ids(20, 30));
     world.refuses(
-        new Command.BeginRollup(world.request(), TABLE, world.worker, month, 0, later + HOUR, false),
+        new Command.BeginRollup(
+            world.request(), TABLE, world.worker, month, 0, later + HOUR, false),
         Reason.INVALID);
     keepRows(month, later);
     StoredRollup built = world.table().rollups().built().getFirst();
@@ -319,7 +320,8 @@ final class RollupRulesTest {
   /** Copies the two hours that every test starts with. Gives the key of their object. */
   private String keepRows(Interval span, @Nullable Long until) {
     long cut =
-        world.done(new Command.BeginRollup(world.request(), TABLE, world.worker, span, 0, until, false));
+        world.done(
+            new Command.BeginRollup(world.request(), TABLE, world.worker, span, 0, until, false));
     StoredSegment first = world.upload(H, ids(0, 10));
     Layer rows = new Layer(Shape.ofRows(1), List.of(first, world.upload(H + HOUR, ids(10, 20))));
     world.done(new Command.StageRollup(world.request(), cut, List.of(rows)));
