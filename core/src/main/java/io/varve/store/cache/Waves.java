@@ -31,6 +31,9 @@ final class Waves {
 
   private static final long MAX_WAVE_BYTES = 256 << 20;
 
+  /** A wave holds its room for about 150 ms, so less would keep queries under 400 MB a second. */
+  private static final long BYTES_UNDER_WAY = 64 << 20;
+
   /**
    * More are needed only if a file loses pages as fast as it gets them. Its reader then fetches.
    */
@@ -40,7 +43,10 @@ final class Waves {
   private final Loads loads;
   private final FetchQueue queue;
 
-  /** What all waves of a kind bring is no more than newcomers may take of the cache. */
+  /**
+   * What all waves of a kind bring is no more than newcomers may take of the cache. In a small one,
+   * queries get up to a third.
+   */
   private final WaveRoom queriesRoom;
 
   /** Long scans fill any room, and would leave a query that shared it one file a wave. */
@@ -54,7 +60,7 @@ final class Waves {
     this.loads = loads;
     this.queue = queue;
     long bytes = Math.max(Loads.MIN_BYTES_AT_ONCE, capacityBytes / Evictor.PROBATION_PART);
-    queriesRoom = new WaveRoom(bytes);
+    queriesRoom = new WaveRoom(Math.max(bytes, Math.min(capacityBytes / 3, BYTES_UNDER_WAY)));
     othersRoom = new WaveRoom(bytes);
   }
 
