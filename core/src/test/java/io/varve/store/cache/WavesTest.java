@@ -26,7 +26,7 @@ final class WavesTest {
           SampleRows.schema(List.of("key")), SampleRows.random(new Random(1), 5_000, 0));
 
   /** Of which waves may pin eight. */
-  private static final int ROOM_FOR_FILES = 64;
+  private static final int ROOM_FOR_FILES = 24;
 
   private final VirtualLoop loaders = new VirtualLoop();
   private final List<String> fetched = new ArrayList<>();
