@@ -238,7 +238,7 @@ final class TableRules {
    */
   boolean applyRetention(TableView table) {
     ArchiveRules archives = new ArchiveRules(state);
-    if (archives.blocksATask(table)) {
+    if (archives.blocksATask(state.table(table.name()))) {
       streams.replaceTasks(table.name());
     }
     archives.expire(table);
