@@ -258,8 +258,11 @@ final class S3Bucket {
       file.close();
       return Reply.error(416, "InvalidRange");
     }
-    return new Reply(
-        206, "", file, first, Math.min(Long.parseLong(ends[1]) + 1, stored.size()) - first);
+    long last = Math.min(Long.parseLong(ends[1]), stored.size() - 1);
+    exchange
+        .getResponseHeaders()
+        .set("Content-Range", "bytes " + first + "-" + last + "/" + stored.size());
+    return new Reply(206, "", file, first, last + 1 - first);
   }
 
   /** Varve's keys hold nothing that XML would need escaped. */
