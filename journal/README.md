@@ -15,8 +15,9 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Admission: credits at the router, one fair queue at the store](admission.md)
 - [Admission by pace and slack](pace-and-slack.md)
 - [One brake in each router](brake.md)
+- [One thread had half of a store's scans](one-hot-thread.md)
 - [One watermark that ages by itself](watermark.md)
-- [Layouts that a store chooses](chosen-layouts.md)
+- [Layouts that a store chooses](chosen-layouts.md), and [deriving less after a rewrite](deriving-less.md)
 
 ## Bugs
 
@@ -109,6 +110,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [The Postgres protocol](postgres-protocol.md)
 - [Calcite parses shapes, never values](plan-cache.md)
 - [A query's parts run while it is being bound](compound-queries.md), and later [SQL is planned into operators](operator-plans.md)
+- [Large joins, ASOF and EXISTS share one hash join](large-joins.md)
 - [Comparisons between types are exact or refused](exact-comparisons.md)
 - [Exactness is a matter of type](exact-numbers.md)
 - [A result is whole before it is sent](whole-results.md)

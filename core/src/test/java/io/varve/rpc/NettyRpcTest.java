@@ -23,8 +23,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -94,6 +96,30 @@ final class NettyRpcTest {
 
     assertThat(call.join()).containsExactly(4);
     assertThat(heard).containsExactly((byte) 1, (byte) 2, (byte) 3);
+  }
+
+  @Test
+  void aPeersConnectionsGetAThreadEachWhateverConnectsBetweenThem() {
+    try (var wide = new Transport(2)) {
+      var store = new NettyRpcServer(wide, "127.0.0.1", 0, null);
+      Set<Thread> threads = ConcurrentHashMap.newKeySet();
+      store.serve(
+          ECHO,
+          note -> {
+            threads.add(Thread.currentThread());
+            return CompletableFuture.completedFuture(note);
+          });
+      store.serve(COPY, CompletableFuture::completedFuture);
+
+      for (int key = 0; key < 2; key++) {
+        CompletableFuture.completedFuture(store)
+            .thenComposeAsync(to -> echo(rpc, to), ours.quickLoop(key))
+            .join();
+        rpc.call(address(store), COPY, new byte[1], LONG).join();
+      }
+
+      assertThat(threads).hasSize(2);
+    }
   }
 
   @Test
