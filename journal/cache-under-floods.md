@@ -61,6 +61,9 @@ The steps were separated only on 8 cores of a machine whose load was about 65, w
 
 Those four were not timed apart, and nor were the parallel eviction and the limit of 32 files.
 
+Denser hours get a projection in place of kept rows, and **it is not shown that their old weeks are all served then.** The one run that was to show it had half a core for its store, beside the whole test suite, and refused most queries of every kind.
+Run `cold` with `--history-rows 400000 --calm 90` on quiet cores.
+
 ### `month`
 
 A full month's disks take 250 GB, which the machine lacks. This is a fifth, on 32 quiet cores, where four stores, Kafka, the replicas and the mock share one disk that writes about 640 MB a second.
