@@ -38,5 +38,6 @@ The manual and the error now say so. The better cure is a planner that splits su
 | `MERGE`, `UPDATE FROM`, `ALTER`, `DROP` and `PUT`s against a closed period | None changed it. |
 | Two followers, one killed and one paused across the promotion. Kafka fed a unique, a plain and a dimension table with repeats, beside replaces, archiving, an erasure and a drop. All nodes were killed. | Every event was there once. The erasure finished on the standby, and both followers ended with 1. |
 | Failing back to a cluster with fewer stores, with an erasure, an external lock and a queued job under way | Every event was there once. The erased value left the copy, but the erasure waited for a store of the original, which the manual had not said. |
+| A stream sent late rows into archived days while the retention went down and up. A worker, a store and the metadata replica were killed in turn, each beside a paused store. The original then went back to a backup beneath its follower, and the standby was promoted. | None of 1,018 counts fell or was too high. After replays, the daily totals were exact on the original, after the restore, and on the standby. |
 
-Not tried: S3, a restore of the original beneath a follower, and single nodes that are paused.
+All of that ran before the two fixes. Not tried: S3, and the standard load.
