@@ -15,8 +15,9 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Admission: credits at the router, one fair queue at the store](admission.md)
 - [Admission by pace and slack](pace-and-slack.md)
 - [One brake in each router](brake.md)
+- [One thread had half of a store's scans](one-hot-thread.md)
 - [One watermark that ages by itself](watermark.md)
-- [Layouts that a store chooses](chosen-layouts.md)
+- [Layouts that a store chooses](chosen-layouts.md), and [deriving less after a rewrite](deriving-less.md)
 
 ## Bugs
 
@@ -128,6 +129,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Caching partial results in stores](result-cache.md)
 - [Stored rollups](stored-rollups.md)
 - [Rollups that outlive their rows](archives.md)
+- [Trying archives, closed periods and the standby](trying-archives-and-the-standby.md)
 - [Thin hours, and choosing rollups by cost](thin-hours.md)
 - [Queries without the key](queries-without-the-key.md)
 - [What a dashboard query costs, and what limits their rate](cpu-a-query.md)

@@ -58,7 +58,7 @@ public final class RunQueue {
   private final int maxSuspended;
   private final FairQueue<Job> queue = new FairQueue<>(SLICE.toNanos());
   private volatile int waiting;
-  private int busyCores;
+  private volatile int busyCores;
 
   /** The threads that have been woken, and have yet to look for work. */
   private int waking;
@@ -123,6 +123,13 @@ public final class RunQueue {
   /** How many tasks of scans wait for a core. */
   public int waiting() {
     return waiting;
+  }
+
+  /**
+   * How many tasks of scans have a core or wait for one. It takes no lock, so it is only a hint.
+   */
+  public int demand() {
+    return busyCores + waiting;
   }
 
   private int coresForScans() {
@@ -243,9 +250,7 @@ public final class RunQueue {
       if (hasCore) {
         long now = clock.nanos();
         report(now);
-        synchronized (RunQueue.this) {
-          leaveCore(now);
-        }
+        leaveCore(now);
         running().blocks();
         wake();
       }
@@ -256,10 +261,12 @@ public final class RunQueue {
     }
 
     private void leaveCore(long now) {
-      if (hasCore) {
-        endTurn(now);
-        hasCore = false;
-        busyCores--;
+      synchronized (RunQueue.this) {
+        if (hasCore) {
+          endTurn(now);
+          hasCore = false;
+          busyCores--;
+        }
       }
     }
 
