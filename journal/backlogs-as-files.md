@@ -103,8 +103,11 @@ Simulated storms with 2^31 added to their seeds have small fetches and surges. 1
 
 ## Fair turns for partitions
 
-Two writers were restarted in turn at 400,000 events a second, and rows showed up to 24 to 26 s late. **Some partitions stood still for 18 s, while others were read to their ends.**
-A full reply holds four partitions, and the order turned by one for each request. So each was read in four replies running, a round took as many requests as there were partitions, and each new task began the round again.
+Two writers with no class cache were restarted in turn at 400,000 events a second, the second before the first was ready. Rows showed up to 24 to 26 s late. Some partitions' offsets stood still for 18 s, while others reached their ends.
 
+We blamed the order of fetches. A full reply holds four partitions, and the order turned by one for each request. So each was read in four replies running, and a round took as many requests as there were partitions.
 Partitions that a reply has served now go behind those that it left out. `FetcherTest` failed before that.
-The restarts were not timed again.
+
+**That was at most a part of the cause, and no gain was shown in a cluster.** The one run afterwards was on far busier cores, had no wrong answer, and had rows 47 s late. Its slowest partition still stood for 15 s.
+In both runs, 10 s or more of that came just after a cold writer had been given half of a lagging stream. In the first, all its offsets then jumped by 3 million rows within a second.
+So a cold task's first commit of a backlog may be very large and slow. That was not traced, and is the next thing to look at.
