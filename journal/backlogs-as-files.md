@@ -97,6 +97,17 @@ Simulated storms with 2^31 added to their seeds have small fetches and surges. 1
 
 ## What is left
 
-- **Writers' start.** It takes 6 to 8.5 s until they are ready, and more while they compile.
+- **Writers' start.** It takes 6 to 8.5 s until they are ready, and more while they compile. [That has since been halved](cold-writers.md).
 - **One thread of each task** fetches, inflates, parses a quarter and joins the slices. It had 36% of a writer's samples in a backlog, the other parsers 17%, and the encoding of files 21%, of which rollups were over a third.
 - **An upload that hangs** is given up only after 20 s of silence, and its task commits nothing meanwhile.
+
+## Fair turns for partitions
+
+Two writers with no class cache were restarted in turn at 400,000 events a second, the second before the first was ready. Rows showed up to 24 to 26 s late. Some partitions' offsets stood still for 18 s, while others reached their ends.
+
+We blamed the order of fetches. A full reply holds four partitions, and the order turned by one for each request. So each was read in four replies running, and a round took as many requests as there were partitions.
+Partitions that a reply has served now go behind those that it left out. `FetcherTest` failed before that.
+
+**That was at most a part of the cause, and no gain was shown in a cluster.** The one run afterwards was on far busier cores, had no wrong answer, and had rows 47 s late. Its slowest partition still stood for 15 s.
+In both runs, 10 s or more of that came just after a cold writer had been given half of a lagging stream. In the first, all its offsets then jumped by 3 million rows within a second.
+So a cold task's first commit of a backlog may be very large and slow. That was not traced, and is the next thing to look at.
