@@ -7,7 +7,9 @@ import io.varve.router.freshness.Age;
 import io.varve.router.scatter.Answer;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,12 +110,28 @@ record AgeChecks(
    * could be of any age, so a query must have waited for them.
    */
   private boolean lacksRecordsOlderThan(long millis) {
-    long before = (answer.age().known() ? arrivedAt : cluster.world.now()) - millis * World.MILLI;
+    long now = answer.age().known() ? arrivedAt : cluster.world.now();
+    long before = surelySighted(now - millis * World.MILLI, now);
     Map<Integer, Long> sealed =
         cluster.meta.imageAt(answer.commit()).progress(Table.NAME, Table.STREAM).committed();
     return IntStream.range(0, cluster.broker.partitions())
         .anyMatch(partition ->
             cluster.broker.endAt(partition, before) > sealed.getOrDefault(partition, 0L));
+  }
+
+  /** A task that is replaced at once may end before a router has asked it. */
+  private long surelySighted(long from, long now) {
+    long slack = SLACK_MILLIS * World.MILLI;
+    long at = from;
+    while (at < now && at > slack && !tasksAt(at - slack).equals(tasksAt(at))) {
+      at += slack;
+    }
+    return Math.min(at, now);
+  }
+
+  private List<Long> tasksAt(long nanos) {
+    TableView then = cluster.log.timelineAt(cluster.log.commitAt(nanos)).table(Table.NAME);
+    return then == null ? List.of() : then.tasks().stream().map(Task::id).toList();
   }
 
   private void checkTruth(long watermark) {

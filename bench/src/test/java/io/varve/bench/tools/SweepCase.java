@@ -1,5 +1,7 @@
 package io.varve.bench.tools;
 
+import static java.util.Map.entry;
+
 import io.varve.query.function.Functions;
 import io.varve.query.function.Overload;
 import io.varve.query.plan.Aggregate;
@@ -20,17 +22,21 @@ import java.util.stream.Stream;
 record SweepCase(String call, int calls, String from, boolean aggregates) {
   /** SQL for the functions on text that it cannot call by name. */
   static final Map<String, String> SYNTAX =
-      Map.of(
-          "$NESTED_OF", "PARSE_JSON(CAST(doc AS VARCHAR))",
-          "$NESTED_OR_NULL", "TRY_PARSE_JSON(CAST(doc AS VARCHAR))",
-          "$JSON_VALUE", "JSON_VALUE(doc, '$[#]')",
-          "$JSON_QUERY", "JSON_QUERY(doc, '$')",
-          "$ARRAY", "ARRAY[s, '#']",
-          "$ARRAY_LENGTH", "ARRAY_LENGTH(tags)",
-          "$ELEMENT", "ARRAY_OFFSET(tags, 9999 - #)",
-          "$HAS_ALL", "ARRAY_CONTAINS(tags, tags)",
-          "$HAS_ANY", "ARRAY_OVERLAP(ids, ids)",
-          "$FORMAT", "STRING_FORMAT('%9999s#', s)");
+      Map.ofEntries(
+          entry("$NESTED_OF", "PARSE_JSON(CAST(doc AS VARCHAR))"),
+          entry("$NESTED_OR_NULL", "TRY_PARSE_JSON(CAST(doc AS VARCHAR))"),
+          entry("$JSON_VALUE", "JSON_VALUE(doc, '$[#]')"),
+          entry("$JSON_QUERY", "JSON_QUERY(doc, '$')"),
+          entry("$ARRAY", "ARRAY[s, '#']"),
+          entry("$ARRAY_LENGTH", "ARRAY_LENGTH(tags)"),
+          entry("$ELEMENT", "ARRAY_OFFSET(tags, 9999 - #)"),
+          entry("$HAS_ALL", "ARRAY_CONTAINS(tags, tags)"),
+          entry("$HAS_ANY", "ARRAY_OVERLAP(ids, ids)"),
+          entry("$FORMAT", "STRING_FORMAT('%9999s#', s)"),
+          entry("$FOLD_CASE", "s ILIKE s || '#'"),
+          entry(
+              "$ZEROS",
+              "(SELECT COUNT(*) FROM (SELECT 1 FROM many EXCEPT ALL SELECT # FROM large_row) t)"));
 
   /** They come from the registries, so a new function, aggregate or type cannot be left out. */
   static List<SweepCase> all() {
