@@ -30,6 +30,7 @@ import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,6 +49,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -270,6 +272,40 @@ final class PostgresTest {
                   1))
           .isEqualTo("2027-01-06 00:00:00+00 7658");
       assertThat(run(connection, "SELECT extract(dow FROM DATE '2027-01-10')")).isEqualTo("0");
+    }
+  }
+
+  /** The answers are those of PostgreSQL 15. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          'a_b' LIKE 'a\\_b', 'a%' ILIKE 'A' || '\\%', 'a\\b' LIKE 'a\\b' ESCAPE '' => t t t
+          't'::boolean, CAST('off' AS bool), 1e300 < 'Infinity'::float, 'NaN'::float8 => t f t NaN
+          '2027-01-01 10:00+00'::timestamptz AT TIME ZONE 'Asia/Tokyo' = '2027-01-01 19:00' => t
+          timestamptz '2027-01-01 10:00' AT TIME ZONE '+02' = '2027-01-01 08:00' => t
+          '2027-01-01 10:00+05'::timestamp = '2027-01-01 10:00' => t
+          '2027-01-01 23:00-05'::date = '2027-01-01' => t
+          """)
+  void constantsMeanWhatTheyDoInPostgres(String items, String expected) throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      assertThat(run(connection, "SELECT " + items)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void soDoParameters() throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      assertThat(run(connection, "SELECT COUNT(*) FROM clicks WHERE 'a_' || id LIKE ?", "a\\_1_"))
+          .isEqualTo("10");
+      String inTokyo = "SELECT EXTRACT(HOUR FROM ? AT TIME ZONE 'Asia/Tokyo')";
+      LocalDateTime ten = LocalDateTime.of(2027, 1, 1, 10, 0);
+      assertThat(run(connection, inTokyo, ten)).isEqualTo("1");
+      assertThat(run(connection, inTokyo, ten.plusNanos(1_000).atOffset(ZoneOffset.UTC)))
+          .isEqualTo("19");
+      assertFails("0A000", () -> run(connection, "SELECT substring(word FROM 'c.') FROM clicks"));
     }
   }
 

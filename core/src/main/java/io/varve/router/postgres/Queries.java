@@ -56,7 +56,7 @@ record Queries(SqlRoutes.Installed sql, Settings settings) {
               Rows::count)
           .thenApply(found -> new Answer(found.value(), found.marks()));
     }
-    Translation.Filled filled = onTables.translation().fill(portal.parameters, settings.zone());
+    Translation.Filled filled = onTables.translation().fill(portal.parameters, statement.parameters, settings.zone());
     return sql.statements()
         .run(
             callOf(filled.sql(), filled.values(), caller, held),
@@ -106,7 +106,7 @@ record Queries(SqlRoutes.Installed sql, Settings settings) {
     CatalogQuery onCatalog = statement.onCatalog;
     Map<String, PgType> columns = new HashMap<>();
     (onCatalog == null ? inputsOf(statement.tokens(), tables) : onCatalog.inputs())
-        .forEach(field -> columns.putIfAbsent(field.name(), field.type()));
+        .forEach(field -> columns.merge(field.name(), field.type(), ParameterTypes::wider));
     var open = new ParameterTypes(statement.tokens(), columns::get);
     List<PgType> types = open.complete(statement.parameters);
     Prepared.OnTables onTables = statement.onTables;
@@ -117,7 +117,7 @@ record Queries(SqlRoutes.Installed sql, Settings settings) {
               : null;
       return CompletableFuture.completedFuture(new Description(types, fields));
     }
-    Translation.Filled filled = onTables.translation().fill(open.samples(types), settings.zone());
+    Translation.Filled filled = onTables.translation().fill(open.samples(types), types, settings.zone());
     Statements.Call call = callOf(filled.sql(), filled.values(), caller, null);
     QueryMemory memory = sql.memory().open();
     return CompletableFuture.completedFuture(call)

@@ -4,6 +4,7 @@ import io.varve.base.Version;
 import io.varve.query.function.Times;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.catalog.Client;
+import io.varve.router.postgres.dialect.Constants;
 import io.varve.router.postgres.dialect.Token;
 import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.types.SqlState;
@@ -24,7 +25,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +105,6 @@ final class Settings implements Client {
       QueryContext.KEYS.stream()
           .filter(key -> !key.equals("sqlTimeZone"))
           .collect(Collectors.toMap(key -> OWN + lower(key), key -> key));
-  private static final Pattern OFFSET = Pattern.compile("(?i)(UTC|GMT)?([+-]?)(\\d\\d?)(:\\d\\d)?");
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|)");
   private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([^= ]+)=((?:\\\\.|\\S)*+)");
 
@@ -176,16 +175,10 @@ final class Settings implements Client {
 
   /** As in Postgres, a bare number counts hours east, and any other offset counts them west. */
   private static ZoneId zoneOf(String name) {
-    Matcher offset = OFFSET.matcher(name);
-    if (!offset.matches()) {
-      return Times.zone(name);
-    }
-    boolean bare = offset.group(1) == null && offset.group(4) == null;
-    String sign = offset.group(2).equals("-") == bare ? "-" : "+";
     return Times.zone(
-        sign
-            + StringUtils.leftPad(offset.group(3), 2, '0')
-            + Objects.toString(offset.group(4), ""));
+        name.matches("[+-]?\\d\\d?")
+            ? "%+03d".formatted(Integer.parseInt(name))
+            : Constants.zone(name));
   }
 
   private static long millisOf(String duration) {

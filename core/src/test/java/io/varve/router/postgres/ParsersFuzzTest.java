@@ -87,7 +87,7 @@ final class ParsersFuzzTest {
     var open = new ParameterTypes(statement.tokens(), _ -> PgType.INT8);
     List<PgType> types = open.complete(statement.parameters);
     if (statement.onTables != null) {
-      var _ = statement.onTables.translation().fill(open.samples(types), ZoneOffset.UTC);
+      var _ = statement.onTables.translation().fill(open.samples(types), types, ZoneOffset.UTC);
     }
     Limits limits = Limits.NONE.withMaxBytes(1 << 20);
     Rows rows =
@@ -116,7 +116,7 @@ final class ParsersFuzzTest {
           .forEach(i -> bytes[i] = (byte) (random.nextBoolean() ? 0 : random.nextInt()));
       String text =
           Stream.generate(() -> any(pieces)).limit(random.nextInt(7)).collect(Collectors.joining());
-      Consumer<Object> use = value -> translation.fill(List.of(value), ZoneOffset.UTC);
+      Consumer<Object> use = value -> translation.fill(List.of(value), List.of(PgType.UNKNOWN), ZoneOffset.UTC);
       mustNotBreak(
           type + Arrays.toString(bytes),
           () -> use.accept(BinaryValues.read(Unpooled.wrappedBuffer(bytes), type, ZoneOffset.UTC)));

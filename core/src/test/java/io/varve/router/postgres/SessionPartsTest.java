@@ -9,9 +9,11 @@ import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.Role;
 import io.varve.query.exec.MemoryPool;
 import io.varve.router.freshness.Age;
+import io.varve.router.postgres.dialect.ParameterTypes;
 import io.varve.router.postgres.dialect.Tokenizer;
 import io.varve.router.postgres.dialect.Translation;
 import io.varve.router.postgres.dialect.Translator;
+import io.varve.router.postgres.types.PgType;
 import io.varve.router.sql.SqlResult;
 import io.varve.segment.column.RowBatch;
 import java.nio.file.Path;
@@ -88,6 +90,29 @@ final class SessionPartsTest {
     assertThat(holdings.bytes()).isZero();
   }
 
+  /** asyncpg cuts a fraction off to fit the type that it is told. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          SELECT price FROM t WHERE t.n > $1 AND price > 1.5 => INT8
+          SELECT price + n * 2 / $1 => INT8
+          SELECT COUNT(price) / $1 => INT8
+          SELECT price * n > $1 => NUMERIC
+          SELECT $1 < n + price => NUMERIC
+          SELECT SUM(price) * 100 / $1 => NUMERIC
+          SELECT SUM(price * n) BETWEEN 1 AND $1 => NUMERIC
+          SELECT AVG(n) > $1 => NUMERIC
+          SELECT n::float / 2 > $1 => FLOAT8
+          SELECT * FROM (SELECT AVG(n) AS n FROM t) WHERE n > $1 => NUMERIC
+          """)
+  void aParameterIsWholeOnlyBesideAWholeOperand(String sql, PgType expected) {
+    Map<String, PgType> columns = Map.of("n", PgType.INT8, "price", PgType.NUMERIC);
+    var types = new ParameterTypes(Tokenizer.statementsOf(sql).getFirst(), columns::get);
+    assertThat(types.complete(List.of(PgType.UNKNOWN))).containsExactly(expected);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiterString = "=>",
@@ -98,9 +123,10 @@ final class SessionPartsTest {
           SELECT EXTRACT(day FROM t), CAST(t AS date), t - INTERVAL '1' day => SELECT EXTRACT(day FROM t), CAST(t AS date), t - INTERVAL '1' day
           SELECT SUM(a) OVER (ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) => SELECT SUM(a) OVER (rows BETWEEN 1 preceding AND current row)
           SELECT E'it\\'s', $$;$$ /* a /* b */ */ WHERE $2 = $1 => SELECT 'it''s', ';' WHERE ? = ?
+          SELECT a LIKE 'x' || f(b LIKE c)::text, a NOT ILIKE CASE WHEN b THEN t.c END d => SELECT a LIKE 'x' || f(b LIKE c ESCAPE '\\' )::text ESCAPE '\\' , a NOT ILIKE CASE WHEN b THEN t.c END ESCAPE '\\'  d
           """)
   void translates(String sql, String expected) {
     Translation translation = Translator.translate(Tokenizer.statementsOf(sql).getFirst());
-    assertThat(translation.fill(List.of(1L, 2L), ZoneOffset.UTC).sql()).isEqualTo(expected);
+    assertThat(translation.fill(List.of(1L, 2L), List.of(PgType.INT8, PgType.INT8), ZoneOffset.UTC).sql()).isEqualTo(expected);
   }
 }

@@ -1,5 +1,7 @@
 package io.varve.router.postgres.dialect;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -51,6 +53,23 @@ public record Tokens(String source, List<Token> list) {
       }
     }
     return openings;
+  }
+
+  /**
+   * For each token and the end, the place after it, or after the brackets or the CASE that it opens.
+   */
+  int[] groupEnds() {
+    int[] ends = new int[list.size() + 1];
+    Deque<Integer> open = new ArrayDeque<>();
+    for (int i = 0; i < ends.length; i++) {
+      ends[i] = Math.min(i + 1, list.size());
+      if (get(i).is("(") || get(i).is("[") || get(i).is("case")) {
+        open.push(i);
+      } else if (!open.isEmpty() && (get(i).is(")") || get(i).is("]") || get(i).is("end"))) {
+        ends[open.pop()] = i + 1;
+      }
+    }
+    return ends;
   }
 
   public TokenReader readerAt(int index) {

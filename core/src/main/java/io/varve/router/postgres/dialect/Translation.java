@@ -24,7 +24,12 @@ public record Translation(String text, List<Slot> slots) {
   /** What a statement does with a parameter. */
   public enum Use {
     VALUE,
-    TIME,
+    /** It is cast to a time with a zone. */
+    INSTANT,
+    /** It is cast to a time without one. */
+    CLOCK,
+    /** It follows AT TIME ZONE. */
+    ZONE,
     /** Its elements follow IN. */
     LIST
   }
@@ -35,7 +40,7 @@ public record Translation(String text, List<Slot> slots) {
   /** The text with question marks, and their values in order. */
   public record Filled(String sql, List<Value> values) {}
 
-  public Filled fill(List<@Nullable Object> parameters, ZoneId zone) {
+  public Filled fill(List<@Nullable Object> parameters, List<PgType> types, ZoneId zone) {
     if (slots.isEmpty()) {
       return new Filled(text, List.of());
     }
@@ -46,11 +51,22 @@ public record Translation(String text, List<Slot> slots) {
       sql.append(text, copied, slot.offset);
       copied = slot.offset;
       Object value = parameters.get(slot.parameter);
-      if (value instanceof String given && slot.use != Use.VALUE) {
+      if (value instanceof String given) {
         value =
-            TextValues.parse(given, slot.use == Use.TIME ? PgType.TIMESTAMPTZ : PgType._TEXT, zone);
+            switch (slot.use) {
+              case VALUE -> given;
+              case INSTANT -> TextValues.parse(given, PgType.TIMESTAMPTZ, zone);
+              case CLOCK -> TextValues.parse(given, PgType.TIMESTAMP, zone);
+              case ZONE -> Constants.zone(given);
+              case LIST -> TextValues.parse(given, PgType._TEXT, zone);
+            };
       }
-      if (value instanceof List<?> list) {
+      boolean isClock =
+          slot.use == Use.CLOCK
+              || (slot.use == Use.VALUE && types.get(slot.parameter) == PgType.TIMESTAMP);
+      if (isClock && value instanceof Instant time) {
+        sql.append(" TIMESTAMP '").append(time).append("' ");
+      } else if (value instanceof List<?> list) {
         sql.append(slot.use == Use.LIST ? list.isEmpty() ? NO_ROWS : "" : "ARRAY[");
         for (int i = 0; i < list.size(); i++) {
           add(list.get(i), zone, sql.append(i == 0 ? "" : ", "), values);
@@ -70,7 +86,7 @@ public record Translation(String text, List<Slot> slots) {
       throw SqlErrors.pastLimit("number of values", Lexer.MAX_LENGTH);
     }
     if (value instanceof Instant time && !time.truncatedTo(ChronoUnit.MILLIS).equals(time)) {
-      sql.append(" TIMESTAMP '").append(time).append("' ");
+      sql.append(Constants.time(time.toString(), true));
       return;
     }
     sql.append('?');
@@ -87,17 +103,13 @@ public record Translation(String text, List<Slot> slots) {
         });
   }
 
-  static String quoted(String text) {
-    return "'" + text.replace("'", "''") + "'";
-  }
-
   /** The elements of an array's literal, to follow IN. */
   static String listOf(String array) {
     List<?> elements = (List<?>) TextValues.parse(array, PgType._TEXT, ZoneOffset.UTC);
     return elements.isEmpty()
         ? NO_ROWS
         : elements.stream()
-            .map(each -> each == null ? "NULL" : quoted(each.toString()))
+            .map(each -> each == null ? "NULL" : Constants.quoted(each.toString()))
             .collect(Collectors.joining(", "));
   }
 }

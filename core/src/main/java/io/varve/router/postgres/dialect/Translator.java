@@ -1,8 +1,11 @@
 package io.varve.router.postgres.dialect;
 
 import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.router.postgres.dialect.Translation.Use;
 import io.varve.router.postgres.types.PgType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +30,7 @@ public final class Translator {
   private static final Set<String> AFTER_OPERAND = Token.words("between nulls qualify");
   private static final Set<String> STARTS_QUERY = Token.words("select with values");
   private static final Set<String> TAKES_UNIT = Token.words("extract timestampadd timestampdiff");
+  private static final Set<String> IN_PATTERN = Token.words("|| :: . ( [ over filter");
   private static final Set<String> CASTS = Token.words("cast try_cast");
 
   /** Postgres does not reserve these, but they read best as they were written. */
@@ -35,17 +39,22 @@ public final class Translator {
 
   private final Tokens tokens;
   private final int[] openings;
+  private final int[] groupEnds;
   private final List<Translation.Slot> slots = new ArrayList<>();
   private final StringBuilder out = new StringBuilder();
 
   /** By the place of an opening bracket, what stands for the one that closes it. */
   private final Map<Integer, String> closings = new HashMap<>();
 
+  /** The places that follow a pattern of LIKE without an ESCAPE. Postgres then takes a backslash. */
+  private final BitSet patternEnds = new BitSet();
+
   private boolean inOptions;
 
   private Translator(Tokens tokens) {
     this.tokens = tokens;
     this.openings = tokens.openings();
+    this.groupEnds = tokens.groupEnds();
     this.inOptions = tokens.get(0).is("create");
   }
 
@@ -54,6 +63,9 @@ public final class Translator {
     for (int at = 0; at < tokens.size(); ) {
       translator.space(at);
       at = translator.translate(at);
+      if (translator.patternEnds.get(at)) {
+        translator.out.append(" ESCAPE '\\' ");
+      }
     }
     return new Translation(translator.out.toString(), translator.slots);
   }
@@ -105,20 +117,34 @@ public final class Translator {
   /** A cast to a time would cut it to milliseconds, and a literal compares exactly. */
   private int value(int at) {
     Token token = tokens.get(at);
+    Token before = tokens.get(at - 1);
     TokenReader in = tokens.readerAt(at + 1);
     PgType cast = in.take("::") ? in.typeName().resolved() : null;
     boolean time = cast == PgType.TIMESTAMP || cast == PgType.TIMESTAMPTZ;
+    boolean isZone = before.is("zone") && tokens.get(at - 3).is("at");
     if (token.kind() == Token.Kind.PARAMETER) {
-      slot(token, time ? Translation.Use.TIME : Translation.Use.VALUE);
+      Use ofTime = cast == PgType.TIMESTAMP ? Use.CLOCK : Use.INSTANT;
+      slot(token, time ? ofTime : isZone ? Use.ZONE : Use.VALUE);
       // Varve takes no cast in a limit.
-      boolean isLimit = cast != null && tokens.get(at - 1).isAny(ParameterTypes.COUNTS);
+      boolean isLimit = cast != null && before.isAny(ParameterTypes.COUNTS);
       return time || isLimit ? in.position() : at + 1;
     }
-    String quoted = Translation.quoted(token.text());
-    return time ? put(" TIMESTAMP " + quoted, in.position()) : put(quoted, at + 1);
+    if (time) {
+      return put(Constants.time(token.text(), cast == PgType.TIMESTAMPTZ), in.position());
+    }
+    if (isZone) {
+      return put(Constants.quoted(Constants.zone(token.text())), at + 1);
+    }
+    if (callerOf(at).is("substring") && (before.is("from") || before.is(",")) && in.take(")")) {
+      throw SqlErrors.unsupported("A pattern in SUBSTRING, in place of REGEXP_EXTRACT,");
+    }
+    if (before.is("(") && callerOf(at).is("cast") && cast == null && in.take("as")) {
+      cast = in.typeName().resolved();
+    }
+    return put(Constants.toCast(token.text(), cast), at + 1);
   }
 
-  private void slot(Token parameter, Translation.Use use) {
+  private void slot(Token parameter, Use use) {
     slots.add(new Translation.Slot(out.length(), parameter.parameter(), use));
   }
 
@@ -151,7 +177,7 @@ public final class Translator {
     }
     out.append(opening);
     if (array.kind() == Token.Kind.PARAMETER) {
-      slot(array, Translation.Use.LIST);
+      slot(array, Use.LIST);
     } else {
       out.append(Translation.listOf(array.text()));
     }
@@ -169,10 +195,17 @@ public final class Translator {
     if (in.take("public", ".")) {
       return put(Source.Table.SCHEMA + ".", in.position());
     }
-    if (in.take("timestamptz")
-        || in.take("timestamp", "with", "time", "zone")
-        || in.take("timestamp", "without", "time", "zone")) {
-      return put("TIMESTAMP", in.position());
+    boolean zoned = in.take("timestamptz") || in.take("timestamp", "with", "time", "zone");
+    if (zoned || in.take("timestamp", "without", "time", "zone")) {
+      return zoned && in.peek().kind() == Token.Kind.STRING
+          ? put(Constants.time(in.next().text(), true), in.position())
+          : put("TIMESTAMP", in.position());
+    }
+    if (token.is("like") || token.is("ilike")) {
+      int end = patternEnd(at + 1);
+      patternEnds.set(end, !tokens.get(end).is("escape"));
+    } else if (token.is("escape") && next.kind() == Token.Kind.STRING && next.text().isEmpty()) {
+      return at + 2;
     }
     if (in.take("extract", "(", "dow", "from")) {
       // Sunday is 0 in Postgres, and 7 in Varve.
@@ -185,6 +218,22 @@ public final class Translator {
     boolean keepsCase =
         !token.isName() || token.isAny(KEYWORDS) || (inOptions && next.is("=")) || isCall(at);
     return put(keepsCase ? written(token) : token.text(), at + 1);
+  }
+
+  /** Where the operands and operators end that bind more tightly than LIKE. */
+  private int patternEnd(int start) {
+    int at = groupEnds[start];
+    while (tokens.get(at).isAny(IN_PATTERN)) {
+      Token token = tokens.get(at);
+      if (token.is("::")) {
+        TokenReader in = tokens.readerAt(at + 1);
+        var _ = in.typeName();
+        at = in.position();
+      } else {
+        at = groupEnds[token.is("(") || token.is("[") ? at : at + 1];
+      }
+    }
+    return at;
   }
 
   /** As opposed to a name before its list of columns. */

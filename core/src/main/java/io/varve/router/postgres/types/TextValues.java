@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class TextValues {
   private static final Pattern NEEDS_QUOTES = Pattern.compile("(?i)^(null)?$|[{},\"\\\\\\s]");
   private static final Pattern FRACTION = Pattern.compile("\\.\\d{3}(\\d{1,6})");
+  private static final Pattern LOCAL_AND_OFFSET =
+      Pattern.compile("(?i)(\\d++-\\d++-\\d++(?:[ T][0-9:.]++)?+) *+(?:Z|UTC|[+-][0-9:]++)");
   private static final int LEAST_PLAIN_EXPONENT = -4;
   private static final int LEAST_SCIENTIFIC_EXPONENT = 15;
 
@@ -113,7 +115,10 @@ public final class TextValues {
         case REAL -> real(text);
         case DECIMAL ->
             Objects.<Number>requireNonNullElseGet(ExactNumbers.parse(text), () -> special(text));
-        case TIME -> type == PgType.DATE ? date(text) : instant(text, zone);
+        case TIME ->
+            type == PgType.DATE
+                ? LocalDate.parse(withoutOffset(text))
+                : instant(type == PgType.TIMESTAMP ? withoutOffset(text) : text, zone);
         case ARRAY -> array(text.strip(), type.elementOrUnknown(), zone);
         case OTHER -> throw SqlErrors.unsupported("A value of the type " + type.sqlName);
       };
@@ -145,9 +150,10 @@ public final class TextValues {
     };
   }
 
-  /** pgjdbc puts its JVM's offset after a date. */
-  private static LocalDate date(String text) {
-    return LocalDate.parse(text.strip().replaceFirst(" [+-][0-9:]+$", ""));
+  /** Postgres ignores the offset of a date or a timestamp, and pgjdbc sends that of its JVM. */
+  public static String withoutOffset(String text) {
+    Matcher offset = LOCAL_AND_OFFSET.matcher(text.strip());
+    return offset.matches() ? offset.group(1) : text.strip();
   }
 
   private static Instant instant(String text, ZoneId zone) {

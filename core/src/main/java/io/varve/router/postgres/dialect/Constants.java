@@ -1,0 +1,54 @@
+package io.varve.router.postgres.dialect;
+
+import io.varve.router.postgres.types.PgType;
+import io.varve.router.postgres.types.TextValues;
+import java.time.ZoneOffset;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Respells the quoted constants that Postgres and Varve would read differently. */
+public final class Constants {
+  private static final Pattern OFFSET = Pattern.compile("(?i)(?:UTC|GMT)?([+-]?)(\\d\\d?)(:\\d\\d)?");
+
+  private Constants() {}
+
+  static String quoted(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  static String time(String text, boolean zoned) {
+    return zoned
+        ? " TIMESTAMP WITH TIME ZONE " + quoted(text)
+        : " TIMESTAMP " + quoted(TextValues.withoutOffset(text));
+  }
+
+  /** A zone as Varve names it. Postgres counts an offset in hours west. */
+  public static String zone(String name) {
+    Matcher offset = OFFSET.matcher(name);
+    if (!offset.matches()) {
+      return name;
+    }
+    return (offset.group(1).equals("-") ? "+" : "-")
+        + StringUtils.leftPad(offset.group(2), 2, '0')
+        + StringUtils.defaultString(offset.group(3));
+  }
+
+  /** What to cast to a type, where Varve would make null or another value of the text itself. */
+  static String toCast(String text, @Nullable PgType type) {
+    if (type == null) {
+      return quoted(text);
+    }
+    return switch (type.kind) {
+      case TRUTH -> " " + TextValues.parse(text, type, ZoneOffset.UTC) + " ";
+      case REAL, DECIMAL ->
+          TextValues.parse(text, type, ZoneOffset.UTC) instanceof Double real
+                  && !Double.isFinite(real)
+              ? "(%d.0 / 0)".formatted(real.isNaN() ? 0 : real > 0 ? 1 : -1)
+              : quoted(text);
+      case TIME -> quoted(type == PgType.TIMESTAMPTZ ? text : TextValues.withoutOffset(text));
+      default -> quoted(text);
+    };
+  }
+}
