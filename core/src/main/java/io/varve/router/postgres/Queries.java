@@ -56,7 +56,8 @@ record Queries(SqlRoutes.Installed sql, Settings settings) {
               Rows::count)
           .thenApply(found -> new Answer(found.value(), found.marks()));
     }
-    Translation.Filled filled = onTables.translation().fill(portal.parameters, statement.parameters, settings.zone());
+    Translation.Filled filled =
+        onTables.translation().fill(portal.parameters, statement.parameters, settings.zone());
     return sql.statements()
         .run(
             callOf(filled.sql(), filled.values(), caller, held),
@@ -117,7 +118,8 @@ record Queries(SqlRoutes.Installed sql, Settings settings) {
               : null;
       return CompletableFuture.completedFuture(new Description(types, fields));
     }
-    Translation.Filled filled = onTables.translation().fill(open.samples(types), types, settings.zone());
+    Translation.Filled filled =
+        onTables.translation().fill(open.samples(types), types, settings.zone());
     Statements.Call call = callOf(filled.sql(), filled.values(), caller, null);
     QueryMemory memory = sql.memory().open();
     return CompletableFuture.completedFuture(call)

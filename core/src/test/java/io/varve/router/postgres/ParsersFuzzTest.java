@@ -116,7 +116,8 @@ final class ParsersFuzzTest {
           .forEach(i -> bytes[i] = (byte) (random.nextBoolean() ? 0 : random.nextInt()));
       String text =
           Stream.generate(() -> any(pieces)).limit(random.nextInt(7)).collect(Collectors.joining());
-      Consumer<Object> use = value -> translation.fill(List.of(value), List.of(PgType.UNKNOWN), ZoneOffset.UTC);
+      Consumer<Object> use =
+          value -> translation.fill(List.of(value), List.of(PgType.UNKNOWN), ZoneOffset.UTC);
       mustNotBreak(
           type + Arrays.toString(bytes),
           () -> use.accept(BinaryValues.read(Unpooled.wrappedBuffer(bytes), type, ZoneOffset.UTC)));

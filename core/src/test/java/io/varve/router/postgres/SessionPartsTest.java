@@ -127,6 +127,10 @@ final class SessionPartsTest {
           """)
   void translates(String sql, String expected) {
     Translation translation = Translator.translate(Tokenizer.statementsOf(sql).getFirst());
-    assertThat(translation.fill(List.of(1L, 2L), List.of(PgType.INT8, PgType.INT8), ZoneOffset.UTC).sql()).isEqualTo(expected);
+    assertThat(
+            translation
+                .fill(List.of(1L, 2L), List.of(PgType.INT8, PgType.INT8), ZoneOffset.UTC)
+                .sql())
+        .isEqualTo(expected);
   }
 }

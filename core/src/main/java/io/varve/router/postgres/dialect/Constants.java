@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Respells the quoted constants that Postgres and Varve would read differently. */
 public final class Constants {
-  private static final Pattern OFFSET = Pattern.compile("(?i)(?:UTC|GMT)?([+-]?)(\\d\\d?)(:\\d\\d)?");
+  private static final Pattern OFFSET =
+      Pattern.compile("(?i)(?:UTC|GMT)?([+-]?)(\\d\\d?)(:\\d\\d)?");
 
   private Constants() {}
 

@@ -23,7 +23,8 @@ public final class ParameterTypes {
       Token.words("= <> != < <= > >= + - * / % between in");
   private static final Set<String> IN_PRODUCT = Token.words("* / % . :: ( )");
   private static final Set<String> BETWEEN_OPERANDS = Token.words("by between qualify");
-  private static final Set<String> KEEP_WHOLE = Token.words("count length sum min max abs coalesce");
+  private static final Set<String> KEEP_WHOLE =
+      Token.words("count length sum min max abs coalesce");
   private static final int LONGEST_OPERAND = 100;
   static final Set<String> COUNTS = Token.words("limit offset first next");
 

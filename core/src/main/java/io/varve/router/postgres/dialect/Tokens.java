@@ -56,7 +56,8 @@ public record Tokens(String source, List<Token> list) {
   }
 
   /**
-   * For each token and the end, the place after it, or after the brackets or the CASE that it opens.
+   * For each token and the end, the place after it, or after the brackets or the CASE that it
+   * opens.
    */
   int[] groupEnds() {
     int[] ends = new int[list.size() + 1];

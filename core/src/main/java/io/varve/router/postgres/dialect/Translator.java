@@ -1,7 +1,7 @@
 package io.varve.router.postgres.dialect;
 
-import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.relation.Source;
 import io.varve.router.postgres.dialect.Translation.Use;
 import io.varve.router.postgres.types.PgType;
 import java.util.ArrayList;
@@ -46,7 +46,9 @@ public final class Translator {
   /** By the place of an opening bracket, what stands for the one that closes it. */
   private final Map<Integer, String> closings = new HashMap<>();
 
-  /** The places that follow a pattern of LIKE without an ESCAPE. Postgres then takes a backslash. */
+  /**
+   * The places that follow a pattern of LIKE without an ESCAPE. Postgres then takes a backslash.
+   */
   private final BitSet patternEnds = new BitSet();
 
   private boolean inOptions;
