@@ -75,3 +75,17 @@ The fault tests' cores now go to the other parts when they end, and `FrozenClust
 In the last, the fault tests ended after 477 s, `core` and the simulation after 655, and the mutants after 721. `bench` then ran one class alone for over two minutes: a class that runs in two parts had two lines in `.ci/times`, and the shorter put it last. Each class now has one.
 The next run took 893 s, and found [N2564](bugs/N2564-a-flood-strands-scans.md) and a test of the change that had been undone.
 The longest chain is the mutants', whose two largest classes take 650 s each at a low priority. Splitting those is next.
+
+## With archives, joins, Postgres and the standby
+
+One run beside six builds took 1,179 s, and had four causes of failure. Each came from a change whose own tests passed.
+
+| Failure | Cause | Cure |
+| --- | --- | --- |
+| Six simulation tests | A tick asked the archive rule about a task that the same tick had ended. | The rule looks at the table as the tick left it. |
+| `RestoreUnderLoadTest` | The rig's S3 sent no `Content-Range`, from which a restore now takes an object's size. We first blamed `HEAD`, which Varve never sends. | The rig sends it. |
+| `RegistrySweepTest` | Two new functions on text had no case. | Each has one. |
+| One seed, with a mark "in fair weather" | Resets and lost files replaced the stream's task every 40 to 350 ms, so one router had no sighting for 2.8 s. Its age was a true bound. | **The check is looser:** in unique tables with setbacks, it expects no sighting from a task that was replaced at once. |
+
+The script that merged work read the status of the last command in a pipe, and so let one branch in unchecked. That branch then failed everyone else's checks for 24 minutes.
+A change to `VALUES` also broke `INSERT … SELECT` for a while. The guard tests that run before a merge hold neither the simulation's variants nor the sweep, which is why these were found so late.
