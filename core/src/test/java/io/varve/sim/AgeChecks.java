@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ record AgeChecks(
 
   /** The most by which a router's sightings of a task are apart in fair weather, and then 2%. */
   private static final long SLACK_MILLIS = 1_500;
+
+  private static final long STEP_MILLIS = 10;
 
   void check() {
     Age age = answer.age();
@@ -119,14 +122,20 @@ record AgeChecks(
             cluster.broker.endAt(partition, before) > sealed.getOrDefault(partition, 0L));
   }
 
-  /** A task that is replaced at once may end before a router has asked it. */
+  /** Passes over the lives of tasks that ended too soon for a router to be sure to ask them. */
   private long surelySighted(long from, long now) {
-    long slack = SLACK_MILLIS * World.MILLI;
     long at = from;
-    while (at < now && at > slack && !tasksAt(at - slack).equals(tasksAt(at))) {
-      at += slack;
+    while (at < now && wereShortLived(at - SLACK_MILLIS * World.MILLI)) {
+      at += STEP_MILLIS * World.MILLI;
     }
     return Math.min(at, now);
+  }
+
+  /** Ids are not reused, so tasks that are the same at two times lived throughout. */
+  private boolean wereShortLived(long nanos) {
+    return LongStream.iterate(0, back -> back <= SLACK_MILLIS, back -> back + STEP_MILLIS)
+        .map(back -> Math.max(0, nanos - back * World.MILLI))
+        .noneMatch(start -> tasksAt(start).equals(tasksAt(start + SLACK_MILLIS * World.MILLI)));
   }
 
   private List<Long> tasksAt(long nanos) {

@@ -81,7 +81,7 @@ class RandomJoinsTest implements Schemas {
   @ValueSource(booleans = {false, true})
   void agreesWithDuckDb(boolean singleMatches) throws SQLException {
     int count = compare(seed -> new RandomJoins(seed, singleMatches).next());
-    assertThat(repeating).as("scans that repeated rows").isGreaterThan(count / 5);
+    assertThat(repeating).as("scans that repeated rows").isGreaterThan(count / 2);
     assertThat(shared).as("scans of a share of a join").isGreaterThan(count / 5);
     assertThat(large).as("joins that a worker carried out").isGreaterThan(count / 5);
     assertThat(scratch).isEmptyDirectory();
