@@ -145,8 +145,8 @@ final class ConnectionPool<T> {
     bootstrap
         .connect()
         .addListener(attempt -> {
-          connecting--;
           if (!attempt.isSuccess()) {
+            connecting--;
             shun();
             List<Call<T>> stranded = List.copyOf(waiting);
             waiting.clear();
@@ -165,12 +165,17 @@ final class ConnectionPool<T> {
     private final Channel channel;
     private @Nullable Call<T> call;
 
+    /** Until its protocol has logged in, it counts as connecting, or a slow node would get ever more. */
+    private boolean admitted;
+
     Connection(Channel channel) {
       this.channel = channel;
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      admitted = true;
+      connecting--;
       takeNext();
     }
 
@@ -196,8 +201,9 @@ final class ConnectionPool<T> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+      connecting -= admitted ? 0 : 1;
       Call<T> lost = release();
-      if (idle.remove(this) || lost != null) {
+      if (!admitted || idle.remove(this) || lost != null) {
         shun();
       }
       if (lost != null) {
