@@ -378,6 +378,21 @@ final class PostgresTest {
   }
 
   @Test
+  void aTransactionKeepsTheNamesOfItsCommit() throws Exception {
+    try (Connection writer = connect(ADMIN);
+        Connection reader = connect(ADMIN)) {
+      run(writer, "CREATE TABLE fees (__time TIMESTAMP, n BIGINT)");
+      run(writer, "INSERT INTO fees VALUES (TIMESTAMP '2027-01-05', 5)");
+      reader.setAutoCommit(false);
+      assertThat(run(reader, "SELECT COUNT(*) FROM fees")).isEqualTo("1");
+      run(writer, "ALTER TABLE fees RENAME n TO m");
+      assertThat(run(reader, "SELECT SUM(n) FROM fees")).isEqualTo("5");
+      run(writer, "DROP TABLE fees");
+      assertThat(run(reader, "SELECT MAX(n) FROM fees")).isEqualTo("5");
+    }
+  }
+
+  @Test
   void aTransactionReadsOneCommitOrFails() throws Exception {
     String insert = "INSERT INTO bills VALUES (TIMESTAMP '2027-01-05', 5)";
     try (Connection writer = connect(ADMIN);

@@ -1,6 +1,7 @@
 package io.varve.router.scatter;
 
 import io.varve.query.exec.QueryMemory;
+import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +152,12 @@ public record QueryOptions(
   /** The snapshot that an earlier query has settled for this one, if any has. */
   HeldCommit.@Nullable Choice settled() {
     return held == null || readsThePast() ? null : held.fixed();
+  }
+
+  /** The tables and views at that snapshot. */
+  public @Nullable Timeline settledTimeline() {
+    HeldCommit.Choice settled = settled();
+    return settled == null ? null : settled.chosen().snapshot().timeline();
   }
 
   public static QueryOptions within(Duration timeout) {

@@ -194,6 +194,10 @@ final class SqlService {
     if (options.snapshot() != null) {
       return runner.named(options.snapshot()).thenCompose(past -> plan(execution, past));
     }
+    Timeline settled = options.settledTimeline();
+    if (settled != null) {
+      return plan(execution, settled);
+    }
     CompletableFuture<?> chanceToCatchUp =
         runner.stale() ? runner.observe(0) : CompletableFuture.completedFuture(null);
     // A lock keeps the columns of its time, which may have been renamed or dropped since.
