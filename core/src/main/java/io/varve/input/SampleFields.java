@@ -1,25 +1,31 @@
 package io.varve.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.values.BadValue;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.node.StringNode;
 
 /**
  * Suggests a column for each field of a sample. A person checks the result against a preview, so
@@ -27,6 +33,8 @@ import tools.jackson.databind.node.StringNode;
  */
 public final class SampleFields {
   private static final int MAX_FIELDS = 200;
+  private static final int FIRST_LINE_CHARS = 8 << 10;
+  private static final List<String> UNITS = List.of("seconds", "millis", "micros", "nanos");
   private static final Pattern WHOLE = Pattern.compile("0|-?[1-9]\\d{0,18}");
   private static final Pattern DECIMAL = Pattern.compile("-?(?:0|[1-9]\\d{0,11})(?:\\.\\d{1,6})?");
   private static final Pattern NUMBER =
@@ -44,31 +52,52 @@ public final class SampleFields {
    */
   public record Field(String name, String type, @Nullable String timeFormat) {}
 
+  private final Map<String, Values> seen = new LinkedHashMap<>();
+
   private SampleFields() {}
 
-  public static List<Field> of(String sample, InputFormat format) {
-    String text = sample.startsWith("\uFEFF") ? sample.substring(1) : sample;
-    Map<String, List<JsonNode>> values = format == InputFormat.CSV ? ofCsv(text) : ofLines(text);
-    if (values.isEmpty() || values.size() > MAX_FIELDS) {
-      throw VarveException.badInput(
-          "A sample needs 1 to %d fields, and this has %d".formatted(MAX_FIELDS, values.size()));
+  /** Reads all of a batch, gzipped or not, since a field or a fraction may first come at its end. */
+  public static List<Field> of(byte[] batch, InputFormat format) {
+    var fields = new SampleFields();
+    try (var text = new BufferedReader(new InputStreamReader(new BatchStream(batch), UTF_8))) {
+      skipBlankStart(text);
+      if (format == InputFormat.CSV) {
+        fields.readCsv(text);
+      } else {
+        text.lines().filter(line -> !line.isBlank()).forEach(fields::readLine);
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      throw VarveException.badInput("The sample cannot be read: " + failure.getMessage());
     }
-    return values.entrySet().stream()
-        .map(each -> field(each.getKey(), each.getValue(), format))
-        .toList();
+    if (fields.seen.isEmpty()) {
+      throw VarveException.badInput("The sample has no fields");
+    }
+    return fields.seen.values().stream().map(Values::field).toList();
   }
 
-  private static Map<String, List<JsonNode>> ofLines(String text) {
-    Map<String, List<JsonNode>> values = new LinkedHashMap<>();
-    for (String line : text.lines().filter(each -> !each.isBlank()).toList()) {
-      if (!(parsed(line) instanceof ObjectNode record)) {
-        throw VarveException.badInput(
-            "Each line must be one JSON object, and " + BadValue.quote(line) + " is none");
-      }
-      record.forEachEntry(
-          (name, value) -> values.computeIfAbsent(name, _ -> new ArrayList<>()).add(value));
+  private static void skipBlankStart(BufferedReader text) throws IOException {
+    int next;
+    do {
+      text.mark(1);
+      next = text.read();
+    } while (next == '\uFEFF' || Character.isWhitespace(next));
+    text.reset();
+  }
+
+  private Values valuesOf(String name) {
+    Values values = seen.computeIfAbsent(name, Values::new);
+    if (seen.size() > MAX_FIELDS) {
+      throw VarveException.badInput("A sample may have up to " + MAX_FIELDS + " fields");
     }
     return values;
+  }
+
+  private void readLine(String line) {
+    if (!(parsed(line) instanceof ObjectNode record)) {
+      throw VarveException.badInput(
+          "Each line must be one JSON object, and " + BadValue.quote(line) + " is none");
+    }
+    record.forEachEntry((name, value) -> valuesOf(name).add(value));
   }
 
   private static @Nullable JsonNode parsed(String line) {
@@ -80,74 +109,93 @@ public final class SampleFields {
   }
 
   /** The separator is the one that gives the first line the most cells. */
-  private static Map<String, List<JsonNode>> ofCsv(String text) {
-    String first = text.strip().lines().findFirst().orElse("");
+  private void readCsv(BufferedReader text) throws IOException {
+    text.mark(FIRST_LINE_CHARS);
+    var start = CharBuffer.allocate(FIRST_LINE_CHARS);
+    var _ = text.read(start);
+    text.reset();
+    String first = start.flip().toString().lines().findFirst().orElse("");
     char separator =
         Collections.max(
             CsvHeader.SEPARATORS,
             Comparator.comparingLong(each -> first.chars().filter(c -> c == each).count()));
-    Map<String, List<JsonNode>> values = new LinkedHashMap<>();
     List<String> names = List.of();
     try {
-      for (CsvRecord row : CsvHeader.dialect(separator).ofCsvRecord(text.strip())) {
+      for (CsvRecord row : CsvHeader.dialect(separator).ofCsvRecord(text)) {
         if (names.isEmpty()) {
           names = row.getFields().stream().map(String::strip).toList();
-          names.stream()
-              .filter(name -> !name.isEmpty())
-              .forEach(name -> values.put(name, new ArrayList<>()));
+          names.stream().filter(name -> !name.isEmpty()).forEach(this::valuesOf);
           continue;
         }
         for (int cell = 0; cell < Math.min(names.size(), row.getFieldCount()); cell++) {
           String value = row.getField(cell).strip();
-          List<JsonNode> column = values.get(names.get(cell));
+          Values column = seen.get(names.get(cell));
           if (column != null && !value.isEmpty() && !value.equals("\\N")) {
-            column.add(StringNode.valueOf(value));
+            column.add(value);
           }
         }
       }
     } catch (CsvParseException _) {
-      // The preview names the line.
+      // The preview or the load names the line.
     }
-    return values;
   }
 
-  private static Field field(String name, List<JsonNode> all, InputFormat format) {
-    List<JsonNode> given = all.stream().filter(value -> !value.isNull()).toList();
-    if (given.stream().anyMatch(JsonNode::isContainer)) {
-      return new Field(name, "json", null);
-    }
-    List<String> texts = given.stream().map(JsonNode::asString).toList();
-    Predicate<Pattern> allMatch =
-        pattern -> !texts.isEmpty() && texts.stream().allMatch(pattern.asMatchPredicate());
-    if (allMatch.test(TIME)) {
-      return new Field(name, "timestamp", "iso");
-    }
-    // JSON's quotes say that a value is text, whatever it spells.
-    if (texts.isEmpty()
-        || (format != InputFormat.CSV && given.stream().anyMatch(JsonNode::isString))) {
-      return new Field(name, "string", null);
-    }
-    if (allMatch.test(WHOLE)
-        && texts.stream().allMatch(text -> new BigInteger(text).bitLength() < Long.SIZE)) {
-      return new Field(name, "long", unitOf(texts.stream().map(Long::valueOf).toList()));
-    }
-    if (allMatch.test(DECIMAL)) {
-      return new Field(name, "decimal(18,6)", null);
-    }
-    boolean real =
-        allMatch.test(NUMBER) && texts.stream().anyMatch(text -> !text.matches("-?\\d+"));
-    boolean flag = texts.stream().allMatch(text -> text.matches("(?i)true|false"));
-    return new Field(name, real ? "double" : flag ? "boolean" : "string", null);
-  }
+  /** What holds for all of a field's values so far. */
+  private static final class Values {
+    private final String name;
+    private final List<String> units = new ArrayList<>(UNITS);
+    private boolean any;
+    private boolean nested;
+    private boolean quoted;
+    private boolean fractions;
+    private boolean times = true;
+    private boolean longs = true;
+    private boolean decimals = true;
+    private boolean numbers = true;
+    private boolean flags = true;
 
-  private static @Nullable String unitOf(List<Long> numbers) {
-    List<String> units = List.of("seconds", "millis", "micros", "nanos");
-    for (int unit = 0; unit < units.size(); unit++) {
-      long perSecond = Math.powExact(1_000L, unit);
-      if (numbers.stream().allMatch(number -> LIKELY.contains(number / perSecond))) {
-        return units.get(unit);
+    Values(String name) {
+      this.name = name;
+    }
+
+    void add(JsonNode value) {
+      nested |= value.isContainer();
+      quoted |= value.isString();
+      if (!nested && !value.isNull()) {
+        add(value.asString());
       }
     }
-    return null;
+
+    void add(String text) {
+      any = true;
+      times = times && TIME.matcher(text).matches();
+      longs = longs && WHOLE.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE;
+      decimals = decimals && DECIMAL.matcher(text).matches();
+      numbers = numbers && (longs || NUMBER.matcher(text).matches());
+      fractions = fractions || (numbers && !longs && StringUtils.containsAny(text, ".eE"));
+      flags = flags && (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"));
+      if (longs) {
+        units.removeIf(
+            unit -> !LIKELY.contains(Long.parseLong(text) / Math.powExact(1_000L, UNITS.indexOf(unit))));
+      }
+    }
+
+    Field field() {
+      if (nested) {
+        return new Field(name, "json", null);
+      }
+      if (any && times) {
+        return new Field(name, "timestamp", "iso");
+      }
+      // JSON's quotes say that a value is text, whatever it spells.
+      if (!any || quoted) {
+        return new Field(name, "string", null);
+      }
+      if (longs) {
+        return new Field(name, "long", units.isEmpty() ? null : units.getFirst());
+      }
+      String other = numbers && fractions ? "double" : flags ? "boolean" : "string";
+      return new Field(name, decimals ? "decimal(18,6)" : other, null);
+    }
   }
 }

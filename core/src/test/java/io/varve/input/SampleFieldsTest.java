@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,17 +29,17 @@ class SampleFieldsTest {
           """)
   void aTypeIsSuggestedOnlyIfItKeepsEveryValue(String values, String suggested) {
     SampleFields.Field field =
-        SampleFields.of("a\n" + values.replace(' ', '\n'), InputFormat.CSV).getFirst();
+        SampleFields.of(("a\n" + values.replace(' ', '\n')).getBytes(UTF_8), InputFormat.CSV).getFirst();
     assertThat(field.type() + " " + field.timeFormat()).isEqualTo(suggested);
   }
 
   @Test
   void jsonKeepsItsQuotesAndItsNesting() {
     String lines = "{\"a\": \"1\", \"b\": null}\n\n{\"c\": [1], \"b\": 2}";
-    assertThat(SampleFields.of(lines, InputFormat.NDJSON))
+    assertThat(SampleFields.of(lines.getBytes(UTF_8), InputFormat.NDJSON))
         .map(SampleFields.Field::type)
         .containsExactly("string", "long", "json");
-    assertThatThrownBy(() -> SampleFields.of("[1]", InputFormat.NDJSON))
+    assertThatThrownBy(() -> SampleFields.of("[1]".getBytes(UTF_8), InputFormat.NDJSON))
         .hasMessageContaining("one JSON object");
   }
 }

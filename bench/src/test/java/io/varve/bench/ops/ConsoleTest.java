@@ -104,8 +104,9 @@ class ConsoleTest {
     try (var zipped = new GZIPOutputStream(Files.newOutputStream(file))) {
       zipped.write(
           LongStream.range(0, 9_000)
-              .mapToObj(n -> "%d;0%d;\"%s\r\n\";%d.50".formatted(START / 1000 + n, n, MARKUP, n))
-              .collect(joining("\r\n", "\uFEFFsold_at;zip;note;price\r\n", "\r\n"))
+              // Only the last row shows that the shop is no number.
+              .mapToObj(n -> "%d;0%d;\"%s\r\n\";%d.50;%s".formatted(START / 1000 + n, n, MARKUP, n, n < 8_999 ? "7" : "07"))
+              .collect(joining("\r\n", "\uFEFFsold_at;zip;note;price;shop\r\n", "\r\n"))
               .getBytes(UTF_8));
     }
     browser.click("#first-table");
@@ -116,7 +117,7 @@ class ConsoleTest {
     browser.choose("#new-file", file);
     browser.await("#preview tr", "2024-10-04T00:00:01Z01" + MARKUP);
     browser.click("#create");
-    browser.await("#columns", "first_sales: __time, zip string, note string, price decimal(18,6)");
+    browser.await("#columns", "first_sales: __time, zip string, note string, price decimal(18,6), shop string");
     browser.click("#run");
     browser.await("#chart svg", "");
     assertThat(browser.texts("#result td.number")).containsExactly("1800", "3600", "3600");

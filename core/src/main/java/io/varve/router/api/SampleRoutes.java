@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.VarveException;
 import io.varve.http.Access;
+import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.input.BatchReader;
@@ -55,11 +56,11 @@ final class SampleRoutes {
   static void install(HttpRoutes routes) {
     Executor oneAtATime =
         Executors.newSingleThreadExecutor(Thread.ofVirtual().name("samples").factory());
-    Map.<String, Function<Sample, Object>>of(
+    Map.<String, Function<HttpRequest, Object>>of(
             "fields",
-            sample -> SampleFields.of(sample.checkedText(), sample.format()),
+            request -> SampleFields.of(request.body(), InputFormat.ofContentType(request.header("content-type"))),
             "preview",
-            SampleRoutes::preview)
+            request -> preview(request.json(Sample.class)))
         .forEach((name, answer) ->
             routes.add(
                 "POST",
@@ -67,7 +68,7 @@ final class SampleRoutes {
                 Access.ADMIN,
                 request ->
                     CompletableFuture.supplyAsync(
-                        () -> HttpResponse.json(answer.apply(request.json(Sample.class))),
+                        () -> HttpResponse.json(answer.apply(request)),
                         oneAtATime)));
   }
 

@@ -109,7 +109,7 @@ export function createPage(created) {
     fill(rest, note("Reading a sample…"));
     try {
       const source = await sampling();
-      const fields = await post("/console/fields", { text: source.text, type: source.type });
+      const fields = await (await upload("/console/fields", source.file ?? source.text, source.type)).json();
       const done = async (table) => {
         await created(table);
         fill(rest);
