@@ -176,3 +176,11 @@ No answer of these was wrong.
 **The comparison of `cold` failed.** We allowed 215 s a run, and all six were cut off before their verdicts, so their answers count as unchecked. Days took 85 s to roll up.
 The options were `--writers 8 --history-rows 100000 --warmup 25 --duration 10 --surge 6 --calm 4`. The progress lines show no gain at that size. Of about 32,000 queries in the three bursts,
 `871af76a` refused 8,875 and 11,894, and `dc3b1dd8` 16,473, 12,262 and 8,389. They do not say which were on the last day.
+
+## The design target on machines
+
+Ten times the standard load does not fit on 32 cores, and one machine cannot lose a zone. So the questions for machines are:
+
+1. Do 24 machines in three zones carry 3,000,000 events and 15,000 queries a second, with replaces, at a p99 under 50 ms?
+2. How long do the losses of a writer, a store and a zone last, now that backlogs commit as files?
+3. How does capacity grow from a quarter of the stores, and what limits it?
