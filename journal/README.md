@@ -15,8 +15,9 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Admission: credits at the router, one fair queue at the store](admission.md)
 - [Admission by pace and slack](pace-and-slack.md)
 - [One brake in each router](brake.md)
+- [One thread had half of a store's scans](one-hot-thread.md)
 - [One watermark that ages by itself](watermark.md)
-- [Layouts that a store chooses](chosen-layouts.md)
+- [Layouts that a store chooses](chosen-layouts.md), and [deriving less after a rewrite](deriving-less.md)
 
 ## Bugs
 
@@ -57,6 +58,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [What a commit does to its segment](frequent-commits.md)
 - [How often a writer wakes](writer-pacing.md)
 - [What a row costs its writer](row-cost.md)
+- [Why a cold writer was slow](cold-writers.md)
 - [How many tasks read a stream, and how they hand over](tasks.md)
 - [What one task can read](broad-tasks.md)
 - [Pushing live rows](pushed-rows.md)
@@ -106,8 +108,10 @@ and B another broken promise. K was known at the release, and N was found while 
 
 ## SQL
 
+- [The Postgres protocol](postgres-protocol.md)
 - [Calcite parses shapes, never values](plan-cache.md)
 - [A query's parts run while it is being bound](compound-queries.md), and later [SQL is planned into operators](operator-plans.md)
+- [Large joins, ASOF and EXISTS share one hash join](large-joins.md)
 - [Comparisons between types are exact or refused](exact-comparisons.md)
 - [Exactness is a matter of type](exact-numbers.md)
 - [A result is whole before it is sent](whole-results.md)
@@ -125,6 +129,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Caching partial results in stores](result-cache.md)
 - [Stored rollups](stored-rollups.md)
 - [Rollups that outlive their rows](archives.md)
+- [Trying archives, closed periods and the standby](trying-archives-and-the-standby.md)
 - [Thin hours, and choosing rollups by cost](thin-hours.md)
 - [Queries without the key](queries-without-the-key.md)
 - [What a dashboard query costs, and what limits their rate](cpu-a-query.md)
@@ -139,6 +144,8 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Reading segments by the page](range-reads.md)
 - [Why a month did not fit, and what its cache keeps now](month-cache.md)
 - [Fetching without threads](fetching-without-threads.md)
+- [Pages in frames that are reused](page-frames.md)
+- [What a cache owes to queries, long scans and its disk](cache-under-floods.md)
 - [Which store holds which rows](placement.md)
 - [A table on only the stores that it needs](table-widths.md)
 - [Widths that stay put](steady-widths.md)

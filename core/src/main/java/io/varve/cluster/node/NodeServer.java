@@ -177,6 +177,8 @@ public final class NodeServer implements AutoCloseable {
                     rpc,
                     rpcServer,
                     routes,
+                    transport,
+                    secrets.https(),
                     secrets.tokens(),
                     metrics,
                     problem)));

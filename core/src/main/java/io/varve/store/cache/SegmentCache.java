@@ -2,7 +2,7 @@ package io.varve.store.cache;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
-import io.varve.base.EvictionOrder;
+import io.varve.base.Interval;
 import io.varve.segment.Segment;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
@@ -23,7 +23,7 @@ public final class SegmentCache {
    * Threads enough for preloads and a restart's openings, and some more for what a commit is
    * waiting for.
    */
-  public static final int LOADERS = 2 * Preloads.AT_ONCE + 12;
+  public static final int LOADERS = 3 * Preloads.AT_ONCE + 12;
 
   /**
    * What the requests that queries wait for may use.
@@ -42,6 +42,7 @@ public final class SegmentCache {
   private final UnreadableFiles unreadable;
   private final Loads loads;
   private final Preloads preloads;
+  private final Preloads favourites;
   private final Preloads reopenings;
   private final Waves waves;
   private final Scrubber scrubber;
@@ -62,11 +63,16 @@ public final class SegmentCache {
     loads = new Loads(copies, space, unreadable, loaders, fetchers.threads);
     preloads =
         new Preloads(
-            loads::worthLoading, entry -> load(entry, CacheSpace.Reason.SPARE_ROOM), loaders);
+            this::worthLoading, entry -> load(entry, CacheSpace.Reason.SPARE_ROOM), loaders);
+    favourites =
+        new Preloads(
+            entry -> entry.holders > 0 && entry.segment == null,
+            entry -> load(entry, CacheSpace.Reason.LIKELY_USE),
+            loaders);
     reopenings =
         new Preloads(
             entry -> copies.claimLeftover(entry.file) > 0,
-            entry -> whileHeld(entry, held -> loads.open(held).done()),
+            entry -> whileHeld(entry, held -> loads.open(held, CacheSpace.Reason.QUERY).done()),
             loaders);
     waves = new Waves(holds, loads, new FetchQueue(fetchers.heapBytes), capacityBytes);
     scrubber = new Scrubber(space, preloads);
@@ -120,17 +126,39 @@ public final class SegmentCache {
   }
 
   /**
-   * The same as {@link #loadAll}, unless the segments would push much else out of the cache.
-   * Queries then fetch what they need of them.
+   * The same as {@link #loadAll}, but it leaves out large segments that are unlikely to be read. If
+   * the others would push much else out of the cache, they are only preloaded. Queries then fetch
+   * what they need of them.
    */
   public CompletableFuture<?> loadUnlessMany(List<CachedSegment> wanted) {
-    long bytes = wanted.stream().mapToLong(loads::lackingBytes).sum();
-    boolean fit =
-        bytes
-                <= Math.max(
-                    Loads.MIN_BYTES_AT_ONCE, space.capacityBytes() / EvictionOrder.PROBATION_PART)
-            || bytes <= loads.spareBytes();
-    return loadAll(fit ? wanted : List.of());
+    List<CachedSegment> likely =
+        wanted.stream().filter(entry -> !BulkLoads.isLarge(entry) || isLikely(entry)).toList();
+    if (isLittle(likely.stream().mapToLong(loads::lackingBytes).sum())) {
+      return loadAll(likely);
+    }
+    likely.forEach(this::preload);
+    return loadAll(List.of());
+  }
+
+  /**
+   * Whether a held segment is worth loading before a query asks for it. If the cache cannot have
+   * them all, only the newest are. Filling it with others would keep the disk and the network busy
+   * just when queries need them, and each page that those fetch would first have to evict one.
+   */
+  boolean isLikely(CachedSegment entry) {
+    return holds.heldBytes() <= capacityBytes() || isLittle((long) holds.bytesSince(entry));
+  }
+
+  /** How many spans like this one have begun since it did, and at least one. */
+  public double spansSince(Interval span) {
+    double age = (double) (clock.wallMillis() - span.start());
+    return Math.max(1, age / (double) (span.end() - span.start()));
+  }
+
+  /** Whether so many new bytes are worth having even if others must make way. */
+  public boolean isLittle(long bytes) {
+    return bytes
+        <= Math.max(Loads.MIN_BYTES_AT_ONCE, space.capacityBytes() / Evictor.PROBATION_PART);
   }
 
   /** Loads segments now, the small ones with one request for each object. */
@@ -160,17 +188,26 @@ public final class SegmentCache {
     waves.export(metrics);
   }
 
-  /** Loads a segment in the background, latest request first, while there is room. */
+  /** Loads a segment in the background, latest request first, if it is likely and has room. */
   public void preload(CachedSegment entry) {
     preloads.add(entry);
   }
 
+  /**
+   * The same for one that queries are likely to read, for which others make way. If the cache has
+   * some of it, queries have already shown what they read.
+   */
+  public void preloadFavourite(CachedSegment entry) {
+    boolean known = entry.opening() != null || copies.claimLeftover(entry.file) > 0;
+    (known ? preloads : favourites).add(entry);
+  }
+
   boolean worthLoading(CachedSegment entry) {
-    return loads.worthLoading(entry);
+    return loads.worthLoading(entry) && isLikely(entry);
   }
 
   public boolean preloading() {
-    return preloads.busy() || reopenings.busy();
+    return preloads.busy() || favourites.busy() || reopenings.busy();
   }
 
   public long capacityBytes() {

@@ -122,14 +122,7 @@ final class Narrowing {
     int width = left.width();
     IntUnaryOperator place =
         column -> column < split ? left.place(column) : width + right.place(column - split);
-    Join joined =
-        new Join(
-            left.rows,
-            right.rows,
-            join.keys(),
-            join.condition(),
-            join.keepsLeft(),
-            join.keepsRight());
+    Join joined = join.of(left.rows, right.rows);
     return new Stage(
         Operators.mapExprs(joined, expr -> Exprs.renumbered(expr, place)),
         Stages.renumbered(rest, place));
