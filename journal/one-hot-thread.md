@@ -56,3 +56,8 @@ All eight cores were wanted and shared with other work, so they cannot show what
 | Does the wide audit's cold start still break `KEEPS_UP`? | Not in one run of `audit/run --seed 1 --wide --scale 0.05` without episodes, on 8 cores of a busy machine. The 435 breaches came from a build without the rehearsal, so compilers keep their priority. |
 
 The rest of a query's cost is flat. In a store, planning is 19%, prefetching 10%, encoding 6% and the kernel about 10%, and the top line is the wait for memory. In a router, the kernel is 24%, writing the result 12% and parsing the request's JSON 8%.
+
+## On 32 cores
+
+In one run of `full` each, the store refused 1,895 queries at 20,000 a second before the change, and none after it, at a p99 of 12 ms. Of 30,000 it served 24,361 before and 29,825 after.
+The later build also has the cheaper layouts. [The table](where-the-time-goes.md#real-density-on-one-machine) has the rest.

@@ -184,3 +184,98 @@ Ten times the standard load does not fit on 32 cores, and one machine cannot los
 1. Do 24 machines in three zones carry 3,000,000 events and 15,000 queries a second, with replaces, at a p99 under 50 ms?
 2. How long do the losses of a writer, a store and a zone last, now that backlogs commit as files?
 3. How does capacity grow from a quarter of the stores, and what limits it?
+
+### Method
+
+The build was `5c3a361d`, which lacks [the fix for one hot I/O thread](one-hot-thread.md) and [that for floods of the cache](cache-under-floods.md). We held 50 machines with 270 cores for 25 minutes.
+Varve had 12 stores and 3 workers of 8 cores, 6 writers and 3 routers of 4, and 3 replicas of 2. Kafka had 4 machines, SeaweedFS 13, and the generators and senders 6.
+[The manual](../docs/scale.md) has the commands. Hosts withheld 7 to 10% of the stores' cores, but up to 55% of one store's, and about 40% of one router's.
+
+**We could not run ten minutes.** The bench allows 4 KB for each answer that it keeps, so those would need 36 GB, and the largest machine had 32 GiB. Checking 3.2 million answers took 7 minutes, and filled a heap of 27 GiB.
+So there were two runs of about three and a half minutes on new tables, one with a ladder and one with faults. A run on 3 stores, 2 writers, a worker and a router came first. None of their 7,167,112 answers was wrong.
+
+### How long, and the limit
+
+| Phase | Took | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| A query | 13.6 ms, and 1.3% were refused. The median 5 s had a p99 of 565 ms, and the best 35. | 4.1 ms | Two round trips, and 0.1 ms of work |
+| An event, until visible | 1.3 s, and the slowest 1% 7.0 s | 8 ms | As above |
+| A commit, after its gathering | 415/786/786 ms when calm, and 564/1,532/1,532 at the worst | 50 ms | 10 MB at 300 MB a second, and a small PUT |
+| Compacting the live hour, 414 and 692 million rows | 36 and 40 s | 6 and 10 s | At 19 bytes a row they go once to workers and twice to stores, from 12 servers of 300 MB a second. |
+| A killed writer | Its session ended after 2 s. Answers were partial for 2.8 s, and marked lagging for about 14. | 2 s | Its lease |
+| A store that was cut off | None partial. 2,350 queries were refused within 7 s. | None | The other copy is warm. |
+| A zone that was cut off | Answers were partial for 2.3 s, and marked lagging for about 26. 3,315 queries timed out in the next 66 s. | 2 s | The writers' lease |
+| The most queries a second | 22,500 at a p99 of 77 ms, and 30,000 at 111. Of 45,000 it served 33,000. | 100,000 | 0.12 ms each on the routers' 12 cores |
+| The same on a quarter of the stores, at 750,000 events | 3,750 at a p99 of 44 ms, 11,250 at 47, and 15,000 at 177. Of 22,500 it served 15,900. | 33,000 | The same on 4 cores |
+
+### What the machines did
+
+Each cell has the percent of cores that were computing, sending, waiting for a disk, withheld by the host, and idle.
+
+| Phase | Writers | Stores | Workers | Routers | They waited for |
+| --- | --- | --- | --- | --- | --- |
+| The first 50 s that were timed | 23, 11, 0, 9, 58 | 26, 13, 0, 10, 50 | 19, 15, 0, 25, 40 | 22, 25, 0, 18, 33 | Storage. A writer's PUT took 290 ms, and a store's GET 120. |
+| The worst 16 s | 23, 11, 0, 13, 53 | 33, 19, 0, 7, 39 | 20, 12, 0, 8, 60 | 20, 21, 0, 19, 39 | Stores, of whose threads 35 waited for a core. A GET took 186/336/378 ms. |
+| The calmest 30 s | 20, 10, 0, 10, 60 | 24, 12, 0, 7, 56 | 22, 13, 0, 10, 55 | 22, 27, 0, 21, 28 | Timers, and the routers' cores |
+| 45,000 queries | 18, 8, 0, 7, 68 | 42, 13, 0, 6, 38 | 38, 24, 0, 12, 24 | 30, 23, 0, 24, 23 | Not separated. The generator sent 2.4 s late, and a compaction ran. |
+
+When calm, Varve took 40 cores: stores 26.5, writers 5.0, workers 4.2, routers 3.4 and replicas 0.7. So writers took 600,000 events a CPU second. Of the stores' cores, I/O threads took 10.6, scans 4.9, and layouts, collections, sorting and loading about 2.1 each.
+
+### Why the last were last
+
+| The last | Why |
+| --- | --- |
+| The queries that waited for storage: 1.9% of them, at a median of 926 ms | They fetched, although the whole table was a small part of the stores' disks. We infer that files were published before their stores had loaded them. |
+| Queries on all keys, of which 14% were refused | They wait for the slowest store. |
+| The queries of the worst 16 s | The largest tail grew from 550 to 1,630 MB, and scans took 11.7 cores against 4.9. No compaction ran then. We did not trace whether late files caused the long tails, or the reverse. The generator itself sent up to 3.7 s late in this run. |
+| The timeouts after the zone's loss | The remaining routers counted no failure, so these were probably the generator's attempts on the lost router. |
+
+### What stands in the way
+
+1. **Stores take in too many bytes.** When calm, each wrote 66/89/122 MB a second to disk. That is over 260 bytes an event in all, where two settled copies need 38. Storage sent about 1 GB a second,
+   and its requests took four to ten times as long as at rest. The lag marks, the fetching queries and the long tails all came with slow requests, before any fault. Fewer rewrites of young rows, or young files sent straight to stores, are the things to try.
+2. **Placement does not settle.** In each run the table went from a width of 1 to 16 and back to 8, and shards moved once or twice more. Each step reloads rows at the full rate of events. The one calm half minute came after the change to 8.
+3. **Capacity grows by half as much as the stores.** Four times the stores and three times the routers served 2.0 times the queries under 100 ms, and 2.1 times at most, beside four times the events. At the top of both ladders the one generator sent seconds late, so neither figure is shown to be Varve's limit.
+4. **The bench cannot check ten minutes.** It must check answers as they come, or divide the queries among generators.
+
+Intake is no longer the limit. After the zone's loss, four writers of 4 cores went on at 3,000,000 events a second with a third of their cores. The lag marks came back three times in the last 40 s, during a compaction of 733 million rows.
+
+## Real density on one machine
+
+Each figure is from **one** run on 32 cores that ran nothing else, since a run takes six to ten minutes. No answer was wrong.
+
+```sh
+bin/varve bench --variant full --history-rows 20000 --store-dir /dev/shm/s --warmup 45 --duration 30 \
+  --ladder 10000,15000,20000,30000 --every-step --step 8 --seed 11
+bin/varve bench --variant cold --writers 8 --history-rows 400000 --warmup 30 --duration 15 --surge 8 --calm 6 --seed 11
+bin/varve bench --variant month --history-rows 216000000 --filled 3 --warmup 50 --duration 30 --surge 25 --calm 4 --seed 11
+```
+
+| `full` | `3487abb5` | `23ce6fd9` | `2e6842d6` |
+| --- | --- | --- | --- |
+| Seconds that the CPUs waited for their host | 353 | 2 | 65 |
+| p99 ms at 1,500 a second | 14.0 | 8.1 | 10.5 |
+| The store's cores then, and those of its layouts | 4.1, 1.70 | 3.5, 1.45 | 2.9, 0.66 |
+| Refused of 67,600 in the warm-up | 0, at a p99 of 3.6 s | 4,476 | 4,385 |
+| p99 ms at 10,000 and 15,000 | 6.3, 174 | 5.8, 33 | 6.4, 20 |
+| At 20,000 | 74 | 1,895 refused | 12 |
+| Served of 30,000, and their median in ms | 27,468, 639 | 24,361, 6.5 | 29,825, 3.1. The p99 was 134, and 100 were refused. |
+
+**We had guessed that queries had become dearer, and they had not.** At 20,000 the store took 8.2 cores against 9.9. But it refused queries while 38% of the machine was idle, because [one I/O thread had most scans](one-hot-thread.md).
+The third column has that fix. The refusals in the first 10 s after a load remain.
+
+| | `23ce6fd9` | `0dca932d` |
+| --- | --- | --- |
+| `cold`: the p99 of cached queries before the bursts, ms | 6,383 | 8.5 |
+| The same in the three bursts | 2,707, 1,481, 3,266 | 44, 935, 171 |
+| Queries on the last day that the bursts lost | 8,292, 6,303, 6,620 | None |
+| Old weeks that were refused, of about 2,400 | 2,264, 1,986, 1,531 | 2,121, 2,256, 1,979 |
+| `month`: lost of 45,000 timed queries | 2,677 | 870 |
+| The p99 of its cached and fetched queries, ms | 4,754, 9,603 | 2,405, 2,477 |
+| Refused in a restart, and on an empty disk | 1,497, 12,957 | 0, 921 |
+| Rows showed, at p99 | 20 s | 0.9 s |
+| Waiting for the disk, and idle | 33%, 4% | 4%, 13% |
+
+Only the second `cold` counts. [Another entry](cache-under-floods.md) has the causes. **`month` has a fifth of its density here.** At full density its stores need 250 GB of disk, and the machine had 79.
+We tried three eighths with the stores' files in memory, on the guess that they would hold only what queries read. They had filled 89 GB when the load ended, and the run was killed as its queries began.
+Four stores, Kafka and the mock of S3 share one disk, which wrote 510 to 640 MB a second. So only separate machines can say whether `month` meets its goals.
