@@ -47,7 +47,7 @@ final class TombstoneCollector {
   private final RowMapping matching;
   private final RowMapping rewrite;
 
-  /** A unique table knows a deleted event by its identity, whatever else a copy of it says. */
+  /** A unique table knows a deleted event by its identity, whatever else a copy of it says. A dimension table does not, since other values make a new row of that key. */
   private final boolean byIdentity;
 
   private final BitSet deciding;
@@ -64,7 +64,7 @@ final class TombstoneCollector {
     filter = Objects.requireNonNullElse(plan.matches().stages().getFirst().filter(), TRUE);
     params = plan.matches().params();
     matching = RowMapping.filtering(filter, schema.types(), params);
-    byIdentity = schema.hasIdentity() && plan.deletes();
+    byIdentity = schema.hasIdentity() && !schema.keyed() && plan.deletes();
     unsteady = unsteadyColumns(schema);
     deciding = Exprs.columnsOf(filter);
     deciding.set(0);

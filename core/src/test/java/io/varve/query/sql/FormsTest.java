@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.Renaming;
+import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +98,30 @@ class FormsTest {
     String sql = "SELECT HOUR('2026-03-29T0%d:30:00Z'::timestamptz AT TIME ZONE 'UTC')";
     assertThat(tables.select(sql.formatted(1))).isEqualTo("1");
     assertThatThrownBy(() -> tables.select(sql.formatted(2))).hasMessageContaining("skips");
+  }
+
+  /** N2902. Berlin's clocks go back on that day, and Tokyo's do not. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          HOUR(c + INTERVAL '1 day') => 0
+          HOUR(DATE_TRUNC('day', c) + INTERVAL '9 hours') => 9
+          HOUR(COALESCE(c::timestamp, TIMESTAMP '2026-01-01') + INTERVAL '1 day') => 0
+          TIMESTAMPDIFF(HOUR, c, TIMESTAMP '2026-10-26') => 24
+          TIMESTAMP_TO_MILLIS((c + INTERVAL '1 day') AT TIME ZONE 'Asia/Tokyo') => 1792940400000
+          TIMESTAMP_TO_MILLIS(c) => 1792886400000
+          EXTRACT(EPOCH FROM c) => 1792886400
+          """)
+  void anotherZonesClockIgnoresThatOfTheQuery(String value, String expected) {
+    String sql =
+        "SELECT %s FROM (SELECT '2026-10-24T15:00:00Z'::timestamptz AT TIME ZONE zone c FROM t WHERE id = 1)";
+    for (String zone : List.of("UTC", "Europe/Berlin")) {
+      tables.zone = zone;
+      assertThat(tables.select(sql.formatted(value))).as(zone).isEqualTo(expected);
+    }
   }
 
   @Test

@@ -126,6 +126,20 @@ final class TombstonesTest {
         .containsExactly(5);
   }
 
+  /** N2900. */
+  @Test
+  void theRowsThatAMergeInsertsRestateNoColumn() {
+    String sql =
+        """
+        MERGE INTO t USING (VALUES (8), (9)) s(key) ON t.key = s.key
+        WHEN MATCHED THEN UPDATE SET amount = 1
+        WHEN NOT MATCHED THEN INSERT (__time, key) VALUES (DATE '2027-01-05', s.key)""";
+    var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
+
+    assertThat(SqlPlanner.planReplace(query, rig.timeline(), QueryMemory.UNCOUNTED).restated())
+        .containsExactly(5);
+  }
+
   @Test
   void anEventStaysErasedThoughAColumnIsNowReadFromElsewhere() {
     read(Kind.LOAD, PEOPLE);

@@ -3,6 +3,7 @@ package io.varve.worker.unique;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.cluster.ErasedRows;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -136,6 +137,18 @@ final class DimensionSealTest {
     assertThat(rig.apply(undo(second)).toString()).contains("has taken rows since");
   }
 
+  /** N2901. */
+  @Test
+  void aFinalDeleteKeepsOutItsRowsButNotTheirKeys() {
+    RowBatch erased = append(new Random(1), 1).getLast();
+    runFor(1_000);
+    rig.await(submit("DELETE FROM t", JobSpec.Mode.FINAL));
+    RowBatch later = append(new Random(1), 1).getLast();
+
+    assertThat(ErasedRows.of(table()).dropFrom(erased).rows()).isZero();
+    assertThat(ErasedRows.of(table()).dropFrom(later).rows()).isOne();
+  }
+
   private static Command undo(long commit) {
     return new Command.Undo(-commit, Rig.TABLE, commit, null, false);
   }
@@ -146,6 +159,10 @@ final class DimensionSealTest {
   }
 
   private long submit(String sql) {
+    return submit(sql, JobSpec.Mode.COMMIT);
+  }
+
+  private long submit(String sql, JobSpec.Mode mode) {
     var spec =
         new JobSpec(
             Rig.TABLE,
@@ -153,7 +170,7 @@ final class DimensionSealTest {
             new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson(),
             null,
             sql.equals(UPDATE) ? JobSpec.Kind.UPDATE : JobSpec.Kind.DELETE,
-            JobSpec.Mode.COMMIT,
+            mode,
             null,
             null,
             null,
@@ -164,7 +181,7 @@ final class DimensionSealTest {
   }
 
   /** As two segments, in which keys repeat. */
-  private void append(Random random, int count) {
+  private List<RowBatch> append(Random random, int count) {
     Map<Key, Long> last = new HashMap<>();
     List<RowBatch> segments = new ArrayList<>();
     while (segments.size() < 2) {
@@ -182,6 +199,7 @@ final class DimensionSealTest {
     }
     rig.append(segments);
     unsealed.put(table().inbox().waiting().getLast().commit(), last);
+    return segments;
   }
 
   /** A step is too short for both a seal and a job to begin and commit in it. */

@@ -14,15 +14,17 @@ import io.varve.query.sql.run.JobPlan;
 
 /** What all the binders of one statement share. */
 public record Binding(
-    Lexed statement, Literals literals, Coercion coercion, ExprSize size, Views views) {
+    Lexed statement, Literals literals, Coercion coercion, ExprSize size, Views views, HiddenSlips slips) {
   public static Binding of(Lexed statement, Coercion.Use use) {
     Literals literals = new Literals(statement);
+    Coercion coercion = new Coercion(statement.query.zone(), literals, use);
     return new Binding(
         statement,
         literals,
-        new Coercion(statement.query.zone(), literals, use),
+        coercion,
         new ExprSize(statement.limits().memory()),
-        new Views());
+        new Views(),
+ new HiddenSlips(new Slips(coercion)));
   }
 
   /** Fails if the query is cancelled or out of time. */
@@ -44,7 +46,7 @@ public record Binding(
             coercion.use(),
             explain,
             statement.limits().memory());
-    new HiddenSlips(new Slips(coercion)).check(query.last());
+    slips.check(query.last());
     return plan.through(read);
   }
 

@@ -56,7 +56,7 @@ record CastBinder(ExprBinder exprs, boolean trying) {
     Expr value = trying ? tried(given, type) : exprs.coercion().cast(given, type);
     return switch (name) {
       case "DATE" -> new TimeBinder(exprs).day(value);
-      case "TIMESTAMP" -> Typed.clock(value);
+      case "TIMESTAMP" -> Typed.isForeignClock(given) ? given : Typed.clock(value);
       default -> value;
     };
   }

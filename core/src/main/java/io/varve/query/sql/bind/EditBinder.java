@@ -24,6 +24,7 @@ import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.run.JobPlan;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import java.util.ArrayList;
@@ -319,6 +320,12 @@ public final class EditBinder {
 
   private Map<Integer, Expr> inserted(Map<String, Expr> given) {
     InsertBinder.requireGiven(schema, given.keySet());
+    given.replaceAll((name, value) ->
+        schema.columns().get(schema.indexOf(name)).type() == ColumnType.TIMESTAMP
+                && Exprs.isConstant(value)
+                && Typed.isText(value)
+            ? binding.coercion().cast(value, ColumnType.TIMESTAMP)
+            : value);
     List<Expr> row = ReplaceBinder.rowOf(schema, given::get, _ -> -1, binding.coercion());
     return IntStream.range(0, row.size()).boxed().collect(Collectors.toMap(id -> id, row::get));
   }

@@ -88,7 +88,9 @@ record IntervalBinder(ExprBinder exprs) {
   Expr difference(TimeUnits unit, SqlNode fromNode, SqlNode toNode) {
     Coercion coercion = exprs.coercion();
     List<Expr> ends = exprs.bindAll(List.of(fromNode, toNode));
-    boolean dates = isOfDays(unit) && ends.stream().anyMatch(Typed::isDate);
+    boolean dates =
+        ends.stream()
+            .anyMatch(end -> Typed.isForeignClock(end) || (isOfDays(unit) && Typed.isDate(end)));
     List<Expr> times =
         Exprs.map(ends, end -> dates ? onCalendar(end) : coercion.cast(end, TIMESTAMP));
     Expr from = times.getFirst();
@@ -101,9 +103,15 @@ record IntervalBinder(ExprBinder exprs) {
   }
 
   private Expr shift(Expr time, Amount amount) {
+    String zone = exprs.coercion().zone();
+    if (Typed.isForeignClock(time) && !zone.equals(UTC)) {
+      Expr moved = shiftTime(onCalendar(time), amount, UTC);
+      return Typed.foreignClock(
+          Exprs.call("$TO_CLOCK", TIMESTAMP, moved, Exprs.of(zone), Exprs.of(UTC)));
+    }
     if (!Typed.isDate(time) || !isOfDays(amount.finest())) {
       return Typed.timeFrom(
-          time, shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, exprs.coercion().zone()));
+          time, shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, zone));
     }
     return Typed.date(inZone("$FROM_CALENDAR", shiftTime(onCalendar(time), amount, UTC)));
   }

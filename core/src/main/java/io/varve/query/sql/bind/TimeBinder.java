@@ -63,16 +63,16 @@ record TimeBinder(ExprBinder exprs) {
     IntervalBinder intervals = new IntervalBinder(exprs);
     return switch (name) {
       case "MILLIS_TO_TIMESTAMP" -> exprs.coercion().timeOf(in.count(1, 1).as(0, LONG));
-      case "TIMESTAMP_TO_MILLIS" -> exprs.coercion().cast(in.count(1, 1).time(0), LONG);
+      case "TIMESTAMP_TO_MILLIS" -> exprs.coercion().cast(sinceEpoch(in.count(1, 1).given(0)), LONG);
       case "TIME_FLOOR" -> toPeriod(in.count(2, 4), false);
       case "TIME_CEIL" -> toPeriod(in.count(2, 4), true);
       case "DATE_TRUNC" -> toUnit(in.count(2, 2).given(1), in.unit(0), false);
       case "FLOOR" -> operands.size() == 2 ? toUnit(in.given(0), in.unit(1), false) : null;
       case "CEIL", "CEILING" -> operands.size() == 2 ? toUnit(in.given(0), in.unit(1), true) : null;
       case "TIME_SHIFT" -> shift(in.count(3, 4));
-      case "TIME_EXTRACT" -> extract(in.count(2, 3).time(0), in.text(1, "unit"), in.zone(2));
+      case "TIME_EXTRACT" -> extract(in.count(2, 3).given(0), in.text(1, "unit"), in.zone(2));
       case "EXTRACT" ->
-          extract(in.count(2, 2).time(1), TimeUnits.nameOf(operands.getFirst(), exprs), zone());
+          extract(in.count(2, 2).given(1), TimeUnits.nameOf(operands.getFirst(), exprs), zone());
       case "TIME_PARSE" -> parse(in.count(1, 3));
       case "TIME_FORMAT" -> format(in.count(1, 3));
       case "TO_TIMESTAMP" ->
@@ -80,7 +80,7 @@ record TimeBinder(ExprBinder exprs) {
       case "TO_DATE" -> day(parseAsPostgres(in.count(2, 2)));
       case "TO_CHAR" -> formatAsPostgres(in.count(2, 2));
       case "DATE_PART" ->
-          extract(in.count(2, 2).time(1), in.text(0, "unit").toUpperCase(Locale.ROOT), zone());
+          extract(in.count(2, 2).given(1), in.text(0, "unit").toUpperCase(Locale.ROOT), zone());
       case "TIME_IN_INTERVAL" -> inInterval(in.count(2, 2).time(0), in.as(1, STRING));
       case "TIMESTAMPADD" ->
           intervals.add(in.count(3, 3).unit(0), operands.get(1), operands.get(2));
@@ -116,7 +116,7 @@ record TimeBinder(ExprBinder exprs) {
     Expr time = exprs.coercion().cast(given, TIMESTAMP);
     return Typed.isClock(given)
         ? Exprs.call("$FROM_CLOCK", TIMESTAMP, time, zone(), in.zone(1))
-        : Typed.clock(Exprs.call("$TO_CLOCK", TIMESTAMP, time, zone(), in.zone(1)));
+        : Typed.foreignClock(Exprs.call("$TO_CLOCK", TIMESTAMP, time, zone(), in.zone(1)));
   }
 
   private Expr zone() {
@@ -185,7 +185,16 @@ record TimeBinder(ExprBinder exprs) {
     return TimePredicates.boundary("$TIME_CEIL", floor.time(), floor);
   }
 
-  private Expr extract(Expr time, String unit, Expr zone) {
+  /** Another zone's clock counts from when it showed 1970. */
+  private Expr sinceEpoch(Expr time) {
+    return Typed.isForeignClock(time)
+        ? new IntervalBinder(exprs).onCalendar(time)
+        : exprs.coercion().cast(time, TIMESTAMP);
+  }
+
+  private Expr extract(Expr given, String unit, Expr zone) {
+    Expr time =
+        unit.equalsIgnoreCase("EPOCH") ? sinceEpoch(given) : exprs.coercion().cast(given, TIMESTAMP);
     return checked("TIME_EXTRACT", LONG, time, Exprs.of(unit), zone);
   }
 

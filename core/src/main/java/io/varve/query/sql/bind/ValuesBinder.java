@@ -2,6 +2,7 @@ package io.varve.query.sql.bind;
 
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.Typed;
@@ -48,8 +49,12 @@ record ValuesBinder(Binding binding) {
       rows.endRow();
     }
     List<String> names = IntStream.range(0, width).mapToObj(i -> "EXPR$" + i).toList();
+    Scan scan = Scan.of(rows.build());
+    if (binding.coercion().use() == Coercion.Use.WRITE) {
+      binding.slips().noteValues(scan, columns);
+    }
     return Relation.of(
-        new Operator.Shared(Scan.of(rows.build())),
+        new Operator.Shared(scan),
         new Scope(List.of(), names, Exprs.references(models)));
   }
 

@@ -169,6 +169,9 @@ public record Coercion(String zone, Literals literals, Use use) {
     boolean dates = all(typed, Typed::isDate);
     List<Expr> plain = Exprs.map(typed, value -> cast(value, type));
     boolean clocks = all(given, value -> Typed.isClock(value) || Typed.isText(value));
+    if (clocks && typed.stream().anyMatch(Typed::isForeignClock)) {
+      return Exprs.map(plain, Typed::foreignClock);
+    }
     return dates ? Exprs.map(plain, Typed::date) : clocks ? Exprs.map(plain, Typed::clock) : plain;
   }
 

@@ -22,9 +22,12 @@ public sealed interface SqlType {
 
   /**
    * A TIMESTAMP that stands for what a clock shows, and not for an instant. It is held as the
-   * instant at which the query's zone shows that, and only AT TIME ZONE tells the two apart.
+   * instant at which the query's zone shows that.
+   *
+   * @param foreign whether it comes from AT TIME ZONE, so that arithmetic must not meet the changes
+   *     of the query's zone
    */
-  record Clock() implements SqlType {}
+  record Clock(boolean foreign) implements SqlType {}
 
   /** JSON or an array, held as the value's only spelling. */
   record Document(Nested kind) implements SqlType {}

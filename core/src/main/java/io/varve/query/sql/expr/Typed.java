@@ -46,7 +46,15 @@ public record Typed(Expr value, SqlType sqlType) implements Expr.Planned {
   }
 
   public static Expr clock(Expr time) {
-    return as(new SqlType.Clock(), time);
+    return as(new SqlType.Clock(false), time);
+  }
+
+  public static Expr foreignClock(Expr time) {
+    return as(new SqlType.Clock(true), time);
+  }
+
+  public static boolean isForeignClock(Expr expr) {
+    return of(expr) instanceof SqlType.Clock(boolean foreign) && foreign;
   }
 
   /** Whether a time has no zone of its own. */
@@ -56,7 +64,7 @@ public record Typed(Expr value, SqlType sqlType) implements Expr.Planned {
 
   /** A time that was computed from another, and so has no zone if that has none. */
   public static Expr timeFrom(Expr source, Expr time) {
-    return isClock(source) ? clock(time) : time;
+    return isClock(source) ? as(new SqlType.Clock(isForeignClock(source)), time) : time;
   }
 
   /** For text that is known to be a value's only spelling. */

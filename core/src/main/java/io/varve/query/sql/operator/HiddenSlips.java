@@ -44,6 +44,14 @@ public final class HiddenSlips {
     this.slips = slips;
   }
 
+  /** Notes the constants that were written for each column of a VALUES. */
+  public void noteValues(Scan values, List<List<Expr>> columns) {
+    Map<Integer, List<Expr>> origins = known.computeIfAbsent(values, _ -> new HashMap<>());
+    for (int column = 0; column < columns.size(); column++) {
+      origins.put(column, columns.get(column));
+    }
+  }
+
   /** Give it the tree as it was bound, since the rules move comparisons beside their constants. */
   public void check(Operator operator) {
     if (checked.add(operator)) {

@@ -1,6 +1,7 @@
 package io.varve.query.sql.operator;
 
 import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
 import io.varve.query.sql.expr.AssignmentCast;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Stages;
@@ -146,28 +147,49 @@ public final class Operators {
   /**
    * The places in one table of the stored columns that a column's values are copies of, whatever
    * has become of their rows. Any other value gives -1.
+   *
+   * @param time the column of the rows' times, or -1. A branch of a union does not count unless
+   *     those are the table's, since its rows are new ones.
    */
-  public static IntStream copiedFrom(String table, Operator operator, int column) {
+  public static IntStream copiedFrom(String table, Operator operator, int column, int time) {
     return switch (operator) {
       case Operator _ when column < 0 -> IntStream.of(-1);
       case Scan it ->
           IntStream.of(
               it.source() instanceof Source.Table own && own.table().equals(table) ? column : -1);
-      case Stage it -> {
-        Expr output = AssignmentCast.unchecked(it.select().outputs().get(column));
-        yield copiedFrom(table, it.input(), Stages.inputOf(it.select(), output));
-      }
+      case Stage it -> copiedFrom(table, it.input(), inputOf(it, column), inputOf(it, time));
       case Join it ->
           column < it.split()
-              ? copiedFrom(table, it.left(), column)
-              : copiedFrom(table, it.right(), column - it.split());
-      case Union it ->
-          it.branches().stream().flatMapToInt(branch -> copiedFrom(table, branch, column));
+              ? copiedFrom(table, it.left(), column, below(it.split(), time))
+              : copiedFrom(table, it.right(), column - it.split(), Math.max(-1, time - it.split()));
+      case Union it -> {
+        List<Operator> own =
+            it.branches().stream().filter(branch -> keepsTimes(table, branch, time)).toList();
+        yield (own.isEmpty() ? it.branches() : own)
+            .stream().flatMapToInt(branch -> copiedFrom(table, branch, column, time));
+      }
       case Sets _ -> IntStream.of(-1);
       case Unnest _, Windowed _, Shared _ -> {
         Operator input = inputsOf(operator).getFirst();
-        yield copiedFrom(table, input, column < input.columns().size() ? column : -1);
+        int width = input.columns().size();
+        yield copiedFrom(table, input, below(width, column), below(width, time));
       }
     };
+  }
+
+  /** Whether some values of a column are copies of a table's {@code __time}. */
+  public static boolean keepsTimes(String table, Operator operator, int column) {
+    return copiedFrom(table, operator, column, -1).anyMatch(place -> place == 0);
+  }
+
+  private static int inputOf(Stage stage, int column) {
+    Select select = stage.select();
+    return column < 0
+        ? -1
+        : Stages.inputOf(select, AssignmentCast.unchecked(select.outputs().get(column)));
+  }
+
+  private static int below(int end, int column) {
+    return column < end ? column : -1;
   }
 }

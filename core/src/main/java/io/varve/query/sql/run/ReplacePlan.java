@@ -67,12 +67,12 @@ public record ReplacePlan(
    */
   public List<Integer> restated() {
     Operator root = rows.plan().root();
-    if (Operators.copiedFrom(target, root, 0).noneMatch(place -> place == 0)) {
+    if (!Operators.keepsTimes(target, root, 0)) {
       return List.of();
     }
     return IntStream.range(1, root.columns().size())
         .filter(
-            column -> Operators.copiedFrom(target, root, column).anyMatch(place -> place != column))
+            column -> Operators.copiedFrom(target, root, column, 0).anyMatch(place -> place != column))
         .boxed()
         .toList();
   }
