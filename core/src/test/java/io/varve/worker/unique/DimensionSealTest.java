@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
 import io.varve.cluster.ErasedRows;
+import io.varve.cluster.api.JobRequest;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -167,7 +168,7 @@ final class DimensionSealTest {
         new JobSpec(
             Rig.TABLE,
             Interval.ALL,
-            new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson(),
+            new JobRequest(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0), false, true).toJson(),
             null,
             sql.equals(UPDATE) ? JobSpec.Kind.UPDATE : JobSpec.Kind.DELETE,
             mode,
