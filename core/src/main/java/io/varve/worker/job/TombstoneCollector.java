@@ -47,7 +47,10 @@ final class TombstoneCollector {
   private final RowMapping matching;
   private final RowMapping rewrite;
 
-  /** A unique table knows a deleted event by its identity, whatever else a copy of it says. A dimension table does not, since other values make a new row of that key. */
+  /**
+   * A unique table knows a deleted event by its identity, whatever else a copy of it says. A
+   * dimension table does not, since other values make a new row of that key.
+   */
   private final boolean byIdentity;
 
   private final BitSet deciding;

@@ -133,7 +133,8 @@ final class TombstonesTest {
         """
         MERGE INTO t USING (VALUES (8), (9)) s(key) ON t.key = s.key
         WHEN MATCHED THEN UPDATE SET amount = 1
-        WHEN NOT MATCHED THEN INSERT (__time, key) VALUES (DATE '2027-01-05', s.key)""";
+        WHEN NOT MATCHED THEN INSERT (__time, key) VALUES (DATE '2027-01-05', s.key)\
+        """;
     var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
 
     assertThat(SqlPlanner.planReplace(query, rig.timeline(), QueryMemory.UNCOUNTED).restated())

@@ -168,7 +168,8 @@ final class DimensionSealTest {
         new JobSpec(
             Rig.TABLE,
             Interval.ALL,
-            new JobRequest(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0), false, true).toJson(),
+            new JobRequest(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0), false, true)
+                .toJson(),
             null,
             sql.equals(UPDATE) ? JobSpec.Kind.UPDATE : JobSpec.Kind.DELETE,
             mode,

@@ -14,7 +14,12 @@ import io.varve.query.sql.run.JobPlan;
 
 /** What all the binders of one statement share. */
 public record Binding(
-    Lexed statement, Literals literals, Coercion coercion, ExprSize size, Views views, HiddenSlips slips) {
+    Lexed statement,
+    Literals literals,
+    Coercion coercion,
+    ExprSize size,
+    Views views,
+    HiddenSlips slips) {
   public static Binding of(Lexed statement, Coercion.Use use) {
     Literals literals = new Literals(statement);
     Coercion coercion = new Coercion(statement.query.zone(), literals, use);
@@ -24,7 +29,7 @@ public record Binding(
         coercion,
         new ExprSize(statement.limits().memory()),
         new Views(),
- new HiddenSlips(new Slips(coercion)));
+        new HiddenSlips(new Slips(coercion)));
   }
 
   /** Fails if the query is cancelled or out of time. */

@@ -110,8 +110,7 @@ record IntervalBinder(ExprBinder exprs) {
           Exprs.call("$TO_CLOCK", TIMESTAMP, moved, Exprs.of(zone), Exprs.of(UTC)));
     }
     if (!Typed.isDate(time) || !isOfDays(amount.finest())) {
-      return Typed.timeFrom(
-          time, shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, zone));
+      return Typed.timeFrom(time, shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, zone));
     }
     return Typed.date(inZone("$FROM_CALENDAR", shiftTime(onCalendar(time), amount, UTC)));
   }

@@ -123,7 +123,8 @@ record RowFilters(Binding query) {
             literals,
             new Coercion(SqlQuery.DEFAULT_ZONE, literals, Coercion.Use.QUERY),
             new ExprSize(),
-            query.views(), query.slips());
+            query.views(),
+            query.slips());
     SqlNode parsed = PARSED.get(filter.shape.text(), _ -> Parser.condition(filter));
     Expr condition =
         TimePredicates.simplify(ExprBinder.ofRows(own, "a filter", columns).condition(parsed));

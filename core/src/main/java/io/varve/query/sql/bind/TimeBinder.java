@@ -63,7 +63,8 @@ record TimeBinder(ExprBinder exprs) {
     IntervalBinder intervals = new IntervalBinder(exprs);
     return switch (name) {
       case "MILLIS_TO_TIMESTAMP" -> exprs.coercion().timeOf(in.count(1, 1).as(0, LONG));
-      case "TIMESTAMP_TO_MILLIS" -> exprs.coercion().cast(sinceEpoch(in.count(1, 1).given(0)), LONG);
+      case "TIMESTAMP_TO_MILLIS" ->
+          exprs.coercion().cast(sinceEpoch(in.count(1, 1).given(0)), LONG);
       case "TIME_FLOOR" -> toPeriod(in.count(2, 4), false);
       case "TIME_CEIL" -> toPeriod(in.count(2, 4), true);
       case "DATE_TRUNC" -> toUnit(in.count(2, 2).given(1), in.unit(0), false);
@@ -194,7 +195,9 @@ record TimeBinder(ExprBinder exprs) {
 
   private Expr extract(Expr given, String unit, Expr zone) {
     Expr time =
-        unit.equalsIgnoreCase("EPOCH") ? sinceEpoch(given) : exprs.coercion().cast(given, TIMESTAMP);
+        unit.equalsIgnoreCase("EPOCH")
+            ? sinceEpoch(given)
+            : exprs.coercion().cast(given, TIMESTAMP);
     return checked("TIME_EXTRACT", LONG, time, Exprs.of(unit), zone);
   }
 

@@ -54,8 +54,7 @@ record ValuesBinder(Binding binding) {
       binding.slips().noteValues(scan, columns);
     }
     return Relation.of(
-        new Operator.Shared(scan),
-        new Scope(List.of(), names, Exprs.references(models)));
+        new Operator.Shared(scan), new Scope(List.of(), names, Exprs.references(models)));
   }
 
   private List<Expr> row(SqlNode row) {

@@ -71,8 +71,8 @@ public record ReplacePlan(
       return List.of();
     }
     return IntStream.range(1, root.columns().size())
-        .filter(
-            column -> Operators.copiedFrom(target, root, column, 0).anyMatch(place -> place != column))
+        .filter(column ->
+            Operators.copiedFrom(target, root, column, 0).anyMatch(place -> place != column))
         .boxed()
         .toList();
   }
