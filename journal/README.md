@@ -31,6 +31,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [A column's id is its position](column-ids.md)
 - [Views go by ids, and a rename exchanges two names](views-and-ddl.md)
 - [Dimension tables, edits with a source, and forms from other dialects](dimension-tables.md)
+- [Dimension tables, joins and the new forms, tried by a user](new-sql-tried.md)
 - [The console, from an empty cluster to a chart](console-first-table.md)
 - [Views and DDL, tried by someone who did not write them](views-and-ddl-tested.md)
 - [Testing changes of columns from outside](column-changes-tested.md)

@@ -84,6 +84,7 @@ final class CarrySifter {
     RowBatch row = RowBatch.concat(List.of(loser));
     String identity =
         IntStream.of(schema.identityColumns())
+            .filter(i -> i != 0 || !schema.keyed())
             .mapToObj(i ->
                 schema.columns().get(i).name()
                     + " "

@@ -136,7 +136,10 @@ final class TombstoneCollector {
         Math.max(0, matched - Tombstones.MAX_OF_AN_ERASURE));
   }
 
-  /** Those that were restated, and those that tell when an event reached Kafka. */
+  /**
+   * Those that tell when an event reached Kafka, and those that were restated. A dimension table
+   * needs the latter, since only they may tell a later row from the erased one.
+   */
   private static BitSet unsteadyColumns(TableSchema schema) {
     BitSet columns = new BitSet();
     int stamp = Transform.asInput(schema).kafkaTimestampColumn();
@@ -150,7 +153,7 @@ final class TombstoneCollector {
       }
     }
     IntStream.of(schema.liveIds())
-        .filter(id -> schema.columns().get(id).history().restated())
+        .filter(id -> !schema.keyed() && schema.columns().get(id).history().restated())
         .forEach(columns::set);
     return columns;
   }

@@ -164,6 +164,7 @@ class EditsWithASourceTest {
           UPDATE t a SET v = 1, name = b.name || c.name FROM s b JOIN t c ON c.v = b.w * 4 WHERE a.k = b.k => 1 1 xb; 2 20 b; null 30 c
           DELETE FROM t USING (VALUES (1, 1800000000000), (2, 0)) s(k, since) WHERE t.k = s.k AND __time > since => 1 10 a; null 30 c
           MERGE INTO t USING s ON t.k = s.k WHEN NOT MATCHED AND w = 6 THEN INSERT VALUES ('2027-01-05 10:00', s.k, w, s.name) => 1 10 a; 2 20 b; null 30 c; 3 6 y
+          UPDATE t SET v = z FROM (SELECT k, w, 10 / (w - 6) z FROM s) s WHERE t.k = s.k AND w <> 6 => 1 -10 a; 2 20 b; null 30 c
           UPDATE t SET v = m FROM (SELECT MAX(w) m FROM s) => 1 7 a; 2 7 b; null 7 c
           UPDATE t SET v = CASE WHEN k IS DISTINCT FROM 1 THEN 0 END => 1 null a; 2 0 b; null 0 c
           UPDATE t SET v = 10 / (w - 6) FROM s WHERE t.k = s.k => 1 -10 a; 2 20 b; null 30 c

@@ -1,16 +1,19 @@
 package io.varve.worker.unique;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.JobRequest;
+import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.timeline.Inbox;
@@ -143,11 +146,22 @@ final class DimensionSealTest {
   void aFinalDeleteKeepsOutItsRowsButNotTheirKeys() {
     RowBatch erased = append(new Random(1), 1).getLast();
     runFor(1_000);
+    rig.await(submit(UPDATE));
+    rig.await(submit(UPDATE));
     rig.await(submit("DELETE FROM t", JobSpec.Mode.FINAL));
     RowBatch later = append(new Random(1), 1).getLast();
 
     assertThat(ErasedRows.of(table()).dropFrom(erased).rows()).isZero();
     assertThat(ErasedRows.of(table()).dropFrom(later).rows()).isOne();
+  }
+
+  @Test
+  void aDerivedColumnCannotReadATime() {
+    var hour = new Transform.Derived("v", "HOUR(__time)");
+    TableSchema derived = SCHEMA.transformedBy(Transform.of(List.of(), List.of(hour), null));
+
+    assertThatThrownBy(() -> SqlPlanner.planTransform(derived))
+        .hasMessageContaining("__time not found");
   }
 
   private static Command undo(long commit) {

@@ -76,8 +76,11 @@ final class EditSource {
     (Exprs.columnsOf(term).length() <= split ? ofTarget : ofBoth).add(term);
   }
 
-  /** Call it once all terms are added. {@code others} are all else that may read the source. */
-  Numbered numbered(List<Expr> others) {
+  /**
+   * Call it once all terms are added. {@code others} are all else that may read the source. Unless
+   * the edit {@code inserts}, rows that can match nothing are left out, and take no memory.
+   */
+  Numbered numbered(List<Expr> others, boolean inserts) {
     BitSet read = new BitSet();
     Stream.of(others.stream(), ofBoth.stream(), keys.stream().map(Join.Key::right))
         .flatMap(exprs -> exprs)
@@ -86,6 +89,13 @@ final class EditSource {
     List<Expr> columns = new ArrayList<>(List.of(Exprs.of(0)));
     List<Expr> all = from.scope().reachable();
     read.stream().forEach(column -> columns.add(all.get(column - split)));
+    Stage given = from.giving(columns);
+    List<Expr> terms =
+        ofBoth.stream()
+            .filter(term -> !inserts && readsOnlySource(term))
+            .map(term -> overRead(term, read))
+            .toList();
+    Stage wanted = Stage.projecting(given, Exprs.andIfAny(terms), given.columns());
     var number =
         new Window(
             Window.Function.ROW_NUMBER,
@@ -96,8 +106,16 @@ final class EditSource {
     return new Numbered(
         new Shared(
             Stage.of(
-                new Windowed(from.giving(columns), List.of(number), List.of(ColumnType.LONG)))),
+                new Windowed(wanted, List.of(number), List.of(ColumnType.LONG)))),
         read);
+  }
+
+  private boolean readsOnlySource(Expr term) {
+    return Exprs.readsOnly(term, split, Integer.MAX_VALUE);
+  }
+
+  private static Expr overRead(Expr expr, BitSet read) {
+    return Exprs.renumbered(expr, column -> 1 + read.get(0, column).cardinality());
   }
 
   /**
@@ -116,7 +134,7 @@ final class EditSource {
 
     /** For a row of the table, the number of its match, or null. */
     Expr match() {
-      Predicate<Expr> ofSource = term -> Exprs.readsOnly(term, split, Integer.MAX_VALUE);
+      Predicate<Expr> ofSource = EditSource.this::readsOnlySource;
       List<Expr> outputs =
           new ArrayList<>(keys.stream().map(key -> overRows(key.right())).toList());
       outputs.add(number);
@@ -160,7 +178,7 @@ final class EditSource {
     }
 
     private Expr overRows(Expr expr) {
-      return Exprs.renumbered(expr, column -> 1 + read.get(0, column).cardinality());
+      return overRead(expr, read);
     }
   }
 }

@@ -39,6 +39,7 @@ public final class TransformBinder {
 
   private final Transform transform;
   private final List<Column> columns;
+  private final Scope readable;
   private final Coercion.Use use;
   private final List<TransformStep> steps = new ArrayList<>();
   private final BitSet begun = new BitSet();
@@ -47,6 +48,7 @@ public final class TransformBinder {
   private TransformBinder(Transform transform, TableSchema table, Coercion.Use use) {
     this.transform = transform;
     this.columns = Transform.asInput(table).columns();
+    this.readable = Scope.of(List.of(), Transform.asInput(table).sqlColumns());
     this.use = use;
   }
 
@@ -157,7 +159,7 @@ public final class TransformBinder {
             .within(Limits.within(BINDING_TIME));
     Binding binding = Binding.of(lexed, use);
     Expr value =
-        ExprBinder.ofRows(binding, "a table's definition", Scope.of(List.of(), columns))
+        ExprBinder.ofRows(binding, "a table's definition", readable)
             .bind(Parser.condition(lexed));
     if (Subquery.isIn(value) || binding.literals().readsNow()) {
       throw SqlErrors.invalid(
