@@ -6,6 +6,7 @@ import io.varve.writer.source.RecordSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -316,6 +317,9 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
             laneOf(asked, each.partitionIndex()).onFetched(each, request.sentAtNanos());
           }
         }
+        // Those that a full reply left out come first in the next. The sort keeps their order.
+        cursors.sort(
+            Comparator.comparing(each -> asked.containsKey(each.partition()) && each.hasRecords()));
       }
       case OffsetsForLeaderEpochResponse check -> {
         for (var topic : check.data().topics()) {
