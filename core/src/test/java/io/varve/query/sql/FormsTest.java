@@ -117,7 +117,8 @@ class FormsTest {
           """)
   void anotherZonesClockIgnoresThatOfTheQuery(String value, String expected) {
     String sql =
-        "SELECT %s FROM (SELECT '2026-10-24T15:00:00Z'::timestamptz AT TIME ZONE zone c FROM t WHERE id = 1)".formatted(value);
+        "SELECT %s FROM (SELECT '2026-10-24T15:00:00Z'::timestamptz AT TIME ZONE zone c FROM t WHERE id = 1)"
+            .formatted(value);
     for (String zone : List.of("UTC", "Europe/Berlin")) {
       tables.zone = zone;
       assertThat(tables.select(sql)).as(zone).isEqualTo(expected);

@@ -146,7 +146,10 @@ public final class EditBinder {
                       case ONLY_IN_TARGET -> own;
                     }))
             .toList();
-    EditSource.Numbered numbered = source.numbered(all.stream().flatMap(Clause::exprs).toList(), all.stream().anyMatch(clause -> clause.verb == Verb.INSERT));
+    EditSource.Numbered numbered =
+        source.numbered(
+            all.stream().flatMap(Clause::exprs).toList(),
+            all.stream().anyMatch(clause -> clause.verb == Verb.INSERT));
     Expr match = numbered.match();
     List<Clause> changes =
         all.stream()

@@ -104,9 +104,7 @@ final class EditSource {
             new Window.Ordering(List.of(), List.of()),
             new Window.Frame(true, null, null));
     return new Numbered(
-        new Shared(
-            Stage.of(
-                new Windowed(wanted, List.of(number), List.of(ColumnType.LONG)))),
+        new Shared(Stage.of(new Windowed(wanted, List.of(number), List.of(ColumnType.LONG)))),
         read);
   }
 

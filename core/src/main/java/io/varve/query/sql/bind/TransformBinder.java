@@ -159,8 +159,7 @@ public final class TransformBinder {
             .within(Limits.within(BINDING_TIME));
     Binding binding = Binding.of(lexed, use);
     Expr value =
-        ExprBinder.ofRows(binding, "a table's definition", readable)
-            .bind(Parser.condition(lexed));
+        ExprBinder.ofRows(binding, "a table's definition", readable).bind(Parser.condition(lexed));
     if (Subquery.isIn(value) || binding.literals().readsNow()) {
       throw SqlErrors.invalid(
           "A row must always give the same value, so it can have no subquery and no current time");
