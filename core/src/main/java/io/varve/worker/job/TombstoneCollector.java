@@ -47,7 +47,10 @@ final class TombstoneCollector {
   private final RowMapping matching;
   private final RowMapping rewrite;
 
-  /** A unique table knows a deleted event by its identity, whatever else a copy of it says. */
+  /**
+   * A unique table knows a deleted event by its identity, whatever else a copy of it says. A
+   * dimension table does not, since other values make a new row of that key.
+   */
   private final boolean byIdentity;
 
   private final BitSet deciding;
@@ -64,7 +67,7 @@ final class TombstoneCollector {
     filter = Objects.requireNonNullElse(plan.matches().stages().getFirst().filter(), TRUE);
     params = plan.matches().params();
     matching = RowMapping.filtering(filter, schema.types(), params);
-    byIdentity = schema.hasIdentity() && plan.deletes();
+    byIdentity = schema.hasIdentity() && !schema.keyed() && plan.deletes();
     unsteady = unsteadyColumns(schema);
     deciding = Exprs.columnsOf(filter);
     deciding.set(0);
@@ -133,7 +136,10 @@ final class TombstoneCollector {
         Math.max(0, matched - Tombstones.MAX_OF_AN_ERASURE));
   }
 
-  /** Those that were restated, and those that tell when an event reached Kafka. */
+  /**
+   * Those that tell when an event reached Kafka, and those that were restated. A dimension table
+   * needs the latter, since only they may tell a later row from the erased one.
+   */
   private static BitSet unsteadyColumns(TableSchema schema) {
     BitSet columns = new BitSet();
     int stamp = Transform.asInput(schema).kafkaTimestampColumn();
@@ -147,7 +153,7 @@ final class TombstoneCollector {
       }
     }
     IntStream.of(schema.liveIds())
-        .filter(id -> schema.columns().get(id).history().restated())
+        .filter(id -> !schema.keyed() && schema.columns().get(id).history().restated())
         .forEach(columns::set);
     return columns;
   }
