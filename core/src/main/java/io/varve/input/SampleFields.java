@@ -56,7 +56,9 @@ public final class SampleFields {
 
   private SampleFields() {}
 
-  /** Reads all of a batch, gzipped or not, since a field or a fraction may first come at its end. */
+  /**
+   * Reads all of a batch, gzipped or not, since a field or a fraction may first come at its end.
+   */
   public static List<Field> of(byte[] batch, InputFormat format) {
     var fields = new SampleFields();
     try (var text = new BufferedReader(new InputStreamReader(new BatchStream(batch), UTF_8))) {
@@ -169,14 +171,15 @@ public final class SampleFields {
     void add(String text) {
       any = true;
       times = times && TIME.matcher(text).matches();
-      longs = longs && WHOLE.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE;
+      longs =
+          longs && WHOLE.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE;
       decimals = decimals && DECIMAL.matcher(text).matches();
       numbers = numbers && (longs || NUMBER.matcher(text).matches());
       fractions = fractions || (numbers && !longs && StringUtils.containsAny(text, ".eE"));
       flags = flags && (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"));
       if (longs) {
-        units.removeIf(
-            unit -> !LIKELY.contains(Long.parseLong(text) / Math.powExact(1_000L, UNITS.indexOf(unit))));
+        units.removeIf(unit ->
+            !LIKELY.contains(Long.parseLong(text) / Math.powExact(1_000L, UNITS.indexOf(unit))));
       }
     }
 

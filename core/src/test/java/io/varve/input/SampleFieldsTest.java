@@ -29,7 +29,8 @@ class SampleFieldsTest {
           """)
   void aTypeIsSuggestedOnlyIfItKeepsEveryValue(String values, String suggested) {
     SampleFields.Field field =
-        SampleFields.of(("a\n" + values.replace(' ', '\n')).getBytes(UTF_8), InputFormat.CSV).getFirst();
+        SampleFields.of(("a\n" + values.replace(' ', '\n')).getBytes(UTF_8), InputFormat.CSV)
+            .getFirst();
     assertThat(field.type() + " " + field.timeFormat()).isEqualTo(suggested);
   }
 

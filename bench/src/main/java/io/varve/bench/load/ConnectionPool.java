@@ -165,7 +165,10 @@ final class ConnectionPool<T> {
     private final Channel channel;
     private @Nullable Call<T> call;
 
-    /** Until its protocol has logged in, it counts as connecting, or a slow node would get ever more. */
+    /**
+     * Until its protocol has logged in, it counts as connecting, or a slow node would get ever
+     * more.
+     */
     private boolean admitted;
 
     Connection(Channel channel) {

@@ -105,7 +105,9 @@ class ConsoleTest {
       zipped.write(
           LongStream.range(0, 9_000)
               // Only the last row shows that the shop is no number.
-              .mapToObj(n -> "%d;0%d;\"%s\r\n\";%d.50;%s".formatted(START / 1000 + n, n, MARKUP, n, n < 8_999 ? "7" : "07"))
+              .mapToObj(n ->
+                  "%d;0%d;\"%s\r\n\";%d.50;%s"
+                      .formatted(START / 1000 + n, n, MARKUP, n, n < 8_999 ? "7" : "07"))
               .collect(joining("\r\n", "\uFEFFsold_at;zip;note;price;shop\r\n", "\r\n"))
               .getBytes(UTF_8));
     }
@@ -117,7 +119,9 @@ class ConsoleTest {
     browser.choose("#new-file", file);
     browser.await("#preview tr", "2024-10-04T00:00:01Z01" + MARKUP);
     browser.click("#create");
-    browser.await("#columns", "first_sales: __time, zip string, note string, price decimal(18,6), shop string");
+    browser.await(
+        "#columns",
+        "first_sales: __time, zip string, note string, price decimal(18,6), shop string");
     browser.click("#run");
     browser.await("#chart svg", "");
     assertThat(browser.texts("#result td.number")).containsExactly("1800", "3600", "3600");

@@ -58,7 +58,9 @@ final class SampleRoutes {
         Executors.newSingleThreadExecutor(Thread.ofVirtual().name("samples").factory());
     Map.<String, Function<HttpRequest, Object>>of(
             "fields",
-            request -> SampleFields.of(request.body(), InputFormat.ofContentType(request.header("content-type"))),
+            request ->
+                SampleFields.of(
+                    request.body(), InputFormat.ofContentType(request.header("content-type"))),
             "preview",
             request -> preview(request.json(Sample.class)))
         .forEach((name, answer) ->
@@ -68,8 +70,7 @@ final class SampleRoutes {
                 Access.ADMIN,
                 request ->
                     CompletableFuture.supplyAsync(
-                        () -> HttpResponse.json(answer.apply(request)),
-                        oneAtATime)));
+                        () -> HttpResponse.json(answer.apply(request)), oneAtATime)));
   }
 
   /** The rows come from the reader that an append uses, and are let go a few thousand at a time. */
