@@ -89,11 +89,6 @@ final class Cast implements AutoCloseable {
     return new Caller(Objects.requireNonNull(ports.get(role)), token, timeIsUp);
   }
 
-  PostgresCaller callOverPostgres(BooleanSupplier timeIsUp) throws IOException {
-    int port = Objects.requireNonNull(ports.get(Role.ROUTER)) + NodeConfig.POSTGRES_PORT_OFFSET;
-    return new PostgresCaller(port, token, timeIsUp);
-  }
-
   /**
    * A node needs two ports in a row. The system offers one, and connections often hold the next.
    */

@@ -28,7 +28,8 @@ final class Play {
   private static final String QUERY = "POST /druid/v2/sql";
 
   /** It fails in the store, and so takes the way back that refusals take. */
-  private static final String FAILING_QUERY = "SELECT SUM(amount / flag) FROM NUMBERED WHERE k = 1";
+  private static final String FAILING_QUERY =
+      "{\"query\": \"SELECT SUM(amount / flag) FROM NUMBERED WHERE k = 1\"}";
 
   private static final int CROWD = 32;
   private static final int QUERIES_BEFORE_CROWDS = 300;
@@ -36,8 +37,6 @@ final class Play {
   private static final int CLIENTS = 4;
 
   private static final int QUERIES_A_CONNECTION = 50;
-  private static final int STATEMENTS_A_CONNECTION = 10;
-  private static final int RUNS_A_STATEMENT = 3;
 
   private final Cast cast;
   private final int enoughQueries;
@@ -127,24 +126,11 @@ final class Play {
           router.require(QUERY, JSON, anyQuery(random));
           answered.incrementAndGet();
         }
-        var _ = router.send(QUERY, JSON, "{\"query\": \"" + FAILING_QUERY + "\"}");
+        var _ = router.send(QUERY, JSON, FAILING_QUERY);
       }
-      askOverPostgres(random);
       if (answered.get() > QUERIES_BEFORE_CROWDS && !isOver()) {
         askAtOnce(random);
       }
-    }
-  }
-
-  /** Code that was compiled for HTTP alone is thrown away at another protocol's first query. */
-  private void askOverPostgres(RandomGenerator random) throws IOException {
-    try (PostgresCaller router = cast.callOverPostgres(timeIsUp)) {
-      router.start();
-      for (int n = 0; n < STATEMENTS_A_CONNECTION && !isOver(); n++) {
-        router.ask(anySql(random), RUNS_A_STATEMENT, random.nextBoolean());
-        answered.addAndGet(RUNS_A_STATEMENT);
-      }
-      router.attempt(FAILING_QUERY);
     }
   }
 
@@ -168,17 +154,13 @@ final class Play {
     }
   }
 
-  private static String anySql(RandomGenerator random) {
-    MadeUpTable table = random.nextInt(4) == 0 ? MadeUpTable.NAMED : MadeUpTable.NUMBERED;
-    return table.query(Instant.now(), random);
-  }
-
   private static String anyQuery(RandomGenerator random) {
+    MadeUpTable table = random.nextInt(4) == 0 ? MadeUpTable.NAMED : MadeUpTable.NUMBERED;
     String more =
         random.nextInt(4) == 0
             ? "\"resultFormat\": \"array\""
             : "\"context\": {\"timeout\": 10000}";
-    return "{\"query\": \"" + anySql(random) + "\", " + more + "}";
+    return "{\"query\": \"" + table.query(Instant.now(), random) + "\", " + more + "}";
   }
 
   private boolean isOver() {
