@@ -279,3 +279,11 @@ The third column has that fix. The refusals in the first 10 s after a load remai
 Only the second `cold` counts. [Another entry](cache-under-floods.md) has the causes. **`month` has a fifth of its density here.** At full density its stores need 250 GB of disk, and the machine had 79.
 We tried three eighths with the stores' files in memory, on the guess that they would hold only what queries read. They had filled 89 GB when the load ended, and the run was killed as its queries began.
 Four stores, Kafka and the mock of S3 share one disk, which wrote 510 to 640 MB a second. So only separate machines can say whether `month` meets its goals.
+
+## Two runs that we cut off
+
+Our own time limits ended both, so **neither has a verdict.** Both were on 32 quiet cores.
+
+- `bench attribution --clicks 250000000` had 270 s. Its three jobs took 10.8, 5.6 and 4.6 s, against DuckDB's 13.9, 11.0 and 11.1. After a first query of 372 and 166 ms, two advertisers' queries took 50 to 94 ms.
+  It had not printed the larger advertisers' times or the killed worker's, and we do not know how long it had spent on those.
+- `bench standby --duration 45 --kills 1` had 330 s, and left no figure. Allow it ten minutes.
