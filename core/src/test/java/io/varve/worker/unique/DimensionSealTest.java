@@ -1,14 +1,19 @@
 package io.varve.worker.unique;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
+import io.varve.cluster.ErasedRows;
+import io.varve.cluster.api.JobRequest;
+import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.timeline.Inbox;
@@ -136,6 +141,29 @@ final class DimensionSealTest {
     assertThat(rig.apply(undo(second)).toString()).contains("has taken rows since");
   }
 
+  /** N2901. */
+  @Test
+  void aFinalDeleteKeepsOutItsRowsButNotTheirKeys() {
+    RowBatch erased = append(new Random(1), 1).getLast();
+    runFor(1_000);
+    rig.await(submit(UPDATE));
+    rig.await(submit(UPDATE));
+    rig.await(submit("DELETE FROM t", JobSpec.Mode.FINAL));
+    RowBatch later = append(new Random(1), 1).getLast();
+
+    assertThat(ErasedRows.of(table()).dropFrom(erased).rows()).isZero();
+    assertThat(ErasedRows.of(table()).dropFrom(later).rows()).isOne();
+  }
+
+  @Test
+  void aDerivedColumnCannotReadATime() {
+    var hour = new Transform.Derived("v", "HOUR(__time)");
+    TableSchema derived = SCHEMA.transformedBy(Transform.of(List.of(), List.of(hour), null));
+
+    assertThatThrownBy(() -> SqlPlanner.planTransform(derived))
+        .hasMessageContaining("__time not found");
+  }
+
   private static Command undo(long commit) {
     return new Command.Undo(-commit, Rig.TABLE, commit, null, false);
   }
@@ -146,14 +174,19 @@ final class DimensionSealTest {
   }
 
   private long submit(String sql) {
+    return submit(sql, JobSpec.Mode.COMMIT);
+  }
+
+  private long submit(String sql, JobSpec.Mode mode) {
     var spec =
         new JobSpec(
             Rig.TABLE,
             Interval.ALL,
-            new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson(),
+            new JobRequest(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0), false, true)
+                .toJson(),
             null,
             sql.equals(UPDATE) ? JobSpec.Kind.UPDATE : JobSpec.Kind.DELETE,
-            JobSpec.Mode.COMMIT,
+            mode,
             null,
             null,
             null,
@@ -164,7 +197,7 @@ final class DimensionSealTest {
   }
 
   /** As two segments, in which keys repeat. */
-  private void append(Random random, int count) {
+  private List<RowBatch> append(Random random, int count) {
     Map<Key, Long> last = new HashMap<>();
     List<RowBatch> segments = new ArrayList<>();
     while (segments.size() < 2) {
@@ -182,6 +215,7 @@ final class DimensionSealTest {
     }
     rig.append(segments);
     unsealed.put(table().inbox().waiting().getLast().commit(), last);
+    return segments;
   }
 
   /** A step is too short for both a seal and a job to begin and commit in it. */
