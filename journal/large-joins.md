@@ -38,7 +38,21 @@ Ties go to the row whose read columns sort last. Breaking them by all columns wo
 
 ## Measured
 
-All on a 32-core machine whose load average was 110 to 215, so trust CPU time, and that only roughly.
+**At full size,** `bin/varve bench attribution` ran twice on 32 cores that ran nothing else, with a worker's heap of 4 GB. Every answer was DuckDB's.
+
+| | `3161de8b` | `2a76fa5b`, whose CPUs waited longer for their host |
+| --- | --- | --- |
+| The job, s | 14.5, 10.0 | 14.3, 13.1, 12.1 |
+| DuckDB, in turn with it | 32.3, 34.9 | 32.1, 38.9, 39.0 |
+| With the worker killed | 20.8 | 27.7 |
+| An advertiser with 10,000 clicks, ms | 116 to 433 | 119 to 772 |
+| With 500,000 | 66 to 273 | 69 to 347 |
+| With 5 million | 164 to 439 | 299 to 586 |
+| The largest, with 50 million | 2,278 to 3,454 | 4,642 to 5,626 |
+
+The largest advertiser has a tenth of all clicks, and is the one that takes seconds. We do not know why an earlier run at half the size [had not reached it](where-the-time-goes.md#two-runs-that-we-cut-off) in its time.
+
+**The rest** ran on a 32-core machine whose load average was 110 to 215, so trust CPU time, and that only roughly.
 
 `bin/varve bench attribution --clicks 50000000`, a tenth of the goal, on 8 cores with priority, before the changes to lookups below. Every answer was DuckDB's.
 

@@ -63,6 +63,20 @@ That time-out was a wait for a SeaweedFS that was dead already, through `onExit`
 
 The first drill killed at a time drawn from the seconds after a replace's start. None of its five promoted states, the first two rows, had a running job. It now kills by turns while the original runs one, and once the standby has copied one.
 
+### Under the standard load
+
+`bin/varve bench standby --duration 45`, on 32 cores that ran nothing else, with 48 writers and the default warm-up.
+
+| Run | Worst lag, s | `promote` done, s | Answering, s | Current, s | Totals |
+| --- | --- | --- | --- | --- | --- |
+| `3161de8b`, `--kills 1` | 9.4 | 5.5 | 44.0 | 50.4 | Exact |
+| `2a76fa5b`, the first of three kills | 9.4 | 5.8 | 43.7 | 48.6 | No verdict |
+| The second | 12.7 | 5.6 | 43.0 | 52.2 | No verdict |
+| The third | | | | | No verdict |
+
+**The third failover had not reported when our limit of 800 s ended the run.** It had had 168 s since its first copy, where the others took 114 to 122. We have no logs, and do not know whether the drill, the disk or a promotion was slow.
+So the goal is not shown to hold each time. Run it again with more time, and keep the logs.
+
 ## Not done
 
 - Each round reads the last backup, replays the log since, and stores the whole catalog twice. That was not measured on a month's 900,000 segments. Replaying onto the last state, and storing entries between whole states, would be next.
