@@ -49,7 +49,6 @@ A first recipe, which paused Kafka so that the worker would wait for a stream, d
 ## Left
 
 - A write refuses some sound statements: a fallback of -1 beside epoch milliseconds, and a union that has times in one branch and counts in another. The watermark of N2626 still fails its job while its table is empty.
-- An `INSERT` is forgotten once its table is dropped.
 - The report of a restore has a line for the producer of each `INSERT`.
 - Stored rollups were not tried with renames, since no table was large enough to get one.
 - One run of `DdlTest` in five failed, because a random query id had the letters of the hidden column `fee`. The column is now `tax`, which no hexadecimal id can spell.

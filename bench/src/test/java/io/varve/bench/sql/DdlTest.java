@@ -317,13 +317,18 @@ class DdlTest {
   }
 
   @Test
-  void aRepeatedInsertIsKnownAfterARename() {
+  void aRepeatedInsertIsKnownAfterARenameAndADrop() {
     run("CREATE TABLE moved (__time TIMESTAMP, n BIGINT)");
     Map<String, String> id = Map.of("requestId", "moved");
     String insert = "INSERT INTO moved VALUES (" + DAY + ", 1)";
     admin.sql(insert, id).orThrow();
 
     run("ALTER TABLE moved RENAME TO moved_old", "CREATE TABLE moved AS SELECT * FROM moved_old");
+
+    assertThat(admin.sql(insert, id).orThrow().body()).contains("\"rows\":null");
+    assertThat(values(admin, "SELECT n FROM moved")).isEqualTo("[[1]]");
+
+    run("DROP TABLE moved_old");
 
     assertThat(admin.sql(insert, id).orThrow().body()).contains("\"rows\":null");
     assertThat(values(admin, "SELECT n FROM moved")).isEqualTo("[[1]]");

@@ -14,6 +14,7 @@ import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamSpec;
+import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -149,6 +150,9 @@ public final class WriterApi {
       }
       if (producer != null && producer.isEmpty()) {
         throw VarveException.badInput("'producer' must not be empty");
+      }
+      if (Command.Once.isProducer(producer)) {
+        throw VarveException.badInput("That kind of 'producer' is kept for INSERT: use another");
       }
       String encoding = request.header("Content-Encoding");
       if (encoding != null && ENCODINGS.stream().noneMatch(encoding::equalsIgnoreCase)) {

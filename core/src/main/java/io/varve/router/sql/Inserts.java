@@ -62,10 +62,18 @@ record Inserts(
       WriterApi.Appended ack = appends.send(append, call.abandoned()).join();
       return new DdlService.Changed(ack.duplicate() ? null : ack.rows(), ack.commit());
     } catch (CompletionException | VarveException failure) {
-      if (producer == null || Repeats.invitesARetry(failure) || !hasSent(insert, producer)) {
+      if (producer == null || Repeats.invitesARetry(failure)) {
         throw failure;
       }
-      return repeated();
+      boolean sent = hasSent(insert, producer);
+      if (call.sending().recalled(metadata).isPresent()) {
+        return repeated();
+      }
+      if (sent) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE, "This INSERT's rows are being checked for repeats: try again");
+      }
+      throw failure;
     }
   }
 

@@ -22,7 +22,7 @@ final class PushRules {
   private static final int MAX_PRODUCERS_A_TABLE = 250_000;
 
   /** Of all tables. Each takes about a kilobyte, once it has sent a hundred batches. */
-  private static final int MAX_PRODUCERS = 250_000;
+  static final int MAX_PRODUCERS = 250_000;
 
   private static final int EARLIER_HASHES_KEPT = 100;
   private static final int MAX_PRODUCER_CHARS = 200;
@@ -64,7 +64,10 @@ final class PushRules {
       Command.Batch batch = command.batches().get(i);
       String id = batch.producer();
       Producer known = id == null ? null : state.book(table).producerIndex().find(id);
-      if (id != null && (batch.seq() != (known == null ? 0 : known.nextSeq()) || !seen.add(id))) {
+      if (id != null
+          && (batch.seq() != (known == null ? 0 : known.nextSeq())
+              || !seen.add(id)
+              || new InsertRules(state).wentElsewhere(id))) {
         outOfTurn.add(i);
       }
     }
@@ -111,6 +114,7 @@ final class PushRules {
         boolean own = batch.sending() != 0 && batch.sending() == known.lastSending();
         return new Outcome.Pushed(known.lastCommit(), rows, !own);
       }
+      new InsertRules(state).requireFirst(id);
       advance(table, id, known, batch);
     }
     if (state.table(table).schema().hasIdentity()) {

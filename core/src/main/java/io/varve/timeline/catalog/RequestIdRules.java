@@ -63,7 +63,7 @@ final class RequestIdRules {
     if (first != null) {
       return first.outcome();
     }
-    if (named && statement.changes().isEmpty() && wasInserted(statement.contents())) {
+    if (named && statement.changes().isEmpty() && new InsertRules(state).isDone(Command.Once.producerOf(statement.contents()))) {
       return state.done();
     }
     if (named && state.requestIds.find(statement.id()) != null) {
@@ -85,15 +85,6 @@ final class RequestIdRules {
               .with(statement.id(), 0, state.done());
     }
     return state.done();
-  }
-
-  /** Its table may have another name by now. A batch that awaits its seal may yet be taken back. */
-  private boolean wasInserted(long contents) {
-    String producer = Command.Once.producerOf(contents);
-    return state.tableBooks.stream()
-        .filter(book -> book.producerIndex().has(producer))
-        .map(book -> TakeBackRules.sealedBook(state, book.name()).producerIndex().find(producer))
-        .anyMatch(sealed -> sealed != null && sealed.nextSeq() > 0);
   }
 
   Outcome recall(long contents) {

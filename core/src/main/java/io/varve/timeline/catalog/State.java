@@ -124,6 +124,9 @@ final class State {
 
   Memory requestIds = Memory.of(RequestIdRules.REMEMBERED_MEMOS);
 
+  /** The INSERTs whose producers have gone with their tables. */
+  Memory droppedInserts = Memory.of(PushRules.MAX_PRODUCERS);
+
   Index<Long, TakenFiles> takenFiles = Index.empty(TakenFiles.ORDER);
 
   Index<Long, ClosingRules.Permit> permits = Index.empty(Order.byLong(ClosingRules.Permit::id));
@@ -182,6 +185,7 @@ final class State {
     definitions = other.definitions;
     firstArrivals = other.firstArrivals;
     requestIds = other.requestIds;
+    droppedInserts = other.droppedInserts;
     takenFiles = other.takenFiles;
     files.become(other.files);
   }

@@ -139,6 +139,7 @@ final class StateCodec {
       state.reopenings = channel.index(state.reopenings, Reopening.class);
       state.views = channel.index(state.views, View.class);
       state.formerNames = channel.index(state.formerNames, RenameRules.FormerNames.class);
+      state.droppedInserts = channel.value(state.droppedInserts, Memory.class);
     }
     return state;
   }

@@ -199,6 +199,7 @@ final class TableRules {
     TableView table = state.table(name);
     new ViewRules(state).requireUnread(table);
     new ClosingRules(state).requireOpen(table);
+    new InsertRules(state).tableDropped(name);
     streams.tableDropped(name);
     jobs.tableDropped(name);
     rollups.dropOver(name, Interval.ALL);

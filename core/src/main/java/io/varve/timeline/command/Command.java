@@ -1027,9 +1027,16 @@ public sealed interface Command {
    */
   @Since(6)
   record Once(long id, long contents, List<Command> changes) implements Command {
+    private static final String PRODUCERS = "varve-sql-insert:";
+
     /** The producer of an INSERT's one batch, by which that statement is recalled. */
     public static String producerOf(long contents) {
-      return "insert-" + Long.toHexString(contents);
+      return PRODUCERS + Long.toHexString(contents);
+    }
+
+    /** No append may give such a name. */
+    public static boolean isProducer(@Nullable String producer) {
+      return producer != null && producer.startsWith(PRODUCERS);
     }
   }
 
