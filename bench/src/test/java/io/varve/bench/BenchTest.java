@@ -37,7 +37,7 @@ class BenchTest {
   private static KafkaBroker kafka;
   private static LocalCluster cluster;
 
-  private record Run(int exit, String text, Report report) {}
+  private record Run(int exit, String text, Report report, long committedRows) {}
 
   @BeforeAll
   static void start() {
@@ -88,9 +88,9 @@ class BenchTest {
           Stream.of(shared + " --sender=0", shared + " --sender=1")
               .map(line -> threads.submit(() -> Main.commandLine().execute(line.split(" ", 0))))
               .toList();
-      Report report = bench(cluster.client().base(), "--senders=2").report();
-      assertThat(report.wrongExamples()).isEmpty();
-      assertThat(report.storage().rows()).isGreaterThan(30 * 500 + 2_000);
+      Run run = bench(cluster.client().base(), "--senders=2");
+      assertThat(run.report().wrongExamples()).isEmpty();
+      assertThat(run.committedRows()).as(run.text()).isGreaterThan(30 * 500 + 2_000);
       for (Future<Integer> sender : senders) {
         assertThat(sender.get()).isZero();
       }
@@ -187,7 +187,10 @@ class BenchTest {
     PrintWriter out = new PrintWriter(text, true);
     int exit = Main.commandLine().setOut(out).setErr(out).execute(arguments.split(" ", 0));
     assertThat(json).as(text.toString()).exists();
+    Reply count = cluster.client().sql("SELECT COUNT(*) AS n FROM " + table, Map.of("live", false));
     cluster.client().send("DELETE", "/v1/tables/" + table, "");
-    return new Run(exit, text.toString(), Mappers.JSON.readValue(json, Report.class));
+    Report report = Mappers.JSON.readValue(json, Report.class);
+    return new Run(
+        exit, text.toString(), report, Mappers.JSON.readTree(count.body()).at("/0/n").asLong(0));
   }
 }
