@@ -32,7 +32,8 @@ record InsertRules(State state) {
       throw isDone(producer)
           ? Refusal.conflict("This INSERT has taken effect before")
           : new Refusal(
-              Outcome.Reason.NOT_READY, "This INSERT's rows are being checked for repeats: try again");
+              Outcome.Reason.NOT_READY,
+              "This INSERT's rows are being checked for repeats: try again");
     }
   }
 
@@ -49,7 +50,8 @@ record InsertRules(State state) {
                 Outcome.Reason.EXPIRED, "Table " + table + " was dropped during the INSERT"));
     for (TableBook.Producer producer : state.book(table).producers()) {
       if (Command.Once.isProducer(producer.id())) {
-        state.droppedInserts = state.droppedInserts.with(Digests.of(producer.id()), 0, state.done());
+        state.droppedInserts =
+            state.droppedInserts.with(Digests.of(producer.id()), 0, state.done());
       }
     }
   }

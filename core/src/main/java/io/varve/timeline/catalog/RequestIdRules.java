@@ -63,7 +63,9 @@ final class RequestIdRules {
     if (first != null) {
       return first.outcome();
     }
-    if (named && statement.changes().isEmpty() && new InsertRules(state).isDone(Command.Once.producerOf(statement.contents()))) {
+    if (named
+        && statement.changes().isEmpty()
+        && new InsertRules(state).isDone(Command.Once.producerOf(statement.contents()))) {
       return state.done();
     }
     if (named && state.requestIds.find(statement.id()) != null) {
