@@ -282,6 +282,9 @@ public final class StreamTask {
       channel.execute(this::readOn);
       return;
     }
+    if (!restoresShownRows()) {
+      lag.noteNextRecord(records.records().getFirst().timestamp(), loop.wallMillis());
+    }
     decoder.hurry(records.leaveSome());
     long cells = (long) records.records().size() * schema.columns().size();
     DecodedRecords chunk = cells > MAX_CHUNK_CELLS ? null : rowsOf(records.records());
@@ -451,7 +454,7 @@ public final class StreamTask {
    */
   private boolean skipsLiveStage() {
     return open.hasBacklog()
-        || (lag.isBacklog()
+        || (lag.callsForFiles()
             && finalizedProtocol.getAsInt() >= 6
             && !schema.hasIdentity()
             && !restoresShownRows());

@@ -9,6 +9,8 @@ import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog's rows reach stores only as files. */
 final class BacklogFilesTest {
@@ -107,12 +109,51 @@ final class BacklogFilesTest {
     rig.loop.run(5_000);
 
     rig.assertAllCommittedOnce();
-    assertThat(
-            entries().stream()
-                .filter(entry -> entry.source() == Entry.Source.STREAM)
-                .mapToLong(entry -> entry.stored().summary().rows())
-                .sum())
-        .isLessThan(BACKLOG / 4);
+    assertThat(liveRows()).isLessThan(BACKLOG / 4);
+  }
+
+  /** N3120 */
+  @Test
+  void whatCameDuringATakeOverIsLiveAndWaitsForNoStorage() {
+    rig.withStream().loop.run(500);
+    rig.objects.setFailing(true);
+    produceStamped(-2_500, BACKLOG / 8);
+    rig.restartWriter();
+    rig.loop.run(1_000);
+    assertThat(rig.visible()).isEqualTo(rig.produced());
+
+    rig.objects.setFailing(false);
+    rig.loop.run(3_000);
+    rig.assertAllCommittedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000, 60_000})
+  void recordsThatAreNotStampedLatelyAreABacklogAtOnce(long fromNowMillis) {
+    produceStamped(fromNowMillis, BACKLOG / 8);
+    rig.withStream().loop.run(3_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(entries()).allMatch(entry -> entry.source() == Entry.Source.BACKLOG);
+  }
+
+  @Test
+  void aNewTaskGoesOverToFilesOnceItsRowsAreLateAnyway() {
+    produceStamped(-4_000, BACKLOG);
+    rig.withStream().loop.run(7_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(liveRows()).isBetween(BACKLOG / 8L, BACKLOG / 4L);
+  }
+
+  @Test
+  void aSurgeIsABacklogOnceTheTaskHasCaughtUp() {
+    rig.withStream().loop.run(500);
+    produceStamped(0, BACKLOG);
+    rig.loop.run(7_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(liveRows()).isEqualTo(FakeTopic.MAX_RECORDS);
   }
 
   @Test
@@ -123,6 +164,18 @@ final class BacklogFilesTest {
 
     rig.assertAllCommittedOnce();
     assertThat(entries()).allMatch(entry -> entry.source() == Entry.Source.STREAM);
+  }
+
+  private void produceStamped(long fromNowMillis, int count) {
+    rig.topic.stamp = rig.loop.wallMillis() + fromNowMillis;
+    rig.produce(0, 0, count);
+  }
+
+  private long liveRows() {
+    return entries().stream()
+        .filter(entry -> entry.source() == Entry.Source.STREAM)
+        .mapToLong(entry -> entry.stored().summary().rows())
+        .sum();
   }
 
   private List<Entry> entries() {

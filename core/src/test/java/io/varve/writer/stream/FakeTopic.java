@@ -30,6 +30,11 @@ final class FakeTopic implements RecordSource {
   /** The records for which the registry has no schema now. */
   Predicate<String> unregistered = _ -> false;
 
+  /** Kafka's timestamp, which new records get. */
+  long stamp = SourceRecord.UNTRACED;
+
+  private final Map<List<Integer>, Long> stamps = new HashMap<>();
+
   /** By partition and offset. */
   private final Map<List<Integer>, Integer> epochs = new HashMap<>();
 
@@ -59,6 +64,7 @@ final class FakeTopic implements RecordSource {
 
   void add(int partition, String value) {
     epochs.put(List.of(partition, logs.get(partition).size()), epoch);
+    stamps.put(List.of(partition, logs.get(partition).size()), stamp);
     logs.get(partition).add(value);
   }
 
@@ -111,8 +117,7 @@ final class FakeTopic implements RecordSource {
               .records()
               .add(
                   new SourceRecord(
-                          partition, offset, epochAt(partition, offset), bytes, bytes.length)
-                      .with(null, unregistered.test(value) ? "schema 1: not found" : null));
+partition, offset, epochAt(partition, offset), offset, stamps.get(List.of(partition, (int) offset)), bytes, bytes.length, null, unregistered.test(value) ? "schema 1: not found" : null));
         }
       }
       found.next().put(partition, new LogPosition(offset, epochAt(partition, offset - 1)));
