@@ -111,3 +111,30 @@ Partitions that a reply has served now go behind those that it left out. `Fetche
 **That was at most a part of the cause, and no gain was shown in a cluster.** The one run afterwards was on far busier cores, had no wrong answer, and had rows 47 s late. Its slowest partition still stood for 15 s.
 In both runs, 10 s or more of that came just after a cold writer had been given half of a lagging stream. In the first, all its offsets then jumped by 3 million rows within a second.
 So a cold task's first commit of a backlog may be very large and slow. That was not traced, and is the next thing to look at.
+
+## Hand-overs stay live
+
+We then logged each task's start, first chunk, cuts and commits, with its lag and its waits for stores.
+
+**The cold writers were short of CPU.** The same two restarts at 400,000 events a second ran once, with Kafka, the load and the cluster on six cores that others also used. No answer was wrong, and rows showed up to 21 s late.
+1,840 answers were marked, and 1,531 were late. No task waited for stores or for memory.
+
+| Seconds | What happened |
+| --- | --- |
+| 3.3 | No writer ran. |
+| 4.8 | The first cold writer took from its start to its first commit: 1.3 to look the topic up, 0.9 to its first chunk, 1.2 of holding and 1.4 of committing. |
+| 6.0 | The second was given half of the partitions, and took this long for the same. Its first commit took 2.6 s for 200,000 rows, while it read 700,000 more. |
+| 11 | It read about 400,000 events a second, of which 200,000 were new, until its lag of 2.3 million had gone. |
+
+That explains the jump by 3 million rows: a task reads on while it commits, so a slow commit makes the next one large. To stop reading meanwhile would give a starved commit the cores, but would cut the rate on slow storage, where large commits are what keeps up. It was not built.
+
+**A hand-over became a backlog.** The threshold counts records, so at 500,000 events a second a task passes it in a quarter of a second. After a kill there are two hand-overs: to the heirs, and then to the combined tasks, which begin only when the slowest of the old ones has committed.
+Each time, rows that were 2 or 3 s old waited for a hold, an upload and a download as well. At 80,000 events a second for each writer no lag reached the threshold, and the marks ended with the partial answers, after 2 s.
+
+| Option | Verdict |
+| --- | --- |
+| A higher threshold | Reasoned only. It would have to be 2 million rows, and a minute's outage of 48 narrow tasks would then go through the tails. |
+| A threshold in seconds, by the task's own clock | Reasoned only. A new task cannot tell a hand-over from an outage, so each large backlog would begin with 2.5 s of full tails. |
+| No files for any record that Kafka stamped lately | Reasoned only. A surge that tails cannot take would become late before it went to files, where today it goes at once. |
+| Never combine the heirs | Reasoned only. Tasks would pile up, and a writer's return regroups them anyway. |
+| No files for records that Kafka stamped within 5 s, until a new task has first caught up | Built. A topic with old or wrong stamps is read as before. |

@@ -1,6 +1,7 @@
 package io.varve.writer.stream;
 
 import io.varve.timeline.StreamSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a task that keeps up with its source from one that reads a backlog. A backlog lasts until
@@ -16,8 +17,10 @@ final class Lag {
   private final long backlogRecords;
   private boolean backlog;
 
-  /** Whether the task has yet to catch up for the first time, and has met no late record. */
+  /** Whether the task has yet to catch up for the first time, and has never been late. */
   private boolean takingOver = true;
+
+  private @Nullable Long stampMillis;
 
   /** See {@link TaskLimits#backlogRecords}. */
   Lag(long backlogRecords, boolean backlog) {
@@ -31,8 +34,12 @@ final class Lag {
   }
 
   /** Producers choose Kafka's timestamps, so nothing but speed may rest on this. */
-  void noteNextRecord(long stampMillis, long nowMillis) {
-    takingOver &= stampMillis > nowMillis - LATE_MILLIS && stampMillis < nowMillis + LATE_MILLIS;
+  void noteLatestRecord(long stamp) {
+    stampMillis = stamp;
+  }
+
+  void checkAge(long nowMillis) {
+    takingOver &= stampMillis == null || (stampMillis > nowMillis - LATE_MILLIS && stampMillis < nowMillis + LATE_MILLIS);
   }
 
   boolean isBacklog() {

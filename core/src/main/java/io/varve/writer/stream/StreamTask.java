@@ -239,6 +239,7 @@ public final class StreamTask {
     if (paused) {
       return;
     }
+    checkAge();
     if (live.isCutStuck()) {
       channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
     } else if (!restoresShownRows() && live.awaitsStores(skipsLiveStage())) {
@@ -265,6 +266,13 @@ public final class StreamTask {
         && owed.areKnownToRemain(offsets.positions());
   }
 
+  /** The records that an heir owes are older than any that it is late with. */
+  private void checkAge() {
+    if (!restoresShownRows()) {
+      lag.checkAge(loop.wallMillis());
+    }
+  }
+
   private void decode(Records records) {
     if (lookingAhead && decoder.objection() == null) {
       lookAhead();
@@ -282,9 +290,8 @@ public final class StreamTask {
       channel.execute(this::readOn);
       return;
     }
-    if (!restoresShownRows()) {
-      lag.noteNextRecord(records.records().getFirst().timestamp(), loop.wallMillis());
-    }
+    lag.noteLatestRecord(records.records().getLast().timestamp());
+    checkAge();
     decoder.hurry(records.leaveSome());
     long cells = (long) records.records().size() * schema.columns().size();
     DecodedRecords chunk = cells > MAX_CHUNK_CELLS ? null : rowsOf(records.records());

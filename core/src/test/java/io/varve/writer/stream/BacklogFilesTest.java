@@ -2,6 +2,9 @@ package io.varve.writer.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.Need;
+import io.varve.schema.Slots;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Task;
 import io.varve.timeline.Width;
@@ -144,6 +147,19 @@ final class BacklogFilesTest {
 
     rig.assertAllCommittedOnce();
     assertThat(liveRows()).isBetween(BACKLOG / 8L, BACKLOG / 4L);
+  }
+
+  @Test
+  void aNewTaskThatFullTailsHoldBackGoesOverToFilesToo() {
+    produceStamped(-2_000, BACKLOG / 4);
+    rig.withStream();
+    for (int step = 0; step < 60; step++) {
+      var _ = rig.task().poll(new LivePoll(0, 0, 1, Slots.ALL, Need.ROOM, Long.MAX_VALUE), _ -> {});
+      rig.loop.run(100);
+    }
+
+    rig.assertAllCommittedOnce();
+    assertThat(liveRows()).isEqualTo(3 * FakeTopic.MAX_RECORDS);
   }
 
   @Test
