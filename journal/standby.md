@@ -39,7 +39,7 @@ Four rules were broken by hand:
 | Nothing is deleted | Seed 0 |
 | All that is not needed is deleted | **Not at first.** Random steps never went back to a backup under a paused delete. With a step that does, seed 14. |
 
-With `-Dvarve.seeds=30`, one seed failed in `StorageLife.goBack`, without a standby: a restore that was paused before its hold rightly refused with `WouldLose`, which that model does not allow for. The check was left as it is.
+With `-Dvarve.seeds=30`, one seed failed in `StorageLife.goBack`, without a standby: a restore that was paused before its hold refused with `WouldLose`. We took that for a gap in the model, and it was [N3100](bugs/N3100-an-ended-backup-passes-for-damaged.md).
 
 ## Figures
 

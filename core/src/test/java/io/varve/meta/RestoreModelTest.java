@@ -55,6 +55,13 @@ class RestoreModelTest {
     }
   }
 
+  /** N3100 */
+  @Test
+  void aBackupThatEndsBeforeItIsHeldIsNotReportedAsDamaged(@TempDir Path dir) {
+    new StorageLife(1, dir).goBackToABackupThatEnds(false);
+    new StorageLife(1, dir).goBackToABackupThatEnds(true);
+  }
+
   /** Returns the kinds of step that happened. */
   private static Set<String> live(Path dir, long seeds, int steps, Consumer<StorageLife> next) {
     Set<String> seen = new TreeSet<>();

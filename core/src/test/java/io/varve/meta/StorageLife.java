@@ -422,6 +422,30 @@ final class StorageLife {
     assertThat(last().kind()).isEqualTo(Mark.Kind.OPEN);
   }
 
+  /** The leader deletes the backup and one of its files, just before the restore holds them. */
+  void goBackToABackupThatEnds(boolean copies) {
+    push();
+    String key = now().table().getLast();
+    long backup = leader.backUp();
+    Runnable outlive =
+        () -> {
+          mergeTheLastPush();
+          for (int hours = 0; objects.has(key); hours++) {
+            assertThat(hours).as("hours until the file is deleted").isLessThan(100);
+            push();
+            pass(3_600_000);
+          }
+        };
+    var restore = new Restore(new InterruptedStore(objects, 0, outlive), backup, false, false);
+
+    Throwable failure =
+        catchThrowable(
+            copies ? () -> restore.copyTo(new MemoryObjectStore()) : () -> restore.run(null));
+
+    assertThat(failure).hasMessageContaining("no longer keeps that state");
+    check();
+  }
+
   /** Whether or not it says that it failed, it has either taken effect or changed nothing. */
   private void restoreThroughAHiccup() {
     Long backup = random.nextBoolean() ? anyBackup() : null;

@@ -140,6 +140,12 @@ public record Restore(
   }
 
   private void requireAskedFor(RestorePlan plan, RestoreReport report) throws WouldLose {
+    // A leader may have let go of the backup before it saw the hold. Storage has then lost nothing.
+    if (plan.goesBack()
+        && !report.faults().isEmpty()
+        && !StoredImages.backups(objects).has(plan.commit())) {
+      throw overtaken(plan.history().last());
+    }
     boolean loses = !report.faults().isEmpty() || (!plan.goesBack() && report.losesCommits());
     // Whoever goes back to the newest backup has not asked for the one before it.
     if ((loses || (plan.goesBack() && !plan.skipped().isEmpty())) && !acceptsLoss) {
