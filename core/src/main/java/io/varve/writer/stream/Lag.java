@@ -39,7 +39,9 @@ final class Lag {
   }
 
   void checkAge(long nowMillis) {
-    takingOver &= stampMillis == null || (stampMillis > nowMillis - LATE_MILLIS && stampMillis < nowMillis + LATE_MILLIS);
+    takingOver &=
+        stampMillis == null
+            || (stampMillis > nowMillis - LATE_MILLIS && stampMillis < nowMillis + LATE_MILLIS);
   }
 
   boolean isBacklog() {

@@ -117,7 +117,15 @@ final class FakeTopic implements RecordSource {
               .records()
               .add(
                   new SourceRecord(
-partition, offset, epochAt(partition, offset), offset, stamps.get(List.of(partition, (int) offset)), bytes, bytes.length, null, unregistered.test(value) ? "schema 1: not found" : null));
+                      partition,
+                      offset,
+                      epochAt(partition, offset),
+                      offset,
+                      stamps.get(List.of(partition, (int) offset)),
+                      bytes,
+                      bytes.length,
+                      null,
+                      unregistered.test(value) ? "schema 1: not found" : null));
         }
       }
       found.next().put(partition, new LogPosition(offset, epochAt(partition, offset - 1)));
