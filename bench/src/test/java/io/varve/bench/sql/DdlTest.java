@@ -120,6 +120,29 @@ class DdlTest {
     return admin.awaitJob(job, PATIENCE);
   }
 
+  /** N3020. */
+  @Test
+  void noStatementStoresNullInAKeyOrANotNullColumn() {
+    run(
+        "CREATE TABLE fees (id BIGINT, fee BIGINT NOT NULL) PRIMARY KEY (id)",
+        "INSERT INTO fees VALUES (1, 5), (2, 7)");
+    for (String sql :
+        List.of(
+            "INSERT INTO fees (id) VALUES (3)",
+            "INSERT INTO fees SELECT id + 2, NULLIF(fee, 7) FROM fees")) {
+      assertThat(admin.sql(sql, Map.of()).status()).as(sql).isEqualTo(400);
+    }
+    for (String sql :
+        List.of(
+            "UPDATE fees SET fee = NULLIF(fee, 7)",
+            "MERGE INTO fees USING (SELECT NULLIF(id, 2) n FROM fees) s ON id = n WHEN NOT MATCHED THEN INSERT VALUES (n, 1)")) {
+      assertThat(
+              finished(admin.replace(sql, UUID.randomUUID().toString())).path("error").asString())
+          .contains("cannot store null");
+    }
+    assertThat(values(admin, "SELECT * FROM fees ORDER BY 1")).isEqualTo("[[1, 5], [2, 7]]");
+  }
+
   @Test
   void generatedSequencesAgreeWithDuckDb() throws SQLException {
     Set<String> kinds = new TreeSet<>();

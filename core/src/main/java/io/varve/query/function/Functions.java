@@ -34,6 +34,7 @@ public final class Functions {
               RangeStarts.all(),
               Shares.all(),
               OnlyMatch.all(),
+              NotNull.all(),
               ThetaSketches.all(),
               Failures.all())
           .flatMap(List::stream)

@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.query.plan.Value;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dates follow the calendar, and text means the same time wherever it comes from. */
 class DatesTest {
@@ -29,7 +36,12 @@ class DatesTest {
           Europe/Berlin => TIMESTAMPDIFF(DAY, DATE '2026-03-01', DATE '2026-04-01') => 31
           Europe/Berlin => TIMESTAMPDIFF(DAY, '2026-03-01', DATE '2026-04-01') => 31
           Europe/Berlin => TIMESTAMPDIFF(WEEK, DATE '2026-04-01', DATE '2026-03-25') => -1
-          Europe/Berlin => TIMESTAMPDIFF(HOUR, DATE '2026-03-29', DATE '2026-03-30') => 23
+          Europe/Berlin => TIMESTAMPDIFF(HOUR, DATE '2026-03-29', DATE '2026-03-30') => 24
+          Europe/Berlin => TIMESTAMPDIFF(HOUR, DATE '2026-03-29'::timestamp, DATE '2026-03-30'::timestamp) => 23
+          Europe/Berlin => TIMESTAMPDIFF(HOUR, DATE '2026-03-29', '2026-03-29T10:00:00Z'::timestamptz) => 11
+          Europe/Berlin => TIMESTAMP_TO_MILLIS(DATE '2026-03-29' + INTERVAL '12' HOUR) => 1774778400000
+          Europe/Berlin => DATE '2026-03-29' + INTERVAL '150' MINUTE = TIMESTAMP '2026-03-29 02:30:00' => true
+          Europe/Berlin => DATE '2026-10-25' + INTERVAL '150' MINUTE = TIMESTAMP '2026-10-25 02:30:00' => true
           Europe/Berlin => CAST(TIMESTAMP '2026-03-29 00:00:00' + INTERVAL '1' DAY AS VARCHAR) => 2026-03-30 01:00:00
           Europe/Berlin => DATE_TRUNC('week', DATE '2026-03-31') - INTERVAL '7' DAY = DATE '2026-03-23' => true
           Europe/Berlin => TIME_FLOOR(DATE '2026-03-31', 'P1W') - INTERVAL '7' DAY = DATE '2026-03-23' => true
@@ -61,6 +73,46 @@ class DatesTest {
     assertThat(tables.select("SELECT " + expression)).isEqualTo(expected);
   }
 
+  /**
+   * N3021. Berlin's clocks change on the first two days, and Santiago skips the third's midnight.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "d + INTERVAL '12' HOUR",
+        "d + INTERVAL '24 hours'",
+        "d + INTERVAL '1 day 6 hours'",
+        "d + INTERVAL '1 day' - INTERVAL '1 second'",
+        "d + INTERVAL '1 day' - INTERVAL '20 hours'",
+        "d - INTERVAL '1 hour' + INTERVAL '9 hours'",
+        "d + INTERVAL '1 hour' + INTERVAL '1 hour' + INTERVAL '1 day'",
+        "d - INTERVAL '1 hour' + INTERVAL '1 month'",
+        "COALESCE(d - INTERVAL '1 hour', d) + INTERVAL '9 hours'",
+        "DATE_TRUNC('hour', d - INTERVAL '1 minute') + INTERVAL '9 hours'",
+        "(d + INTERVAL '12 hours') AT TIME ZONE 'Asia/Tokyo' AT TIME ZONE 'UTC'",
+        "(d + INTERVAL '2 hours') AT TIME ZONE 'America/Lima' AT TIME ZONE 'UTC'"
+      })
+  void hoursAreAddedToADateAsDuckDbDoes(String time) throws SQLException {
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        Statement oracle = duck.createStatement()) {
+      for (String day : List.of("2026-03-29", "2026-10-25", "2026-09-06")) {
+        tables.with("lone", "s string", day);
+        String sql =
+            "SELECT CAST(%s AS VARCHAR) FROM (SELECT CAST(s AS DATE) d FROM %s)"
+                .formatted(time, "%s");
+        try (ResultSet row = oracle.executeQuery(sql.formatted("(SELECT '" + day + "' s)"))) {
+          assertThat(row.next()).isTrue();
+          for (String zone : List.of("UTC", "Europe/Berlin", "America/Santiago")) {
+            tables.zone = zone;
+            assertThat(tables.select(sql.formatted("lone")))
+                .as("%s in %s", day, zone)
+                .isEqualTo(row.getString(1));
+          }
+        }
+      }
+    }
+  }
+
   @Test
   void aDateParameterIsADate() {
     tables.zone = "Europe/Berlin";
@@ -78,6 +130,14 @@ class DatesTest {
             tables.select(
                 "SELECT COUNT(*) OVER (ORDER BY CAST(s AS DATE) RANGE INTERVAL '1' DAY PRECEDING) FROM days ORDER BY 1"))
         .isEqualTo("1; 2");
+    for (String key :
+        List.of(
+            "CAST(s AS DATE) + INTERVAL '1' HOUR",
+            "CAST(s || 'T00:00:00Z' AS TIMESTAMPTZ) AT TIME ZONE 'UTC'")) {
+      String sql =
+          "SELECT COUNT(*) OVER (ORDER BY %s RANGE INTERVAL '1' DAY PRECEDING) FROM days ORDER BY 1";
+      assertThat(tables.select(sql.formatted(key))).as(key).isEqualTo("1; 2");
+    }
   }
 
   @ParameterizedTest

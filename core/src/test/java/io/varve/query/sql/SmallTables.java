@@ -22,6 +22,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.Granularity;
+import io.varve.schema.InputField;
 import io.varve.schema.Nested;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
@@ -48,6 +49,7 @@ final class SmallTables implements Schemas, PlanRunner {
 
   private final Map<String, Table> tables = new HashMap<>();
   private final Map<List<Object>, RowBatch> lookups = new HashMap<>();
+  private final Map<String, List<String>> identities = new HashMap<>();
   private final SqlPlanner planner = new SqlPlanner();
   String zone = "UTC";
   boolean clustered;
@@ -97,6 +99,24 @@ final class SmallTables implements Schemas, PlanRunner {
       batch.endRow();
     }
     tables.put(name, new Table(all, batch.build()));
+    return this;
+  }
+
+  /** Makes columns NOT NULL from now on, whatever they hold. */
+  SmallTables requiring(String name, String... required) {
+    Table table = tables.get(name);
+    List<Column> columns = new ArrayList<>(table.columns());
+    columns.replaceAll(column ->
+        List.of(required).contains(column.name())
+            ? column.readFrom(new InputField(null, true))
+            : column);
+    tables.put(name, new Table(columns, table.rows()));
+    return this;
+  }
+
+  /** Makes a table unique by its time and a column. */
+  SmallTables uniqueBy(String name, String column) {
+    identities.put(name, List.of(column));
     return this;
   }
 
@@ -168,12 +188,13 @@ final class SmallTables implements Schemas, PlanRunner {
 
   TableSchema schema(String name) {
     return new TableSchema(
-        SampleSql.SCHEMA.time(),
-        tables.get(name).columns(),
-        Granularity.HOUR,
-        List.of(),
-        List.of(),
-        null);
+            SampleSql.SCHEMA.time(),
+            tables.get(name).columns(),
+            Granularity.HOUR,
+            List.of(),
+            List.of(),
+            null)
+        .uniqueBy(identities.getOrDefault(name, List.of()));
   }
 
   private static String spelled(RowBatch rows, List<Column> columns, int firstColumn) {

@@ -310,9 +310,9 @@ public final class EditBinder {
             "An UPDATE cannot set %s, which is part of %s: use a REPLACE"
                 .formatted(name, schema.keyed() ? "the table's key" : "a unique table's identity"));
       }
-      values.put(
-          id,
-          AssignmentCast.of(value, this::storedAt, schema.columns().get(id), binding.coercion()));
+      Expr fitted =
+          AssignmentCast.of(value, this::storedAt, schema.columns().get(id), binding.coercion());
+      values.put(id, AssignmentCast.present(fitted, schema, id));
     });
     return values;
   }
@@ -330,7 +330,9 @@ public final class EditBinder {
             ? binding.coercion().cast(value, ColumnType.TIMESTAMP)
             : value);
     List<Expr> row = ReplaceBinder.rowOf(schema, given::get, _ -> -1, binding.coercion());
-    return IntStream.range(0, row.size()).boxed().collect(Collectors.toMap(id -> id, row::get));
+    return IntStream.range(0, row.size())
+        .boxed()
+        .collect(Collectors.toMap(id -> id, id -> AssignmentCast.present(row.get(id), schema, id)));
   }
 
   private static List<SqlNode> termsOf(@Nullable SqlNode where) {

@@ -23,10 +23,12 @@ import org.apache.calcite.sql.SqlNode;
 
 /**
  * Binds arithmetic on times. As in Druid, months follow the zone's calendar, and a TIMESTAMP's day
- * is always 24 hours; TIME_SHIFT moves by calendar days, and so does a DATE.
+ * is always 24 hours; TIME_SHIFT moves by calendar days. As in Postgres, a DATE moves by the
+ * calendar and the clock, whatever the unit.
  */
 record IntervalBinder(ExprBinder exprs) {
-  private static final String UTC = "UTC";
+  static final String UTC = "UTC";
+  private static final String FROM_CALENDAR = "$FROM_CALENDAR";
   private static final List<TimeUnits> FIELDS =
       List.of(
           TimeUnits.YEAR,
@@ -89,8 +91,9 @@ record IntervalBinder(ExprBinder exprs) {
     Coercion coercion = exprs.coercion();
     List<Expr> ends = exprs.bindAll(List.of(fromNode, toNode));
     boolean dates =
-        ends.stream()
-            .anyMatch(end -> Typed.isForeignClock(end) || (isOfDays(unit) && Typed.isDate(end)));
+        ends.stream().anyMatch(Typed::isForeignClock)
+            || (ends.stream().anyMatch(Typed::isFromDate)
+                && (isOfDays(unit) || ends.stream().allMatch(Typed::isClock)));
     List<Expr> times =
         Exprs.map(ends, end -> dates ? onCalendar(end) : coercion.cast(end, TIMESTAMP));
     Expr from = times.getFirst();
@@ -109,10 +112,13 @@ record IntervalBinder(ExprBinder exprs) {
       return Typed.foreignClock(
           Exprs.call("$TO_CLOCK", TIMESTAMP, moved, Exprs.of(zone), Exprs.of(UTC)));
     }
-    if (!Typed.isDate(time) || !isOfDays(amount.finest())) {
+    if (!Typed.isFromDate(time)) {
       return Typed.timeFrom(time, shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, zone));
     }
-    return Typed.date(inZone("$FROM_CALENDAR", shiftTime(onCalendar(time), amount, UTC)));
+    Expr moved = inZone(FROM_CALENDAR, shiftTime(onCalendar(time), amount, UTC));
+    return Typed.isDate(time) && isOfDays(amount.finest())
+        ? Typed.date(moved)
+        : Typed.timeOfDate(moved);
   }
 
   private static boolean isOfDays(TimeUnits unit) {
@@ -121,6 +127,10 @@ record IntervalBinder(ExprBinder exprs) {
 
   /** The same date and clock time in UTC, where every day has 24 hours. */
   Expr onCalendar(Expr time) {
+    // The way there and back would lose a time that the zone skips.
+    if (Typed.bare(time) instanceof Expr.Call call && call.name().equals(FROM_CALENDAR)) {
+      return call.arguments().getFirst();
+    }
     return inZone("$ON_CALENDAR", exprs.coercion().cast(time, TIMESTAMP));
   }
 

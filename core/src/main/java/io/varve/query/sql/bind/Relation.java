@@ -4,9 +4,11 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
 import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.operator.Operator;
 import io.varve.query.sql.operator.Operator.Stage;
 import io.varve.query.sql.operator.Operators;
+import io.varve.query.sql.relation.Source;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,13 @@ record Relation(Operator rows, @Nullable Expr filter, Scope scope, List<SortKey>
   /** A stage over the scope's reachable columns. */
   Stage running(Select stage) {
     return giving(scope.reachable()).fusedWith(stage);
+  }
+
+  /** Whether a value is always a stored one of a table's column. */
+  boolean isCopy(Expr value, Source.Table table, int id) {
+    return Typed.bare(value) instanceof Expr.ColumnRef column
+        && storedAt(column) == id
+        && Operators.copiedFrom(table.name(), rows, column.index(), -1).allMatch(at -> at == id);
   }
 
   /** See {@link Operators#storedAt}. */

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ public final class ReplaceBinder {
     if (Operators.belowStages(query.last()) instanceof Scan(Source.Nothing _, _)) {
       throw SqlErrors.unsupported("A REPLACE that reads no table");
     }
-    JobPlan rows = binding.jobPlan(shapedAs(schema, query));
+    JobPlan rows = binding.jobPlan(shapedAs(target, schema, query));
     List<String> leftOut =
         schema.listedColumns().stream()
             .map(Column::name)
@@ -69,12 +70,20 @@ public final class ReplaceBinder {
     return new ReplacePlan(target.name(), interval, rows, null, leftOut);
   }
 
-  private BoundQuery shapedAs(TableSchema schema, BoundQuery query) {
+  private BoundQuery shapedAs(Source.Table target, TableSchema schema, BoundQuery query) {
     List<Column> columns = schema.columns();
     List<String> names = columns.stream().map(Column::name).toList();
     checkNames(query.names(), schema.listedColumns().stream().map(Column::name).toList());
     Relation rows = query.asRelation(List.of());
-    List<Expr> outputs = rowOf(schema, rows.scope()::find, rows::storedAt, binding.coercion());
+    List<Expr> row = rowOf(schema, rows.scope()::find, rows::storedAt, binding.coercion());
+    // Rows may be older than a column's NOT NULL, and can keep what they have.
+    List<Expr> outputs =
+        IntStream.range(0, row.size())
+            .mapToObj(id ->
+                rows.isCopy(row.get(id), target, id)
+                    ? row.get(id)
+                    : AssignmentCast.present(row.get(id), schema, id))
+            .toList();
     return new BoundQuery(rows.giving(outputs), names);
   }
 

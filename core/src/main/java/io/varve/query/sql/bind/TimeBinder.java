@@ -114,6 +114,10 @@ record TimeBinder(ExprBinder exprs) {
       throw SqlErrors.invalid(
           "AT TIME ZONE needs a time: cast text to TIMESTAMP if it is that zone's time, or else to TIMESTAMPTZ");
     }
+    if (Typed.isFromDate(given)) {
+      Expr shown = new IntervalBinder(exprs).onCalendar(given);
+      return Exprs.call("$FROM_CLOCK", TIMESTAMP, shown, Exprs.of(IntervalBinder.UTC), in.zone(1));
+    }
     Expr time = exprs.coercion().cast(given, TIMESTAMP);
     return Typed.isClock(given)
         ? Exprs.call("$FROM_CLOCK", TIMESTAMP, time, zone(), in.zone(1))

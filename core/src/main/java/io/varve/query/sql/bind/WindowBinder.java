@@ -67,9 +67,11 @@ final class WindowBinder {
     frame = frame(framed);
   }
 
-  /** A RANGE over dates counts days of the calendar. */
+  /** A RANGE goes by the calendar wherever adding its offset would. */
   private Expr measured(Expr key) {
-    return Typed.isDate(key) ? new IntervalBinder(exprs).onCalendar(key) : key;
+    return Typed.isFromDate(key) || Typed.isForeignClock(key)
+        ? new IntervalBinder(exprs).onCalendar(key)
+        : key;
   }
 
   static Expr bind(SqlCall over, ExprBinder exprs) {

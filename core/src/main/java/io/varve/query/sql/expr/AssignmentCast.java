@@ -1,15 +1,21 @@
 package io.varve.query.sql.expr;
 
 import io.varve.base.VarveException;
+import io.varve.query.function.NotNull;
 import io.varve.query.plan.Expr;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
+import io.varve.schema.InputField;
+import io.varve.schema.TableSchema;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 
 /** Fits a query's output to the column that stores it. Only what loses nothing is implicit. */
 public final class AssignmentCast {
+  private static final Set<String> CHECKS = Set.of("$FINITE", "$STORABLE_TIME", NotNull.NAME);
+
   private AssignmentCast() {}
 
   /**
@@ -64,11 +70,22 @@ public final class AssignmentCast {
     };
   }
 
-  /** A value without the check that a column can store it, which changes none. */
+  /**
+   * A fitted value, which fails for a null if an append's would. A job's writer checks the time.
+   */
+  public static Expr present(Expr fitted, TableSchema table, int id) {
+    if (id == 0 || !InputField.of(table, id).required()) {
+      return fitted;
+    }
+    Expr column = Exprs.of(table.columns().get(id).name());
+    Expr checked = Exprs.call(NotNull.NAME, fitted.type(), Typed.bare(fitted), column);
+    return Typed.isUntyped(fitted) ? checked : Typed.like(fitted, checked);
+  }
+
+  /** A value without the checks that a column can store it, which change none. */
   public static Expr unchecked(Expr value) {
-    return value instanceof Expr.Call call
-            && (call.name().equals("$FINITE") || call.name().equals("$STORABLE_TIME"))
-        ? call.children().getFirst()
+    return Typed.bare(value) instanceof Expr.Call call && CHECKS.contains(call.name())
+        ? unchecked(call.children().getFirst())
         : value;
   }
 

@@ -172,6 +172,9 @@ public record Coercion(String zone, Literals literals, Use use) {
     if (clocks && typed.stream().anyMatch(Typed::isForeignClock)) {
       return Exprs.map(plain, Typed::foreignClock);
     }
+    if (!dates && all(typed, Typed::isFromDate)) {
+      return Exprs.map(plain, Typed::timeOfDate);
+    }
     return dates ? Exprs.map(plain, Typed::date) : clocks ? Exprs.map(plain, Typed::clock) : plain;
   }
 

@@ -23,11 +23,22 @@ public sealed interface SqlType {
   /**
    * A TIMESTAMP that stands for what a clock shows, and not for an instant. It is held as the
    * instant at which the query's zone shows that.
-   *
-   * @param foreign whether it comes from AT TIME ZONE, so that arithmetic must not meet the changes
-   *     of the query's zone
    */
-  record Clock(boolean foreign) implements SqlType {}
+  record Clock(Origin origin) implements SqlType {
+    /**
+     * Where it comes from, which decides whether arithmetic meets the query's changes of clocks.
+     */
+    enum Origin {
+      /** A literal or a cast. As in Druid, arithmetic counts elapsed time. */
+      TIMESTAMP,
+
+      /** A DATE and an interval of less than days. Arithmetic goes by the clock. */
+      DATE,
+
+      /** AT TIME ZONE. Arithmetic goes by the clock, and so does its count from 1970. */
+      OTHER_ZONE
+    }
+  }
 
   /** JSON or an array, held as the value's only spelling. */
   record Document(Nested kind) implements SqlType {}

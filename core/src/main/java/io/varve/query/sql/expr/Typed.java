@@ -1,6 +1,7 @@
 package io.varve.query.sql.expr;
 
 import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.SqlType.Clock.Origin;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -46,15 +47,24 @@ public record Typed(Expr value, SqlType sqlType) implements Expr.Planned {
   }
 
   public static Expr clock(Expr time) {
-    return as(new SqlType.Clock(false), time);
+    return as(new SqlType.Clock(Origin.TIMESTAMP), time);
   }
 
   public static Expr foreignClock(Expr time) {
-    return as(new SqlType.Clock(true), time);
+    return as(new SqlType.Clock(Origin.OTHER_ZONE), time);
+  }
+
+  public static Expr timeOfDate(Expr time) {
+    return as(new SqlType.Clock(Origin.DATE), time);
+  }
+
+  /** Whether this is a DATE, perhaps with some hours added. */
+  public static boolean isFromDate(Expr expr) {
+    return isDate(expr) || of(expr).equals(new SqlType.Clock(Origin.DATE));
   }
 
   public static boolean isForeignClock(Expr expr) {
-    return of(expr) instanceof SqlType.Clock(boolean foreign) && foreign;
+    return of(expr).equals(new SqlType.Clock(Origin.OTHER_ZONE));
   }
 
   /** Whether a time has no zone of its own. */
@@ -64,7 +74,7 @@ public record Typed(Expr value, SqlType sqlType) implements Expr.Planned {
 
   /** A time that was computed from another, and so has no zone if that has none. */
   public static Expr timeFrom(Expr source, Expr time) {
-    return isClock(source) ? as(new SqlType.Clock(isForeignClock(source)), time) : time;
+    return isDate(source) ? clock(time) : isClock(source) ? like(source, time) : time;
   }
 
   /** For text that is known to be a value's only spelling. */
