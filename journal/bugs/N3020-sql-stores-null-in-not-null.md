@@ -1,6 +1,6 @@
 # N3020: SQL stored null in a NOT NULL column
 
-**How it showed.** `UPDATE`, `MERGE` and `REPLACE` stored null in a `required` column. `MERGE` and `REPLACE` also did so in a unique table's identity and a dimension table's key. `INSERT` did not, since it is an append.
+**How it showed.** `UPDATE`, `MERGE` and `REPLACE` stored null in a `required` column. `INSERT` did not, since it is an append. We first guessed that identities and keys were open too, but the job's search for repeats refuses their nulls.
 
 **Cause.** `required` began as a rule for input, and the manual said that SQL could still write null. DDL then spelled it `NOT NULL`, which promises more.
 
@@ -13,4 +13,4 @@
 
 **Limit.** A `REPLACE` that takes the column through a window, a union or a grouping is checked, and so fails on older nulls. It says which column.
 
-**Tests.** `NotNullTest`, of which 22 cases failed, and one in `DdlTest`.
+**Tests.** `NotNullTest`, of which 20 cases failed, and one in `DdlTest`.

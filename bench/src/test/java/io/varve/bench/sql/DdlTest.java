@@ -138,7 +138,7 @@ class DdlTest {
             "MERGE INTO fees USING (SELECT NULLIF(id, 2) n FROM fees) s ON id = n WHEN NOT MATCHED THEN INSERT VALUES (n, 1)")) {
       assertThat(
               finished(admin.replace(sql, UUID.randomUUID().toString())).path("error").asString())
-          .contains("cannot store null");
+          .containsAnyOf("fee cannot store null", "no value in id");
     }
     assertThat(values(admin, "SELECT * FROM fees ORDER BY 1")).isEqualTo("[[1, 5], [2, 7]]");
   }

@@ -49,7 +49,6 @@ final class SmallTables implements Schemas, PlanRunner {
 
   private final Map<String, Table> tables = new HashMap<>();
   private final Map<List<Object>, RowBatch> lookups = new HashMap<>();
-  private final Map<String, List<String>> identities = new HashMap<>();
   private final SqlPlanner planner = new SqlPlanner();
   String zone = "UTC";
   boolean clustered;
@@ -102,21 +101,13 @@ final class SmallTables implements Schemas, PlanRunner {
     return this;
   }
 
-  /** Makes columns NOT NULL from now on, whatever they hold. */
-  SmallTables requiring(String name, String... required) {
+  /** Makes a column NOT NULL from now on, whatever it holds. */
+  SmallTables requiring(String name, String required) {
     Table table = tables.get(name);
     List<Column> columns = new ArrayList<>(table.columns());
     columns.replaceAll(column ->
-        List.of(required).contains(column.name())
-            ? column.readFrom(new InputField(null, true))
-            : column);
+        column.name().equals(required) ? column.readFrom(new InputField(null, true)) : column);
     tables.put(name, new Table(columns, table.rows()));
-    return this;
-  }
-
-  /** Makes a table unique by its time and a column. */
-  SmallTables uniqueBy(String name, String column) {
-    identities.put(name, List.of(column));
     return this;
   }
 
@@ -188,13 +179,12 @@ final class SmallTables implements Schemas, PlanRunner {
 
   TableSchema schema(String name) {
     return new TableSchema(
-            SampleSql.SCHEMA.time(),
-            tables.get(name).columns(),
-            Granularity.HOUR,
-            List.of(),
-            List.of(),
-            null)
-        .uniqueBy(identities.getOrDefault(name, List.of()));
+        SampleSql.SCHEMA.time(),
+        tables.get(name).columns(),
+        Granularity.HOUR,
+        List.of(),
+        List.of(),
+        null);
   }
 
   private static String spelled(RowBatch rows, List<Column> columns, int firstColumn) {

@@ -312,7 +312,7 @@ public final class EditBinder {
       }
       Expr fitted =
           AssignmentCast.of(value, this::storedAt, schema.columns().get(id), binding.coercion());
-      values.put(id, AssignmentCast.present(fitted, schema, id));
+      values.put(id, AssignmentCast.present(fitted, schema.columns().get(id)));
     });
     return values;
   }
@@ -332,7 +332,7 @@ public final class EditBinder {
     List<Expr> row = ReplaceBinder.rowOf(schema, given::get, _ -> -1, binding.coercion());
     return IntStream.range(0, row.size())
         .boxed()
-        .collect(Collectors.toMap(id -> id, id -> AssignmentCast.present(row.get(id), schema, id)));
+        .collect(Collectors.toMap(id -> id, id -> AssignmentCast.present(row.get(id), schema.columns().get(id))));
   }
 
   private static List<SqlNode> termsOf(@Nullable SqlNode where) {

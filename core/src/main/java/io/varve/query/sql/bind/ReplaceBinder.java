@@ -82,7 +82,7 @@ public final class ReplaceBinder {
             .mapToObj(id ->
                 rows.isCopy(row.get(id), target, id)
                     ? row.get(id)
-                    : AssignmentCast.present(row.get(id), schema, id))
+                    : AssignmentCast.present(row.get(id), schema.columns().get(id)))
             .toList();
     return new BoundQuery(rows.giving(outputs), names);
   }

@@ -8,7 +8,6 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.InputField;
-import io.varve.schema.TableSchema;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 
@@ -70,15 +69,13 @@ public final class AssignmentCast {
     };
   }
 
-  /**
-   * A fitted value, which fails for a null if an append's would. A job's writer checks the time.
-   */
-  public static Expr present(Expr fitted, TableSchema table, int id) {
-    if (id == 0 || !InputField.of(table, id).required()) {
+  /** A fitted value, which fails for a null if its column is NOT NULL. */
+  public static Expr present(Expr fitted, Column column) {
+    InputField input = column.input();
+    if (input == null || !input.required()) {
       return fitted;
     }
-    Expr column = Exprs.of(table.columns().get(id).name());
-    Expr checked = Exprs.call(NotNull.NAME, fitted.type(), Typed.bare(fitted), column);
+    Expr checked = Exprs.call(NotNull.NAME, fitted.type(), Typed.bare(fitted), Exprs.of(column.name()));
     return Typed.isUntyped(fitted) ? checked : Typed.like(fitted, checked);
   }
 
