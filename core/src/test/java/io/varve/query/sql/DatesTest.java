@@ -134,7 +134,12 @@ class DatesTest {
         List.of(
             "CAST(s AS DATE) + INTERVAL '1' HOUR",
             "CAST(s || 'T00:00:00Z' AS TIMESTAMPTZ) AT TIME ZONE 'UTC'")) {
-      assertThat(tables.select("SELECT COUNT(*) OVER (ORDER BY %s RANGE INTERVAL '1' DAY PRECEDING) FROM days ORDER BY 1".formatted(key))).as(key).isEqualTo("1; 2");
+      assertThat(
+              tables.select(
+                  "SELECT COUNT(*) OVER (ORDER BY %s RANGE INTERVAL '1' DAY PRECEDING) FROM days ORDER BY 1"
+                      .formatted(key)))
+          .as(key)
+          .isEqualTo("1; 2");
     }
   }
 

@@ -332,7 +332,9 @@ public final class EditBinder {
     List<Expr> row = ReplaceBinder.rowOf(schema, given::get, _ -> -1, binding.coercion());
     return IntStream.range(0, row.size())
         .boxed()
-        .collect(Collectors.toMap(id -> id, id -> AssignmentCast.present(row.get(id), schema.columns().get(id))));
+        .collect(
+            Collectors.toMap(
+                id -> id, id -> AssignmentCast.present(row.get(id), schema.columns().get(id))));
   }
 
   private static List<SqlNode> termsOf(@Nullable SqlNode where) {

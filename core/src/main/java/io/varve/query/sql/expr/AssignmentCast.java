@@ -75,7 +75,8 @@ public final class AssignmentCast {
     if (input == null || !input.required()) {
       return fitted;
     }
-    Expr checked = Exprs.call(NotNull.NAME, fitted.type(), Typed.bare(fitted), Exprs.of(column.name()));
+    Expr checked =
+        Exprs.call(NotNull.NAME, fitted.type(), Typed.bare(fitted), Exprs.of(column.name()));
     return Typed.isUntyped(fitted) ? checked : Typed.like(fitted, checked);
   }
 
