@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +38,9 @@ final class FileBatches {
 
   /** The command itself and its last few requests take about this much beside the readers. */
   private static final long HEAP_OF_THE_REST = 30 << 20;
+
+  /** So many parse more than a cluster takes, and each further one adds to the collector's work. */
+  private static final int MAX_READERS = 16;
 
   /** Several files at a time hide the wait for each one's answer, when they are small. */
   private static final int MAX_FILES_AT_A_TIME = 4;
@@ -105,7 +109,7 @@ final class FileBatches {
   }
 
   private static int readers() {
-    return Math.clamp(heapForReaders() / HEAP_A_READER, 1, Pools.CORES);
+    return Math.clamp(heapForReaders() / HEAP_A_READER, 1, Math.min(MAX_READERS, Pools.CORES));
   }
 
   /** The bytes are an upper bound, which is far too high for a file of small pages. */
@@ -122,7 +126,15 @@ final class FileBatches {
    * @param files how many are being read at a time, and share the cores
    */
   void read(Path file, Partitions folders, int files, int width, Consumer<Batch> batches) {
-    read(file, folders, files, width, _ -> {}, batches);
+    read(file, folders, files, width, _ -> {}, _ -> {}, batches);
+  }
+
+  /** The same from now on. Batches wait in a part of the heap that the reading leaves free. */
+  ReadAhead readAhead(Path file, Partitions folders, int files, int width) {
+    long spare = heapForReaders() - readers() * HEAP_A_READER;
+    var ahead = new ReadAhead(spare / 4 / files);
+    ahead.start(batches -> read(file, folders, files, width, held -> ahead.narrow((spare / files - 2 * held) / 4), _ -> {}, batches));
+    return ahead;
   }
 
   void read(Path file, int files, int width, Consumer<Batch> batches) {
@@ -134,6 +146,7 @@ final class FileBatches {
       Partitions folders,
       int files,
       int width,
+      LongConsumer onHold,
       Consumer<RowBatch> seen,
       Consumer<Batch> batches) {
     long size = size(List.of(file));
@@ -147,7 +160,7 @@ final class FileBatches {
           window.replaces() ? provenance.telling(survey.doubting(file.toString())) : provenance,
           window,
           width,
-          held -> reading.narrow(readersBeside(held * files) / files),
+          held -> { reading.narrow(readersBeside(held * files) / files); onHold.accept(held); },
           new RowFile.Slices() {
             private double lastShare;
 
@@ -231,6 +244,7 @@ final class FileBatches {
               Partitions.in(file.toString()),
               filesAtATime(files),
               width(),
+              _ -> {},
               seen,
               batch -> {
                 rows.add(batch.rows());

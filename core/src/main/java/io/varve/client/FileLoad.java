@@ -8,6 +8,7 @@ import io.varve.base.VarveException;
 import io.varve.client.FileBatches.Batch;
 import io.varve.client.LoadRecords.Attempt;
 import io.varve.input.Partitions;
+import io.varve.input.RowFile;
 import io.varve.schema.Column;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,9 +119,12 @@ final class FileLoad {
   }
 
   static Loaded run(Job job, Path file) {
+    Partitions itsFolders = Partitions.in(file.toString());
+    // Naming a large file takes seconds, in which it is read as a first attempt would read it.
     try (var records = new LoadRecords(job.cluster(), job.table(), file, job.label());
-        var sending = new InFlight<Boolean>(Math.min(LANES, job.parallel()), _ -> {})) {
-      Partitions folders = Partitions.in(file.toString());
+        var sending = new InFlight<Boolean>(Math.min(LANES, job.parallel()), _ -> {});
+        var ahead = job.batches().readAhead(file, itsFolders, job.files(), job.batches().width())) {
+      Partitions folders = itsFolders;
       String own = nameOf(file, job.label() + folders.key());
       if (!folders.equals(Partitions.NONE) && !wasBegun(job, own)) {
         // The file was moved into its partition, or loaded by 0.5.0. That load goes on as it began.
@@ -130,7 +135,8 @@ final class FileLoad {
         }
       }
       List<String> all = Stream.concat(Stream.of(own), records.producers()).distinct().toList();
-      return new FileLoad(job, file, folders, attemptFor(job, records, own), all, sending).load();
+      var load = new FileLoad(job, file, folders, attemptFor(job, records, own), all, sending);
+      return load.load(ahead, folders.equals(itsFolders) && load.width == job.batches().width());
     }
   }
 
@@ -167,14 +173,25 @@ final class FileLoad {
     return begun;
   }
 
-  private Loaded load() {
+  /** {@code fits} says whether the batches that are being read ahead are cut as this attempt's. */
+  private Loaded load(ReadAhead ahead, boolean fits) {
     if (wasContinued()) {
+      ahead.close();
       return skip();
     }
-    if (resumedAt > 1) {
-      requireUnchanged();
+    if (fits && resumedAt <= 1) {
+      try {
+        ahead.forEach(this::offer);
+      } catch (VarveException failure) {
+        throw RowFile.named(file.toString(), failure);
+      }
+    } else {
+      ahead.close();
+      if (resumedAt > 1) {
+        requireUnchanged();
+      }
+      job.batches().read(file, folders, job.files(), width, this::offer);
     }
-    job.batches().read(file, folders, job.files(), width, this::offer);
     if (count < log.batches()) {
       throw changed();
     }
@@ -188,13 +205,11 @@ final class FileLoad {
 
   /** After a restore, only a lane that gets another batch refuses it for a gap. */
   private void requireAllInTable() {
-    for (int index = Math.max(0, count - LANES); index < count; index++) {
-      if (job.marks().nextSeq(lane(producer, index % LANES)) <= index / LANES) {
+      if (InFlight.any(IntStream.range(Math.max(0, count - LANES), count).boxed().toList(), index -> job.marks().nextSeq(lane(producer, index % LANES)) <= index / LANES)) {
         throw new VarveException(
             ErrorCode.CONFLICT,
             file
                 + ": the table lacks rows that it had taken, so it was restored or created anew meanwhile. Run the same command again");
-      }
     }
   }
 
@@ -326,10 +341,9 @@ final class FileLoad {
       }
       throw failure;
     }
-    start.marks().forEach(this::mark);
     FirstLines lines = FirstLines.of(file);
     LongerFiles.note(lines);
-    lines.marks().forEach(this::mark);
+    mark(List.of(start.marks(), lines.marks()));
     turn.giveBack();
   }
 
@@ -349,11 +363,22 @@ final class FileLoad {
     }
   }
 
-  /** A label makes this load overlook others, and does not hide it from them. */
-  private void mark(String start) {
-    Stream.of("", job.label())
-        .distinct()
-        .forEach(label -> job.marks().set(markerOf(start, label + partition)));
+  /**
+   * Sets each series in its order. A label makes this load overlook others, and does not hide it
+   * from them.
+   */
+  private void mark(List<List<String>> series) {
+    try (var marking = new InFlight<Boolean>(LANES, _ -> {})) {
+      for (String label : Stream.of("", job.label()).distinct().toList()) {
+        for (List<String> starts : series) {
+          marking.start(() -> {
+            starts.forEach(start -> job.marks().set(markerOf(start, label + partition)));
+            return true;
+          });
+        }
+      }
+      marking.finish();
+    }
   }
 
   private final class Loads implements FirstRows.Table {
@@ -439,11 +464,11 @@ final class FileLoad {
   }
 
   private static boolean repeatsAFileOf(Loads loads, FirstRows first, FirstLines lines) {
-    return first.repeatsRowsOf(loads)
-        || lines.repeatsLinesOf(loads)
-        || LongerFiles.anyBeginsWith(lines, loads)
-        || (lines.mayBeCut() && first.mayBeACutCopyOf(loads))
-        || first.repeatsNarrowerRowsOf(loads);
+    return InFlight.any(List.<BooleanSupplier>of(() -> first.repeatsRowsOf(loads),
+        () -> lines.repeatsLinesOf(loads),
+        () -> LongerFiles.anyBeginsWith(lines, loads),
+        () -> lines.mayBeCut() && first.mayBeACutCopyOf(loads),
+        () -> first.repeatsNarrowerRowsOf(loads)), BooleanSupplier::getAsBoolean);
   }
 
   private boolean mayRepeatUnmarkedRows(FirstRows first, Loads alike) {

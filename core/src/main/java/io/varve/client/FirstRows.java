@@ -123,10 +123,9 @@ record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
    */
   boolean repeatsNarrowerRowsOf(Table table) {
     return table.hasRowWithNullsOr(rows.getFirst())
-        && rows.stream()
+        && InFlight.any(rows.stream()
             .flatMap(row -> row.keySet().stream())
-            .distinct()
-            .anyMatch(column -> column > 0 && before(column).repeatsRowsOf(table));
+            .distinct().toList(), column -> column > 0 && before(column).repeatsRowsOf(table));
   }
 
   /**

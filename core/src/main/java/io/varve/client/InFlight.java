@@ -3,12 +3,15 @@ package io.varve.client;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Runs tasks in parallel, a bounded number at a time, and hands over their results in order. */
@@ -22,6 +25,8 @@ final class InFlight<T> implements AutoCloseable {
 
   private static final Semaphore BODIES = new Semaphore(MAX_BODIES_BYTES, true);
 
+  private static final int MAX_QUESTIONS = 32;
+
   private int width;
   private final Consumer<T> inOrder;
   private final Deque<CompletableFuture<T>> running = new ArrayDeque<>();
@@ -29,6 +34,16 @@ final class InFlight<T> implements AutoCloseable {
   InFlight(int width, Consumer<T> inOrder) {
     this.width = width;
     this.inOrder = inOrder;
+  }
+
+  /** Asks side by side, since each question waits for the metadata's log, and they can share that. */
+  static <T> boolean any(List<T> subjects, Predicate<T> question) {
+    List<Boolean> answers = new ArrayList<>();
+    try (var asking = new InFlight<Boolean>(MAX_QUESTIONS, answers::add)) {
+      subjects.forEach(subject -> asking.start(() -> question.test(subject)));
+      asking.finish();
+    }
+    return answers.contains(true);
   }
 
   /** Starts a task once the one that is {@code width} places before it has ended. */

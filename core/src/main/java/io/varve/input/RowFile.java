@@ -197,7 +197,8 @@ public final class RowFile {
     }
   }
 
-  private static VarveException named(String file, Exception failure) {
+  /** A failure whose message starts with the file's name. */
+  public static VarveException named(String file, Exception failure) {
     if (failure instanceof BadValue bad) {
       return VarveException.badInput(file + ": " + bad.getMessage());
     }
