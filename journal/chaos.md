@@ -68,7 +68,7 @@ stopped the log at about commit 29,982, some 6 s earlier. The checker holds a st
 one, from a peer or once its wait for stores ends, and we think that it did so here. Promise 4 would then not apply, and the check would be wrong.
 
 We did not change the check on a guess. A replacement that is as strict would hold a stale answer to the rows of its own commit, as
-[the audit](../docs/audit.md) does with `WHOLE_SNAPSHOT`, which has not failed.
+[the audit](../docs/operations/audit.md) does with `WHOLE_SNAPSHOT`, which has not failed.
 
 **Seed 203, shown.** The guess was right, and the check was wrong.
 

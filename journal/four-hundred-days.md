@@ -41,7 +41,7 @@ Thread CPU time in one process without Raft, on 921,600 segments. One process fo
 The view gains by leaving out other slots' entries, whose coverage the router then adds itself. That figure has no rollups. Their files are all still sent, about 4 MB for a month by arithmetic,
 because every leg must rank a rollup's layers by the same count of rows.
 
-On real processes, at 30 days, a router's heap fell from 257 to 51 MiB and a replica's from 399 to 152. [The sizing](../docs/sizing.md#30-and-400-days) has the figures for 400 days, where a router starts in 5.9 to 8.9 s.
+On real processes, at 30 days, a router's heap fell from 257 to 51 MiB and a replica's from 399 to 152. [The sizing](../docs/operations/sizing.md#30-and-400-days) has the figures for 400 days, where a router starts in 5.9 to 8.9 s.
 The machine's load was over 100, and a commit took 30 ms with or without history, which would hide a difference of a few milliseconds.
 
 One walk over 12.3 million packed entries takes 1.5 s. A store's image of 8 slots took 3.9 s and 720 MiB, and 3.0 s once it skipped other slots' entries without unpacking them. No real store or worker has run on 400 days.

@@ -14,7 +14,7 @@ That was the plan. For lack of time we took all 32 at once, ran them first, and 
 
 ## Answers
 
-[The manual](../docs/scale.md) has the method and the figures. With Kafka, storage and the generators we held up to 59 machines, for half an hour.
+[The manual](../docs/operations/scale.md) has the method and the figures. With Kafka, storage and the generators we held up to 59 machines, for half an hour.
 
 1. **No, but it no longer collapses.** The last attempt refused or timed out up to 27% of queries. Now none is refused, and in undisturbed stretches the p99 of 5 s is 30 to 60 ms, with a median of 7.
    The filer went from 7 cores to under 1. Stores used 2 to 4 of their 8 cores, writers 1 to 2, workers 1 to 3 and routers 1. So by cores alone about 16 machines would do. That was not tried.

@@ -96,12 +96,12 @@ The first query for a slot after a group of 64 buckets has changed passes over t
 300 processes with 8 stores hold the standard load on 32 cores, and pass `bin/varve chaos`. **With 45 stores they start,
 but collapse under that load.** [The journal](hundreds-of-processes.md) says why.
 
-`bin/varve up` adapts a cluster that crowds its machine. `--set` and [JVM options](../docs/deployment.md#memory-and-jvm-options)
+`bin/varve up` adapts a cluster that crowds its machine. `--set` and [JVM options](../docs/operations/deployment.md#memory-and-disks)
 override it.
 
 | when | what changes | for 280 writers and 8 stores on 32 cores |
 | --- | --- | --- |
-| over 6 nodes a core, with 3 cores or more | Leases last 10 s, and `meta.electionMillis` is 500. With at least 6 cores and at most a store for every two, the [warm-up](../docs/deployment.md#warm-up) may take 25 s. | A dead writer's partitions wait 10 s. |
+| over 6 nodes a core, with 3 cores or more | Leases last 10 s, and `meta.electionMillis` is 500. With at least 6 cores and at most a store for every two, the [warm-up](../docs/operations/deployment.md#warm-up) may take 25 s. | A dead writer's partitions wait 10 s. |
 | live polls would pass 240 a second for each core, counting each chunk as 8 more | `writer.chunkMillis` grows, up to 1500. `writer.commitMillis` is four times that, from 1000 to 4000, and `meta.entryMillis` an eighth. | 583, 2332 and 72 ms |
 | over 3 writers a core | Their compiler inlines less, and they keep the usual priority. | applies |
 | over 8 stores, and more than cores | Stores use the Serial collector and no optimizing compiler. | does not apply |

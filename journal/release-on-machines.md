@@ -7,7 +7,7 @@ Each figure here is from one run, at commit cc0f173 unless it says otherwise. Th
 
 The machines were AMD EPYC virtual machines. Their traffic went through tunnels, which cost up to a core on a
 busy machine. Their speed differs by a factor of two, between machines and from hour to hour. Every node was started with
-`bin/varve node` and [credentials](../docs/security.md), so nodes used TLS and clients tokens over plain HTTP.
+`bin/varve node` and [credentials](../docs/operations/security.md), so nodes used TLS and clients tokens over plain HTTP.
 
 | Part | Machines |
 | --- | --- |
@@ -107,7 +107,7 @@ bin/varve bench --url ROUTERS --broker BROKER --variant dense --dense-rows 10800
 | Step | Result |
 | --- | --- |
 | Loading it as CSV | About 690 s |
-| The first compaction, before events and queries began | About 450 s. Two workers ran out of their 22 GB of scratch disk, and the third did it alone. Workers now [bound their scratch](../docs/storage.md), which was [measured](bulk-loads.md) at a tenth of this size. |
+| The first compaction, before events and queries began | About 450 s. Two workers ran out of their 22 GB of scratch disk, and the third did it alone. Workers now [bound their scratch](../core/INTERNALS.md#segments), which was [measured](bulk-loads.md) at a tenth of this size. |
 | Backfill under load | **61 s** |
 | Compaction under load | **56 s**, and 55 s the second time |
 | Stored | 14.8 bytes a row; 1,263 segments in the whole table |

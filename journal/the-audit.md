@@ -1,7 +1,7 @@
 # An audit that shares nothing with the product
 
 The bench and the chaos runs were written with the source at hand, so they can share its mistakes. Earlier
-outside checkers were not kept. [The audit](../docs/audit.md) was written from the manual alone.
+outside checkers were not kept. [The audit](../docs/operations/audit.md) was written from the manual alone.
 
 ## Checking half a million answers exactly
 

@@ -1,6 +1,6 @@
 # Three million events and 15,000 queries a second
 
-The machines are those of [docs/scale.md](../docs/scale.md), which now has [later runs](lanes-on-machines.md). The target was missed. This is what stood in the way, in the order in which we met it.
+The machines are those of [docs/scale.md](../docs/operations/scale.md), which now has [later runs](lanes-on-machines.md). The target was missed. This is what stood in the way, in the order in which we met it.
 
 ## Runs at the target
 

@@ -1,6 +1,6 @@
 # Unique tables
 
-Offsets and sequence numbers stop Varve from doubling a row, but not a producer from sending an event twice. A [unique table](../docs/unique.md) holds each identity once, however late its repeat comes.
+Offsets and sequence numbers stop Varve from doubling a row, but not a producer from sending an event twice. A [unique table](../docs/guides/unique.md) holds each identity once, however late its repeat comes.
 [The protocol](../docs/protocol.md#unique-tables) has the rules.
 
 ## Decide before a row shows

@@ -189,7 +189,7 @@ Ten times the standard load does not fit on 32 cores, and one machine cannot los
 
 The build was `5c3a361d`, which lacks [the fix for one hot I/O thread](one-hot-thread.md) and [that for floods of the cache](cache-under-floods.md). We held 50 machines with 270 cores for 25 minutes.
 Varve had 12 stores and 3 workers of 8 cores, 6 writers and 3 routers of 4, and 3 replicas of 2. Kafka had 4 machines, SeaweedFS 13, and the generators and senders 6.
-[The manual](../docs/scale.md) has the commands. Hosts withheld 7 to 10% of the stores' cores, but up to 55% of one store's, and about 40% of one router's.
+[The manual](../docs/operations/scale.md) has the commands. Hosts withheld 7 to 10% of the stores' cores, but up to 55% of one store's, and about 40% of one router's.
 
 **We could not run ten minutes.** The bench allows 4 KB for each answer that it keeps, so those would need 36 GB, and the largest machine had 32 GiB. Checking 3.2 million answers took 7 minutes, and filled a heap of 27 GiB.
 So there were two runs of about three and a half minutes on new tables, one with a ladder and one with faults. A run on 3 stores, 2 writers, a worker and a router came first. None of their 7,167,112 answers was wrong.

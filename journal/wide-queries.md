@@ -1,6 +1,6 @@
 # The new serving layer on 32 machines
 
-The machines are those of [docs/scale.md](../docs/scale.md). Each figure is from one run, on a cluster that had just started.
+The machines are those of [docs/scale.md](../docs/operations/scale.md). Each figure is from one run, on a cluster that had just started.
 
 ## Problem
 

@@ -23,6 +23,7 @@
         <include>LICENSE</include>
         <include>CONTRIBUTING.md</include>
         <include>*/README.md</include>
+        <include>core/INTERNALS.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>journal/**</include>

@@ -4,7 +4,7 @@
 
 **Cause.** Back-pressure leaves events in Kafka on purpose, and no cluster can show every burst within 5 s. But nothing told a query of that, so a dashboard could not tell a backlog from a quiet minute.
 
-**Fix.** Such answers have `X-Varve-Lagging: true`. [The protocol](../../docs/protocol.md#lagging-streams) has the rules. The events show no sooner than before.
+**Fix.** Such answers have `X-Varve-Lagging: true`. [The protocol](../../docs/protocol.md#watermarks) has the rules. The events show no sooner than before.
 
 | Option | Outcome |
 | --- | --- |

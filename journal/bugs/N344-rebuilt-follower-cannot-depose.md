@@ -7,5 +7,5 @@
 - **Fix:** the term is reported in the name of any follower that Ratis believes, and a refusal never reaches Ratis's appender.
 - **Test:** `RebuiltFollowerTest`, which made no commit in 30 s before the fix.
 
-Two assumptions about Amazon S3 were found with it. Neither can be tried without Amazon, so [the manual](../../docs/deployment.md#object-storage) states them as limits.
+Two assumptions about Amazon S3 were found with it. Neither can be tried without Amazon, so [the manual](../../docs/operations/deployment.md#object-storage) states them as limits.
 Buckets with a default Object Lock retention want a checksum with each put, and would also keep what an erasure must destroy. All files lie under one prefix, whose rate of reads Amazon raises only gradually.

@@ -13,7 +13,7 @@ If the wait ends first, or the second run fails, it gives the marked answer. So 
 
 At first a query waited for half of its timeout, which in the simulation is 6 s. That fell just short of a store's lease of 4 s and the leader's grace of 2 s. It is now three quarters.
 
-**What is still marked.** Without a leader nothing is placed, and a query of several parts is pinned to a commit that the new store will never hold. [The manual](../../docs/failures.md#what-an-answer-holds) has the bounds.
+**What is still marked.** Without a leader nothing is placed, and a query of several parts is pinned to a commit that the new store will never hold. [The manual](../../docs/concepts/guarantees.md#what-an-answer-holds) has the bounds.
 
 **Test.** `ScatterTest.losingBothCopiesOfManySlotsMarksNoAnswer` is the old check, unchanged. It had 103 of 110 rows.
 With two of three real stores killed, none of 376 answers failed or was marked, and the slowest took 6.2 s.

@@ -16,11 +16,23 @@ import org.junit.jupiter.api.Test;
 /** Pages and headings get renamed, and nobody who does it sees what pointed at them. */
 final class ManualTest {
   private static final List<String> FOLDERS =
-      List.of("", "docs", "journal", "core", "bench", "audit");
+      List.of(
+          "",
+          "docs",
+          "docs/tutorials",
+          "docs/concepts",
+          "docs/guides",
+          "docs/reference",
+          "docs/operations",
+          "journal",
+          "core",
+          "bench",
+          "audit");
   private static final Pattern CODE = Pattern.compile("```.*?```", Pattern.DOTALL);
   private static final Pattern LINK = Pattern.compile("]\\(([^#): ]*)(?:#([^) ]+))?\\)");
   private static final Pattern HEADING = Pattern.compile("^#+ (.*)", Pattern.MULTILINE);
-  private static final Pattern RUNBOOK = Pattern.compile("runbook: docs/runbooks\\.md#(.*)");
+  private static final Pattern RUNBOOK =
+      Pattern.compile("runbook: docs/operations/runbooks\\.md#(.*)");
 
   @Test
   void everyLinkLeadsToAFileAndAHeading() throws IOException {
@@ -47,7 +59,7 @@ final class ManualTest {
 
     assertThat(named)
         .hasSameSizeAs(alerts.lines().filter(line -> line.contains("- alert:")).toList())
-        .isSubsetOf(anchors(Path.of("../docs/runbooks.md")));
+        .isSubsetOf(anchors(Path.of("../docs/operations/runbooks.md")));
   }
 
   private static List<Path> pages() throws IOException {

@@ -37,6 +37,7 @@ import tools.jackson.databind.JsonNode;
 /** {@code bin/varve demo}: the main job, small enough for two cores and told as it happens. */
 @Command(
     name = "demo",
+    subcommands = DemoKafkaCommand.class,
     description =
         "Streams clicks through Kafka into a cluster, replaces the hour being written, and shows"
             + " that spend stays exact.")

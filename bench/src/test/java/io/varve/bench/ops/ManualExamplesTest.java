@@ -3,7 +3,7 @@ package io.varve.bench.ops;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.Main;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
@@ -54,6 +54,8 @@ class ManualExamplesTest {
   private static Path dir;
   private static String lake;
   private static LocalCluster cluster;
+  private static Process kafka;
+  private static String broker;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
@@ -63,6 +65,19 @@ class ManualExamplesTest {
     Files.writeString(
         Files.createDirectories(dir.resolve("lake/ads/clicks/day=2027-01-04")).resolve("a.csv"),
         "ts,advertiser_id,country,spend_micros,is_fraud\n2027-01-04T09:00:00Z,7,DE,1,0\n");
+    int port = Processes.freePorts(2);
+    broker = "127.0.0.1:" + port;
+    var demo =
+        new ProcessBuilder(
+            System.getProperty("java.home") + "/bin/java",
+            Main.class.getName(),
+            "demo",
+            "kafka",
+            "--port=" + port,
+            "clicks",
+            "billed");
+    demo.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    kafka = Processes.start(demo, dir.resolve("kafka.log"));
     var settings = Map.of("warmUpMillis", "0", "lake.locations", lake);
     cluster =
         LocalCluster.up(dir.resolve("cluster"), new LocalCluster.Shape(1, 1, 1, 1, 1, settings));
@@ -79,6 +94,10 @@ class ManualExamplesTest {
 
   @AfterAll
   static void stop() {
+    if (kafka != null) {
+      kafka.destroy();
+      kafka.onExit().join();
+    }
     if (cluster != null) {
       cluster.close();
     }
@@ -88,20 +107,21 @@ class ManualExamplesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "sql",
-        "api",
-        "append-and-replace",
-        "attribution",
-        "cli",
-        "columns",
-        "ddl",
-        "dimensions",
-        "events",
-        "ingestion",
-        "lake",
-        "reach",
-        "unique",
-        "history"
+        "tutorials/first-table",
+        "tutorials/correct-an-hour",
+        "reference/sql",
+        "reference/functions",
+        "reference/api",
+        "reference/commands",
+        "guides/tables",
+        "guides/loading",
+        "guides/exporting",
+        "guides/corrections",
+        "guides/unique",
+        "guides/analysis",
+        "guides/tuning",
+        "guides/snapshots",
+        "guides/erasure"
       })
   void theExamplesOfAPageWork(String page) throws IOException {
     List<String> examples = examplesOf("docs/" + page + ".md");
@@ -126,31 +146,17 @@ class ManualExamplesTest {
   }
 
   @Test
-  void theTutorialClosesAMonthAndJobsAndExportsReadItsSnapshot() throws IOException, SQLException {
-    String pasted =
-        BLOCK
-            .matcher(Files.readString(HOME.resolve("docs/month.md")))
-            .results()
-            .map(block -> block.group(2))
-            .collect(Collectors.joining());
-    String kcat =
-        "V=%s\nkcat() { \"$JAVA_HOME/bin/java\" -cp '%s' %s \"$@\"; }\n"
-            .formatted(ROUTER, System.getProperty("java.class.path"), Kcat.class.getName());
-    VarveClient varve = cluster.client();
-    try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"))) {
-      kafka.createTopic("billed", 2);
+  void theTutorialReadsKafka() throws IOException {
+    runWithKafka("kafka", examplesOf("README.md").getLast());
+  }
 
-      assertThat(run("month", kcat + pasted.replace("127.0.0.1:9092", kafka.address())).lines())
-          .containsAll(
-              pasted
-                  .lines()
-                  .filter(line -> line.startsWith("# "))
-                  .map(line -> line.substring(2))
-                  .toList());
-      assertThat(varve.stream("billed", "live").findValuesAsString("latestEvent"))
-          .containsExactly("2026-01-01T02:00:00Z", "2026-01-01T01:10:00Z");
-      varve.send("DELETE", "/v1/tables/billed/streams/live", "").orThrow();
-    }
+  @Test
+  void theTutorialClosesAMonthAndJobsAndExportsReadItsSnapshot() throws IOException, SQLException {
+    VarveClient varve = cluster.client();
+    runWithKafka("close-a-month", "");
+    assertThat(varve.stream("billed", "live").findValuesAsString("latestEvent"))
+        .containsExactly("2026-01-01T02:00:00Z", "2026-01-01T01:10:00Z");
+    varve.send("DELETE", "/v1/tables/billed/streams/live", "").orThrow();
     assertThat(varve.get("/v1/snapshots").findValue("billed").toString())
         .isEqualTo("{\"live\":{\"0\":3,\"1\":4}}");
     assertThat(
@@ -214,6 +220,32 @@ class ManualExamplesTest {
     assertThat(varve.rows("SELECT SUM(price) AS n FROM billed WHERE " + month).toString())
         .isEqualTo("[{\"n\":500}]");
     requireOtherWaysInToBeGuarded(varve);
+  }
+
+  private static void runWithKafka(String tutorial, String before) throws IOException {
+    String pasted =
+        BLOCK
+            .matcher(Files.readString(HOME.resolve("docs/tutorials/" + tutorial + ".md")))
+            .results()
+            .map(block -> block.group(2))
+            .collect(Collectors.joining());
+    String kcat =
+        "V=%s\nkcat() { \"$JAVA_HOME/bin/java\" -cp '%s' %s \"$@\"; }\n"
+            .formatted(ROUTER, System.getProperty("java.class.path"), Kcat.class.getName());
+    Path log = dir.resolve("kafka.log");
+    Processes.await(
+        "Kafka",
+        PATIENCE,
+        () -> !kafka.isAlive() || Processes.tail(log).contains("Kafka is ready"));
+    assertThat(kafka.isAlive()).as(Processes.tail(log)).isTrue();
+
+    assertThat(run(tutorial, kcat + before + pasted.replace("127.0.0.1:9092", broker)).lines())
+        .containsAll(
+            pasted
+                .lines()
+                .filter(line -> line.startsWith("# "))
+                .map(line -> line.substring(2))
+                .toList());
   }
 
   private static void requireOtherWaysInToBeGuarded(VarveClient varve) throws IOException {
@@ -281,7 +313,7 @@ class ManualExamplesTest {
   private static String run(String page, String pasted) throws IOException {
     String router = cluster.client().base().toString();
     var _ = cluster.client().send("DELETE", "/v1/tables/clicks", "");
-    Path folder = Files.createDirectory(dir.resolve("page-" + page));
+    Path folder = Files.createDirectory(dir.resolve("page-" + page.replace('/', '-')));
     String script =
         PRELUDE + pasted.replace(ROUTER, router).replaceAll("s3://\\w+|file:///mnt/lake", lake);
     var shell = new ProcessBuilder("bash", "-c", script).directory(folder.toFile());

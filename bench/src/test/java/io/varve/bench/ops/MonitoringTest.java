@@ -64,7 +64,8 @@ class MonitoringTest {
     String text =
         Files.readString(Path.of("../monitoring/alerts.yml"))
             + Files.readString(Path.of("../monitoring/dashboard.json"))
-            + Files.readString(Path.of("../docs/monitoring.md"));
+            + Files.readString(Path.of("../docs/operations/monitoring.md"))
+            + Files.readString(Path.of("../docs/operations/runbooks.md"));
     List<String> names =
         Pattern.compile("varve_[a-z_]+").matcher(text).results().map(MatchResult::group).toList();
     VarveClient varve = cluster.client();

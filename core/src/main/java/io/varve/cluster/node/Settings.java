@@ -60,7 +60,7 @@ public final class Settings {
         var _ = new LakeLocations(value, "", List.of());
       } else if (!TEXTS.contains(key)) {
         throw VarveException.badInput(
-            "There is no setting '%s'. The nearest is '%s', and docs/deployment.md lists them all"
+            "There is no setting '%s'. The nearest is '%s', and docs/reference/settings.md lists them all"
                 .formatted(key, nearest(key)));
       }
     });

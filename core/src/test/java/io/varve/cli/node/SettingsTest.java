@@ -47,7 +47,7 @@ class SettingsTest {
   void everySettingOfTheManualIsTaken() throws IOException {
     Pattern name = Pattern.compile("(?<=`)[\\w.]+(?=`)");
     Map<String, String> listed =
-        Files.readAllLines(Path.of("../docs/deployment.md")).stream()
+        Files.readAllLines(Path.of("../docs/reference/settings.md")).stream()
             .dropWhile(line -> !line.startsWith("| Setting |"))
             .takeWhile(line -> line.startsWith("|"))
             .flatMap(row -> name.matcher(row.split("\\|", -1)[1]).results())

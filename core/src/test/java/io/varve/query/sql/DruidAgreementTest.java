@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
  * FROM t}. The first line of druid-33.ndjson holds the rows of t. Each later one has an expression,
  * its zone, and Druid's value for each row, with {@code {}} where Druid failed. A line's {@code
  * differs} names the rows in which we answer otherwise on purpose, and {@code why} is listed in
- * docs/druid.md.
+ * docs/guides/druid.md.
  */
 class DruidAgreementTest {
   private static final List<Column> COLUMNS =
