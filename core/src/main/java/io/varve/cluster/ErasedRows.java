@@ -6,20 +6,28 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
+import io.varve.timeline.OlderRecords;
 import io.varve.timeline.RowSums;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Tombstones;
+import io.varve.timeline.Tombstones.Scope;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -31,34 +39,107 @@ import java.util.stream.IntStream;
 public record ErasedRows(List<Tombstones> all) {
   public static final ErasedRows NONE = new ErasedRows(List.of());
 
+  public static final String DOUBT =
+      "it may be an erased row with other values: it has the time of one, and the final erasure's statement matches it. Leave it out. To store such rows, and erased ones too, DELETE the table's /tombstones";
+
   private static final LoadingCache<Tombstones, long[]> SORTED =
       Caffeine.newBuilder()
           .weakKeys()
           .executor(Runnable::run)
           .build(tombstones -> Arrays.stream(tombstones.digests()).sorted().toArray());
 
+  private static final LoadingCache<List<Tombstones>, List<ErasedKeys>> KEYS =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(ErasedKeys::in);
+
   public static ErasedRows of(TableView table) {
     return new ErasedRows(table.tombstones());
   }
 
-  /** The rows that an append may store. */
+  /** For a statement that hands on the table's own rows, which were checked when they came. */
+  public static TableView trustingItsRows(TableView table) {
+    return table.withTombstones(
+        table.tombstones().stream().filter(each -> each.form().scope() == Scope.ROW).toList());
+  }
+
+  /** Knows the record that each row of a batch was made from. */
+  public interface Records {
+    boolean isAmong(OlderRecords older, int row);
+  }
+
+  /**
+   * What may not be stored of a batch.
+   *
+   * @param doubtful the other rows that may be erased ones, which must be refused
+   */
+  public record Verdict(BitSet erased, BitSet doubtful) {
+    public RowBatch keptOf(RowBatch rows) {
+      BitSet gone = (BitSet) erased.clone();
+      gone.or(doubtful);
+      return gone.isEmpty() ? rows : without(gone, BlockView.of(rows));
+    }
+
+    private Verdict requireCertain(Block rows) {
+      if (!doubtful.isEmpty()) {
+        throw VarveException.badInput(
+            "A row of %s is refused, since %s"
+                .formatted(Instant.ofEpochMilli(rows.get(0, doubtful.nextSetBit(0))), DOUBT));
+      }
+      return this;
+    }
+  }
+
+  /** The rows that an append may store. It fails if one may be an erased row with other values. */
   public RowBatch dropFrom(RowBatch rows) {
-    return sift(rows, false);
+    return judge(rows, (_, _) -> false).requireCertain(rows).keptOf(rows);
   }
 
   /** The same for a replace. Dropping a row that was only changed would lose the rest of it. */
   public RowBatch dropFromReplace(RowBatch rows) {
-    return sift(rows, true);
+    return judgeReplace(rows).keptOf(rows);
   }
 
   public BlockView dropFromReplace(BlockView rows) {
-    BitSet erased = find(rows, true);
+    BitSet erased = judgeReplace(rows).erased();
     return erased.isEmpty() ? rows : BlockView.of(without(erased, rows));
   }
 
-  private RowBatch sift(RowBatch rows, boolean replaces) {
-    BitSet erased = find(rows, replaces);
-    return erased.isEmpty() ? rows : without(erased, BlockView.of(rows));
+  /** For an append, or the rows of a stream. */
+  public Verdict judge(Block rows, Records records) {
+    var verdict = new Verdict(new BitSet(), new BitSet());
+    if (all.isEmpty()) {
+      return verdict;
+    }
+    for (Tombstones tombstones : all) {
+      Scope scope = tombstones.form().scope();
+      if (scope == Scope.ROW) {
+        verdict.erased.or(find(tombstones, rows));
+      } else if (scope == Scope.ANY_INPUT) {
+        OlderRecords older = Objects.requireNonNull(tombstones.older());
+        find(tombstones, rows).stream()
+            .filter(row -> !verdict.erased.get(row))
+            .forEach(
+                row -> (records.isAmong(older, row) ? verdict.erased : verdict.doubtful).set(row));
+      }
+    }
+    KEYS.get(all).forEach(keys -> keys.findOlder(rows, records, verdict.erased));
+    verdict.doubtful.andNot(verdict.erased);
+    return verdict;
+  }
+
+  private Verdict judgeReplace(Block rows) {
+    var verdict = new Verdict(new BitSet(), new BitSet());
+    for (Tombstones tombstones : all) {
+      Scope scope = tombstones.form().scope();
+      BitSet found = scope == Scope.OLDER_RECORDS ? new BitSet() : find(tombstones, rows);
+      if (!tombstones.form().changed().isEmpty() && !found.isEmpty()) {
+        throw new VarveException(
+            ErrorCode.BAD_INPUT,
+            "A row has values that a final UPDATE has erased: make that change in the input too");
+      }
+      (scope == Scope.ROW ? verdict.erased : verdict.doubtful).or(found);
+    }
+    verdict.doubtful.andNot(verdict.erased);
+    return verdict.requireCertain(rows);
   }
 
   /** Rows that are only taken would share their dictionaries, with the erased strings in them. */
@@ -67,18 +148,36 @@ public record ErasedRows(List<Tombstones> all) {
     return RowBatch.concat(List.of(rows.take(erased.stream().toArray())));
   }
 
-  private BitSet find(Block rows, boolean replaces) {
-    BitSet erased = new BitSet();
-    for (Tombstones tombstones : all) {
-      BitSet found = find(tombstones, rows);
-      if (replaces && !tombstones.form().changed().isEmpty() && !found.isEmpty()) {
-        throw new VarveException(
-            ErrorCode.BAD_INPUT,
-            "A row has values that a final UPDATE has erased: make that change in the input too");
-      }
-      erased.or(found);
+  /** The keys of all a dimension table's erasures, so that a row is looked up only once. */
+  private record ErasedKeys(Tombstones all, Long2ObjectMap<OlderRecords> latest) {
+    static List<ErasedKeys> in(List<Tombstones> tombstones) {
+      return tombstones.stream()
+          .filter(each -> each.form().scope() == Scope.OLDER_RECORDS)
+          .collect(Collectors.groupingBy(Tombstones::form))
+          .values()
+          .stream()
+          .map(ErasedKeys::of)
+          .toList();
     }
-    return erased;
+
+    private static ErasedKeys of(List<Tombstones> erasures) {
+      Long2ObjectMap<OlderRecords> latest = new Long2ObjectOpenHashMap<>();
+      for (Tombstones erasure : erasures) {
+        for (long digest : erasure.digests()) {
+          latest.merge(digest, Objects.requireNonNull(erasure.older()), OlderRecords::and);
+        }
+      }
+      return new ErasedKeys(
+          new Tombstones(erasures.getFirst().form(), Interval.ALL, latest.keySet().toLongArray()),
+          latest);
+    }
+
+    void findOlder(Block rows, Records records, BitSet found) {
+      MessageDigest sha = Digests.sha256();
+      find(all, rows).stream()
+          .filter(row -> records.isAmong(latest.get(sums(rows, all.form(), row, sha)[0]), row))
+          .forEach(found::set);
+    }
   }
 
   private static BitSet find(Tombstones tombstones, Block rows) {

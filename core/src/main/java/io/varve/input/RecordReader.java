@@ -131,6 +131,11 @@ public final class RecordReader {
     return row.lastTime();
   }
 
+  /** Whether the table's filter drops the record that {@link #add} last took. */
+  public boolean filteredLast() {
+    return row.droppedLast();
+  }
+
   public void setWindow(TimeWindow window) {
     this.window = window;
     row.setWindow(window);

@@ -1,6 +1,7 @@
 package io.varve.timeline;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Interval;
 import io.varve.base.Mappers;
 import io.varve.base.Since;
 import io.varve.schema.TableSchema;
@@ -89,8 +90,8 @@ public record Delta(
   }
 
   /**
-   * The schema, the width, the rollups, the inbox, the arrivals, the offsets and the tombstones are
-   * null if unchanged.
+   * The schema, the width, the rollups, the inbox, the arrivals, the offsets, the tombstones and
+   * the foreign times are null if unchanged.
    */
   record TablePatch(
       long id,
@@ -107,7 +108,8 @@ public record Delta(
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> arrivals,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL)
           @Nullable Patch<Long, TaskOffsets> committed,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tombstones> tombstones) {
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tombstones> tombstones,
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval replaced) {
     /** Snapshots before format 4 hold deltas without cuts. */
     TablePatch {
       cuts = Objects.requireNonNullElseGet(cuts, () -> new Patch<>(List.of(), List.of()));
@@ -137,7 +139,8 @@ public record Delta(
               Inbox.Changes.between(from.inbox(), newer.inbox()),
               from.arrivals().equals(newer.arrivals()) ? null : newer.arrivals(),
               committed.changesNothing() ? null : committed,
-              from.tombstones().equals(newer.tombstones()) ? null : newer.tombstones());
+              from.tombstones().equals(newer.tombstones()) ? null : newer.tombstones(),
+              Objects.equals(from.replaced(), newer.replaced()) ? null : newer.replaced());
       return patch.changesNothing() && from.name().equals(newer.name()) ? null : patch;
     }
 
@@ -148,6 +151,7 @@ public record Delta(
           && arrivals == null
           && committed == null
           && tombstones == null
+          && replaced == null
           && buckets.changesNothing()
           && streams.changesNothing()
           && tasks.changesNothing()
@@ -174,7 +178,8 @@ public record Delta(
           inbox == null ? from.inbox() : inbox.applyTo(from.inbox()),
           Objects.requireNonNullElse(arrivals, from.arrivals()),
           committed == null ? from.committed() : committed.applyTo(from.committedIndex()),
-          Objects.requireNonNullElse(tombstones, from.tombstones()));
+          Objects.requireNonNullElse(tombstones, from.tombstones()),
+          replaced == null ? from.replaced() : replaced);
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param announced its {@link #arrivals}, or null if it has none
  * @param committed one for each task, or null if it has none, as under rules before version 6
  * @param erased its {@link #tombstones}, or null if it has none
+ * @param replaced its {@link #foreignTimes}, or null if rules before version 6 kept no account
  */
 public record TableView(
     long id,
@@ -34,7 +35,8 @@ public record TableView(
     Inbox inbox,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Arrival> announced,
     @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<TaskOffsets> committed,
-    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tombstones> erased) {
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tombstones> erased,
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval replaced) {
   public static final Order<String, TableView> ORDER = Order.by(TableView::name);
 
   public TableView {
@@ -75,6 +77,7 @@ public record TableView(
         Rollups.NONE,
         Inbox.NONE,
         List.of(),
+        null,
         null,
         null);
   }
@@ -154,25 +157,25 @@ public record TableView(
         ? this
         : new TableView(
             id, other, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox,
-            announced, committed, erased);
+            announced, committed, erased, replaced);
   }
 
   public TableView withSchema(TableSchema other) {
     return new TableView(
         id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
-        committed, erased);
+        committed, erased, replaced);
   }
 
   public TableView with(Inbox other) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other, announced,
-        committed, erased);
+        committed, erased, replaced);
   }
 
   public TableView withRollups(Rollups others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox, announced,
-        committed, erased);
+        committed, erased, replaced);
   }
 
   /** Rollups stand for the rows of its own buckets, so it has none. */
@@ -191,7 +194,8 @@ public record TableView(
         inbox,
         announced,
         committed,
-        erased);
+        erased,
+        replaced);
   }
 
   /** Visits the buckets that differ from an earlier view's, in time proportional to them. */
@@ -207,43 +211,43 @@ public record TableView(
   public TableView withStreams(List<StreamView> others) {
     return new TableView(
         id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox, announced,
-        committed, erased);
+        committed, erased, replaced);
   }
 
   public TableView withTasks(List<Task> others) {
     return new TableView(
         id, name, schema, buckets, streams, others, flushes, cuts, width, rollups, inbox, announced,
-        committed, erased);
+        committed, erased, replaced);
   }
 
   public TableView withFlushes(List<Flush> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox, announced,
-        committed, erased);
+        committed, erased, replaced);
   }
 
   public TableView withWidth(Width other) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox, announced,
-        committed, erased);
+        committed, erased, replaced);
   }
 
   public TableView withCuts(List<TaskCut> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, others, width, rollups, inbox,
-        announced, committed, erased);
+        announced, committed, erased, replaced);
   }
 
   public TableView withArrivals(List<Arrival> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, others,
-        committed, erased);
+        committed, erased, replaced);
   }
 
   public TableView withCommitted(List<TaskOffsets> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
-        others, erased);
+        others, erased, replaced);
   }
 
   public Index<Long, TaskOffsets> committedIndex() {
@@ -255,12 +259,26 @@ public record TableView(
   public TableView withTombstones(List<Tombstones> others) {
     return new TableView(
         id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
-        committed, others);
+        committed, others, replaced);
   }
 
   /** Those that an erasure has added to least lately come first. */
   public List<Tombstones> tombstones() {
     return Objects.requireNonNullElse(erased, List.of());
+  }
+
+  /**
+   * Spans the rows that came from files, from outside or from other tables in the place of events.
+   * Their values may not be those of their events.
+   */
+  public Interval foreignTimes() {
+    return Objects.requireNonNullElse(replaced, Interval.ALL);
+  }
+
+  public TableView withForeignTimes(@Nullable Interval times) {
+    return new TableView(
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, inbox, announced,
+        committed, erased, times);
   }
 
   public List<Arrival> arrivals() {

@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.base.Since;
 import java.util.Arrays;
@@ -8,21 +9,56 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The digests of rows that final erasures have taken from a table, by which it knows them again.
  *
  * @param buckets all of the rows lie in these
  * @param sums each row's {@link RowSums}, oldest row first. Its first sum is its digest.
+ * @param older the records that came before the erasure, if the scope {@link Scope#dropsOlder}
  */
 @Since(6)
 @SuppressWarnings("ArrayRecordComponent") // It has its own equals.
-public record Tombstones(Form form, Interval buckets, long[] sums) {
-  /** So many sums fit a command. */
+public record Tombstones(
+    Form form,
+    Interval buckets,
+    long[] sums,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable OlderRecords older) {
+  /** So many sums of whole rows fit a command, beside one of another scope for each row. */
   public static final int MAX_OF_AN_ERASURE = 500_000;
 
   /** Each takes room, and lets a guess at an erased row leave out one more column. */
   public static final int MAX_SPARES = 4;
+
+  public Tombstones(Form form, Interval buckets, long[] sums) {
+    this(form, buckets, sums, null);
+  }
+
+  /** What is known of a row that fits a digest, and so what becomes of it. */
+  public enum Scope {
+    /** It is the erased row, and is dropped. */
+    ROW,
+
+    /**
+     * It has the erased row's time, and the statement would have taken it. A replace may be giving
+     * that row other values, and is refused.
+     */
+    REPLACES,
+
+    /**
+     * The same, but the erased row had come from a replace itself, so this may be its event. An
+     * older record is dropped, and any other input refused.
+     */
+    ANY_INPUT,
+
+    /** It has the key of a dimension table's erased row. An older record is dropped. */
+    OLDER_RECORDS;
+
+    public boolean dropsOlder() {
+      return this == ANY_INPUT || this == OLDER_RECORDS;
+    }
+  }
 
   /**
    * What the sums are made of. Columns go by their ids.
@@ -39,7 +75,27 @@ public record Tombstones(Form form, Interval buckets, long[] sums) {
       List<Integer> deciding,
       List<Integer> changed,
       List<Integer> dropped,
-      int spares) {}
+      int spares,
+      Scope scope) {
+    public Form(
+        List<Integer> columns,
+        List<Integer> deciding,
+        List<Integer> changed,
+        List<Integer> dropped,
+        int spares) {
+      this(columns, deciding, changed, dropped, spares, Scope.ROW);
+    }
+  }
+
+  public Tombstones with(OlderRecords records) {
+    return new Tombstones(form, buckets, sums, records);
+  }
+
+  /** A key may get a row between two erasures, so each must keep its own older records. */
+  public boolean canJoin(Tombstones others) {
+    return form.equals(others.form)
+        && (form.scope != Scope.OLDER_RECORDS || Objects.equals(older, others.older));
+  }
 
   public int rows() {
     return sums.length / (form.spares + 1);
@@ -56,11 +112,15 @@ public record Tombstones(Form form, Interval buckets, long[] sums) {
         new Interval(
             Math.min(buckets.start(), later.buckets.start()),
             Math.max(buckets.end(), later.buckets.end()));
-    return new Tombstones(form, span, both);
+    return new Tombstones(
+        form, span, both, older == null || later.older == null ? older : older.and(later.older));
   }
 
   /** Without the rows that some others have. */
   public Tombstones except(Tombstones others) {
+    if (form.scope != others.form.scope || (form.scope.dropsOlder() && !canJoin(others))) {
+      return this;
+    }
     long[] known = LongStream.of(others.digests()).sorted().toArray();
     int width = form.spares + 1;
     return new Tombstones(
@@ -69,19 +129,23 @@ public record Tombstones(Form form, Interval buckets, long[] sums) {
         IntStream.range(0, sums.length)
             .filter(at -> Arrays.binarySearch(known, sums[at - at % width]) < 0)
             .mapToLong(at -> sums[at])
-            .toArray());
+            .toArray(),
+        older);
   }
 
   public Tombstones withoutOldest(int count) {
     return new Tombstones(
-        form, buckets, Arrays.copyOfRange(sums, count * (form.spares + 1), sums.length));
+        form, buckets, Arrays.copyOfRange(sums, count * (form.spares + 1), sums.length), older);
   }
 
   public Tombstones withSpares(int spares) {
     long[] fewer = new long[rows() * (spares + 1)];
     Arrays.setAll(fewer, at -> sums[at / (spares + 1) * (form.spares + 1) + at % (spares + 1)]);
     return new Tombstones(
-        new Form(form.columns, form.deciding, form.changed, form.dropped, spares), buckets, fewer);
+        new Form(form.columns, form.deciding, form.changed, form.dropped, spares, form.scope),
+        buckets,
+        fewer,
+        older);
   }
 
   /** Spends a spare, so that the rows are known whatever they had in one of the columns. */
@@ -99,9 +163,11 @@ public record Tombstones(Form form, Interval buckets, long[] sums) {
             form.deciding,
             form.changed,
             Stream.concat(form.dropped.stream(), Stream.of(column)).toList(),
-            form.spares - 1),
+            form.spares - 1,
+            form.scope),
         buckets,
-        fewer);
+        fewer,
+        older);
   }
 
   @Override
@@ -109,6 +175,7 @@ public record Tombstones(Form form, Interval buckets, long[] sums) {
     return other instanceof Tombstones that
         && form.equals(that.form)
         && buckets.equals(that.buckets)
+        && Objects.equals(older, that.older)
         && Arrays.equals(sums, that.sums);
   }
 

@@ -126,6 +126,9 @@ public final class Catalog {
       rejects.showAllKept();
     }
     advanceClock(wallMillis);
+    if (reachesV6) {
+      new TombstoneRules(state, tasks).doubtEarlierRows();
+    }
     List<Outcome> outcomes = new ArrayList<>(commands.size());
     for (Command command : commands) {
       state.commit++;

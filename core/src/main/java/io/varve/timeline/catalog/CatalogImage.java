@@ -286,6 +286,7 @@ public final class CatalogImage {
     return new TableView(table.id(), table.name(), table.schema(), buckets)
         .withRollups(table.rollups().onlyArchivesIn(Interval.ALL))
         .withWidth(table.width())
+        .withForeignTimes(table.replaced())
         .withTombstones(
             lock != null && table.name().equals(lock.table()) ? table.tombstones() : List.of());
   }

@@ -210,6 +210,7 @@ final class StreamRules {
             throw Refusal.invalid(
                 "Stream " + name + " has no offset " + offset + " in partition " + partition);
           }
+          new TombstoneRules(state, tasks).beforeReset(table, topicId, partition);
           place(table, topicId, partition, LogPosition.at(offset));
         });
     update(

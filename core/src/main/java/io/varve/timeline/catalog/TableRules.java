@@ -113,10 +113,13 @@ final class TableRules {
     if (old == null) {
       new ViewRules(state).requireNoneNamed(name);
       Refusal.limit(state.tables.size() + 1, MAX_TABLES, "tables");
-      state.put(new TableView(state.commit, name, wanted, List.of()));
+      state.put(
+          new TableView(state.commit, name, wanted, List.of())
+              .withForeignTimes(state.rules.since(Rules.V6) ? Interval.NONE : null));
       state.put(TableBook.empty(name));
     } else {
-      TableSchema schema = Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(old));
+      TableSchema schema =
+          Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(state, old));
       if (state.rules.since(Rules.V6)) {
         schema = TombstoneRules.notingOtherSources(old.schema(), schema);
         ArchiveRules.requireFit(old, schema);
@@ -132,7 +135,7 @@ final class TableRules {
   }
 
   /** Rows that are on their way, or that an undo may bring back, are taken to lie before now. */
-  private long rowsEnd(TableView table) {
+  static long rowsEnd(State state, TableView table) {
     long last = table.buckets().isEmpty() ? Long.MIN_VALUE : table.buckets().getLast().start();
     return table.schema().segmentGranularity().bucketOf(Math.max(last, state.wallMillis)).end();
   }

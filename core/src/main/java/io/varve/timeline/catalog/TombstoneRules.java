@@ -1,11 +1,14 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Interval;
 import io.varve.schema.Column;
 import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
+import io.varve.timeline.Bucket;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.OlderRecords;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Tombstones;
@@ -15,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -30,8 +35,12 @@ record TombstoneRules(State state, TaskRules tasks) {
   Outcome commit(Command.CommitReplace command, Supplier<Outcome> plain) {
     ReplaceLock lock = state.locks.find(command.lock());
     boolean isTrial = lock != null && isDryRun(lock);
-    Outcome outcome = plain.get();
     List<Integer> restated = command.restated();
+    Interval foreign = lock == null || isTrial ? Interval.NONE : foreignTimesOf(lock, restated);
+    Outcome outcome = plain.get();
+    if (lock != null && outcome instanceof Outcome.Done) {
+      noteForeign(state.tables.find(lock.table()), foreign);
+    }
     if (restated != null && lock != null && !isTrial && outcome instanceof Outcome.Done) {
       TableView table = state.table(lock.table());
       TableSchema schema = table.schema().restating(restated::contains);
@@ -48,8 +57,10 @@ record TombstoneRules(State state, TaskRules tasks) {
       // A column may have been dropped while the job ran.
       for (Tombstones each : left.tombstones()) {
         if (obstacle(each.form(), schema) == null) {
-          add(state.table(lock.table()), fitted(each, schema));
-        } else {
+          Tombstones dated =
+              each.form().scope().dropsOlder() ? each.with(recordsSoFar(lock.table())) : each;
+          add(state.table(lock.table()), fitted(dated, schema));
+        } else if (each.form().scope() == Tombstones.Scope.ROW) {
           omitted += each.rows();
         }
       }
@@ -58,6 +69,72 @@ record TombstoneRules(State state, TaskRules tasks) {
       makeRoom();
     }
     return outcome;
+  }
+
+  /** Where a lock's output may have rows that are not the table's own. */
+  private Interval foreignTimesOf(ReplaceLock lock, @Nullable List<Integer> restated) {
+    Job job = state.jobs.find(lock.job());
+    if (job == null) {
+      return lock.interval();
+    }
+    return switch (job.spec().kind()) {
+      case BACKFILL, COMMIT ->
+          Objects.requireNonNullElse(state.locks.find(job.spec().replace()), lock).interval();
+      case REPLACE -> restated != null && restated.contains(0) ? lock.interval() : Interval.NONE;
+      case COMPACT, DELETE, UPDATE, UNDO, LOAD, EXPORT -> Interval.NONE;
+    };
+  }
+
+  private void noteForeign(@Nullable TableView table, Interval times) {
+    if (table == null || table.replaced() == null || table.buckets(times).isEmpty()) {
+      return;
+    }
+    List<Bucket> filled = table.buckets(times);
+    long start = filled.getFirst().start();
+    long end = table.schema().segmentGranularity().bucketOf(filled.getLast().start()).end();
+    Interval old = table.foreignTimes();
+    state.put(
+        table.withForeignTimes(
+            old.equals(Interval.NONE)
+                ? new Interval(start, end)
+                : new Interval(Math.min(start, old.start()), Math.max(end, old.end()))));
+  }
+
+  /** Rules before version 6 noted neither what jobs did to rows, nor when columns were added. */
+  void doubtEarlierRows() {
+    for (TableView table : state.tables) {
+      state.put(
+          table.withForeignTimes(new Interval(Long.MIN_VALUE, TableRules.rowsEnd(state, table))));
+    }
+  }
+
+  /** Rows that wait to be sealed come after the erasure. */
+  private OlderRecords recordsSoFar(String table) {
+    Map<String, List<Long>> offsets = new TreeMap<>();
+    for (TableBook.Offset offset : TakeBackRules.sealedBook(state, table).offsets()) {
+      List<Long> ends =
+          offsets.computeIfAbsent(offset.partition().topicId(), _ -> new ArrayList<>());
+      ends.addAll(Collections.nCopies(offset.partition().number() - ends.size(), 0L));
+      ends.add(Math.max(offset.taken(), offset.committed()));
+    }
+    return new OlderRecords(state.wallMillis, offsets);
+  }
+
+  /** Records that take the offsets of those that Kafka has lost are new. */
+  void beforeReset(String name, String topicId, int partition) {
+    TableBook.Offset offset = state.book(name).offset(topicId, partition);
+    Long lostFrom = offset == null || offset.past() == null ? null : offset.past().lostFrom();
+    if (lostFrom != null) {
+      TableView table = state.table(name);
+      state.put(
+          table.withTombstones(
+              table.tombstones().stream()
+                  .map(each ->
+                      each.older() == null
+                          ? each
+                          : each.with(each.older().cutAt(topicId, partition, lostFrom)))
+                  .toList()));
+    }
   }
 
   private boolean isDryRun(ReplaceLock lock) {
@@ -89,8 +166,7 @@ record TombstoneRules(State state, TaskRules tasks) {
 
   private void add(TableView table, Tombstones more) {
     List<Tombstones> all = new ArrayList<>(table.tombstones());
-    Tombstones old =
-        all.stream().filter(each -> each.form().equals(more.form())).findAny().orElse(null);
+    Tombstones old = all.stream().filter(more::canJoin).findAny().orElse(null);
     all.remove(old);
     all.add(old == null ? more : old.followedBy(more));
     state.put(withTombstones(table, all));
@@ -175,8 +251,8 @@ record TombstoneRules(State state, TaskRules tasks) {
   }
 
   /**
-   * Spares give way first, and then the oldest rows, each in the table that has the most. A dropped
-   * table's are counted once it is back.
+   * Spares and what only checks replaces give way first, and then the oldest rows, each in the
+   * table that has the most. A dropped table's are counted once it is back.
    */
   private void makeRoom() {
     while (state.tables.stream().mapToLong(TombstoneRules::sums).sum() > MAX_TOMBSTONES) {
@@ -203,7 +279,10 @@ record TombstoneRules(State state, TaskRules tasks) {
   }
 
   private static long sums(TableView table) {
-    return table.tombstones().stream().mapToLong(each -> each.sums().length).sum();
+    return table.tombstones().stream()
+        .mapToLong(
+            each -> each.sums().length + (each.older() == null ? 0L : each.older().partitions()))
+        .sum();
   }
 
   private static long allSpares(TableView table) {
@@ -211,7 +290,9 @@ record TombstoneRules(State state, TaskRules tasks) {
   }
 
   private static long spares(Tombstones tombstones) {
-    return (long) tombstones.rows() * tombstones.form().spares();
+    return tombstones.form().scope() == Tombstones.Scope.REPLACES
+        ? tombstones.rows()
+        : (long) tombstones.rows() * tombstones.form().spares();
   }
 
   Outcome drop(String table) {

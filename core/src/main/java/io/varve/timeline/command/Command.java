@@ -710,7 +710,8 @@ public sealed interface Command {
    * @param round the last that its carry has finished, so that a late copy cannot end the next
    * @param files those that the job has read, if the table is to remember them
    * @param erased the tombstones of a final job
-   * @param restated the ids of the columns that a statement has given other values
+   * @param restated the ids of the columns that a statement has given other values, with 0 if it
+   *     has made rows anew
    */
   record CommitReplace(
       long lock,

@@ -6,6 +6,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.Suspects;
 import io.varve.base.VarveException;
+import io.varve.cluster.ErasedRows;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.RetentionGuard;
 import io.varve.cluster.SnapshotTables;
@@ -54,6 +55,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one worker does under a job's lock, whether it holds that lock or helps its holder. */
@@ -213,8 +215,7 @@ final class JobWork {
     return lock;
   }
 
-  private Function<Packer, RowWriter> writers(Timeline tables) {
-    TableView target = tables.requireTable(spec.table());
+  private Function<Packer, RowWriter> writers(TableView target) {
     return packer ->
         new SiftingWriter(target, spec.interval(), context.capacity().heldBytes(), packer);
   }
@@ -230,19 +231,16 @@ final class JobWork {
     PlannedQuery query = rows.query();
     read.resultNow().check(query);
     retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
+    TableView table = tables.requireTable(spec.table());
+    TableView target = plan.makesRowsAnew() ? table : ErasedRows.trustingItsRows(table);
     JobSource main =
         query.source() instanceof Source.Joined
-            ? new JoinedSource(
-                context,
-                scans.flows(),
-                query,
-                tables.requireTable(spec.table()).schema(),
-                writers(tables))
+            ? new JoinedSource(context, scans.flows(), query, table.schema(), writers(target))
             : PartitionedSource.keysOf(query).isEmpty()
-                ? new SqlSource(context, tables, spec, query, () -> cancelled)
-                : new PartitionedSource(context, tables, writers(tables), query, () -> cancelled);
+                ? new SqlSource(context, tables, target, spec.interval(), query, () -> cancelled)
+                : new PartitionedSource(context, tables, writers(target), query, () -> cancelled);
     RowBatch more = rows.more();
-    return more == null ? main : new ExtendedSource(context, main, more, writers(tables));
+    return more == null ? main : new ExtendedSource(context, main, more, writers(target));
   }
 
   /**
@@ -379,7 +377,10 @@ final class JobWork {
                   QueryMemory.UNCOUNTED);
           if (request.usesTombstones()) {
             leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
-            restated = plan.restated();
+            restated =
+                Stream.concat(
+                        plan.makesRowsAnew() ? Stream.of(0) : Stream.of(), plan.restated().stream())
+                    .toList();
           }
           var runner = new JobScans(context, tables, () -> cancelled, this::checkPart);
           CompletableFuture<?> guarded =

@@ -80,7 +80,7 @@ final class SegmentEditor {
     params = counting.params();
     mapping =
         new RowMapping(plan.rewrite().stages().getFirst(), schema.types(), plan.rewrite().params());
-    tombstones = leavesTombstones ? new TombstoneCollector(schema, plan, mapping) : null;
+    tombstones = leavesTombstones ? new TombstoneCollector(table, plan, mapping) : null;
     limits = context.capacity().threadLimits(cancelled);
   }
 

@@ -12,7 +12,6 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
 import io.varve.segment.column.BlockView;
 import io.varve.timeline.Entry;
-import io.varve.timeline.JobSpec;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -49,12 +48,13 @@ final class SqlSource implements JobSource {
   SqlSource(
       WorkerContext context,
       Timeline pinned,
-      JobSpec job,
+      TableView target,
+      Interval interval,
       PlannedQuery query,
       BooleanSupplier cancelled) {
     this.context = context;
-    target = pinned.requireTable(job.table());
-    interval = job.interval();
+    this.target = target;
+    this.interval = interval;
     this.query = query;
     first = query.first();
     boolean streams = streams(query);

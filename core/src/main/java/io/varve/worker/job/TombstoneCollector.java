@@ -15,13 +15,16 @@ import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.BlockView;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Tombstones;
+import io.varve.timeline.Tombstones.Scope;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,11 +40,17 @@ import org.jspecify.annotations.Nullable;
  * could fill them when it comes again. That holds only if the statement takes the row whatever is
  * in them. Nor does a column count that may be otherwise then, unless the statement read it. So no
  * tombstone fits a row that the statement would have spared.
+ *
+ * <p>Most rows leave a second digest, of fewer columns, for copies with other values: see {@link
+ * Scope}.
  */
 final class TombstoneCollector {
   private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
 
+  private record Kind(Scope scope, int width) {}
+
   private final TableSchema schema;
+  private final Interval foreignTimes;
   private final Expr filter;
   private final Params params;
   private final RowMapping matching;
@@ -56,13 +65,15 @@ final class TombstoneCollector {
   private final BitSet deciding;
   private final BitSet unsteady;
   private final BitSet changed = new BitSet();
-  private final Map<Integer, Group> byWidth = new ConcurrentSkipListMap<>();
+  private final Map<Kind, Group> groups =
+      new ConcurrentSkipListMap<>(Comparator.comparing(Kind::scope).thenComparingInt(Kind::width));
   private long start = Long.MAX_VALUE;
   private long end = Long.MIN_VALUE;
   private long matched;
 
-  TombstoneCollector(TableSchema schema, ReplacePlan.EditStages plan, RowMapping rewrite) {
-    this.schema = schema;
+  TombstoneCollector(TableView table, ReplacePlan.EditStages plan, RowMapping rewrite) {
+    schema = table.schema();
+    foreignTimes = table.foreignTimes();
     this.rewrite = rewrite;
     filter = Objects.requireNonNullElse(plan.matches().stages().getFirst().filter(), TRUE);
     params = plan.matches().params();
@@ -84,31 +95,53 @@ final class TombstoneCollector {
 
   /** Notes the rows of a segment that the job matches, as far as there is room. */
   void add(Interval bucket, Block segment, Limits limits) {
-    List<Group> groups = groupsFor(bucket, segment.width());
+    List<List<Group>> scopes = List.of(groupsFor(bucket, segment.width()), looserGroupsFor(bucket));
     matching.run(
         List.of(BlockView.of(segment, schema.types())),
         limits,
         (all, _) -> {
           List<BlockView> fitting = List.of(all.slice(0, reserve(bucket, all.rows())));
-          for (Group group : groups) {
-            (group == groups.getFirst() ? group.all : group.widest)
-                .run(fitting, limits, (rows, _) -> group.addErased(rows));
+          for (List<Group> some : scopes) {
+            for (Group group : some) {
+              (group == some.getFirst() ? group.all : group.widest)
+                  .run(fitting, limits, (rows, _) -> group.addErased(rows));
+            }
           }
-          rewrite.run(fitting, limits, (rows, _) -> groups.forEach(each -> each.addResult(rows)));
+          rewrite.run(
+              fitting,
+              limits,
+              (rows, _) -> scopes.forEach(some -> some.forEach(each -> each.addResult(rows))));
         });
   }
 
   /** Narrowest first. A merge widens a segment, and release 0.5.0 did not date added columns. */
   private List<Group> groupsFor(Interval bucket, int storedWidth) {
     int width = schema.columns().size();
-    List<Group> groups = new ArrayList<>(List.of(byWidth.computeIfAbsent(width, Group::new)));
+    List<Group> some = new ArrayList<>(List.of(group(Scope.ROW, width)));
     while (!byIdentity
         && (--width >= storedWidth
             || schema.isDropped(width)
             || schema.columns().get(width).history().mayBeLaterThan(bucket.start()))) {
-      groups.addFirst(byWidth.computeIfAbsent(width, Group::new));
+      some.addFirst(group(Scope.ROW, width));
     }
-    return groups;
+    return some;
+  }
+
+  /** Narrowest first. A statement that names only times is no reason to refuse their refill. */
+  private List<Group> looserGroupsFor(Interval bucket) {
+    if (schema.keyed()) {
+      return List.of(group(Scope.OLDER_RECORDS, schema.columns().size()));
+    }
+    boolean foreign = !schema.hasIdentity() && foreignTimes.overlaps(bucket);
+    if (byIdentity || (!foreign && deciding.cardinality() == 1)) {
+      return List.of();
+    }
+    Scope scope = foreign ? Scope.ANY_INPUT : Scope.REPLACES;
+    return deciding.stream().mapToObj(column -> group(scope, column + 1)).toList();
+  }
+
+  private Group group(Scope scope, int width) {
+    return groups.computeIfAbsent(new Kind(scope, width), _ -> new Group(scope, width));
   }
 
   private synchronized int reserve(Interval bucket, int rows) {
@@ -125,8 +158,12 @@ final class TombstoneCollector {
       return null;
     }
     var buckets = new Interval(start, end);
-    List<Tombstones> all = byWidth.values().stream().map(each -> each.finish(buckets)).toList();
-    int rows = all.stream().mapToInt(Tombstones::rows).sum();
+    List<Tombstones> all = groups.values().stream().map(each -> each.finish(buckets)).toList();
+    int rows =
+        all.stream()
+            .filter(each -> each.form().scope() == Scope.ROW)
+            .mapToInt(Tombstones::rows)
+            .sum();
     int room = Tombstones.MAX_OF_AN_ERASURE / Math.max(1, rows) - 1;
     return new Tombstones.Left(
         all.stream()
@@ -159,10 +196,10 @@ final class TombstoneCollector {
   }
 
   /** True of the matched rows that can be known by their first columns alone. */
-  private Expr knownBy(int width) {
+  private Expr knownBy(Scope scope, int width) {
     List<Expr> terms = new ArrayList<>(List.of(TRUE));
     IntStream.of(schema.liveIds())
-        .filter(column -> column >= width)
+        .filter(column -> column >= width && (scope == Scope.ROW || deciding.get(column)))
         .mapToObj(column -> new Expr.ColumnRef(column, schema.columns().get(column).type()))
         .forEach(column -> terms.add(new Expr.IsNull(column)));
     if (readsBeyond(width, filter)) {
@@ -194,11 +231,13 @@ final class TombstoneCollector {
     private final Long2ObjectMap<long[]> before = new Long2ObjectOpenHashMap<>();
     private final LongSet after = new LongOpenHashSet();
 
-    Group(int width) {
+    Group(Scope scope, int width) {
+      boolean ofKeys = scope == Scope.OLDER_RECORDS;
       List<Integer> columns =
-          IntStream.of(byIdentity ? schema.identityColumns() : schema.liveIds())
+          IntStream.of(byIdentity || ofKeys ? schema.identityColumns() : schema.liveIds())
               .filter(column -> column < width)
-              .filter(column -> deciding.get(column) || !unsteady.get(column))
+              .filter(
+                  column -> deciding.get(column) || (scope == Scope.ROW && !unsteady.get(column)))
               .boxed()
               .toList();
       List<Integer> needed = columns.stream().filter(deciding::get).toList();
@@ -208,14 +247,15 @@ final class TombstoneCollector {
               needed,
               columns.stream().filter(changed::get).toList(),
               List.of(),
-              Math.min(Tombstones.MAX_SPARES, columns.size() - needed.size()));
-      all = RowMapping.filtering(knownBy(width), schema.types(), params);
+              Math.min(Tombstones.MAX_SPARES, columns.size() - needed.size()),
+              scope);
+      all = RowMapping.filtering(knownBy(scope, width), schema.types(), params);
       widest =
           RowMapping.filtering(
               new Expr.Case(
-                  List.of(knownBy(width - 1)),
+                  List.of(knownBy(scope, width - 1)),
                   List.of(Exprs.FALSE),
-                  knownBy(width),
+                  knownBy(scope, width),
                   ColumnType.BOOLEAN),
               schema.types(),
               params);
@@ -228,8 +268,13 @@ final class TombstoneCollector {
       }
     }
 
-    /** A row that an UPDATE leaves in the table must stay welcome there. */
+    /**
+     * A row that an UPDATE leaves in the table must stay welcome there, but not its older records.
+     */
     void addResult(BlockView rows) {
+      if (form.scope() == Scope.OLDER_RECORDS) {
+        return;
+      }
       List<long[]> sums = ErasedRows.sums(rows, form);
       synchronized (this) {
         sums.forEach(row -> after.add(row[0]));

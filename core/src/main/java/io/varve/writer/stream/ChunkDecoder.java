@@ -11,16 +11,23 @@ import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
+import io.varve.timeline.OlderRecords;
 import io.varve.writer.live.BucketedRows;
 import io.varve.writer.source.PackedRecords;
 import io.varve.writer.source.RecordSource.SourceRecord;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +47,12 @@ final class ChunkDecoder {
   /** A value, and a string's overhead. The callers bound the cells. */
   private static final int CELL_BYTES = 72;
 
+  /** The rejects go by their records' places in the chunk. */
   private record Slice(
-      RowBatch rows, List<RejectedRecord> rejects, long filtered, LatestEvents latest) {}
+      RowBatch rows,
+      SortedMap<Integer, RejectedRecord> rejects,
+      long filtered,
+      LatestEvents latest) {}
 
   private final TableSchema schema;
   private final Executor helpers;
@@ -55,6 +66,7 @@ final class ChunkDecoder {
   private final List<RecordReader> readers = new ArrayList<>();
   private final NearKeyTally nearKeys = new NearKeyTally();
   private ErasedRows erased = ErasedRows.NONE;
+  private @Nullable String topicId;
   private boolean hurried = true;
 
   ChunkDecoder(
@@ -67,9 +79,14 @@ final class ChunkDecoder {
     stamped = Transform.asInput(schema).kafkaTimestampColumn() >= 0;
   }
 
-  /** From now on, these count as filtered. */
-  void leaveOut(ErasedRows rows) {
+  /**
+   * From now on, these count as filtered, and records that may be among them are rejected.
+   *
+   * @param topicId null if all its records came after the erasures, as rejected ones did
+   */
+  void leaveOut(ErasedRows rows, @Nullable String topicId) {
     erased = rows;
+    this.topicId = topicId;
   }
 
   /** Slices take a third more CPU time, which pays only while further records wait. */
@@ -84,6 +101,11 @@ final class ChunkDecoder {
    *     time. One alone is always decoded.
    */
   @Nullable DecodedRecords decode(List<SourceRecord> records, long nowMillis) {
+    Slice parsed = parseAll(records, nowMillis);
+    return parsed == null ? null : withoutErased(records, schema, parsed, parsed.rows());
+  }
+
+  private @Nullable Slice parseAll(List<SourceRecord> records, long nowMillis) {
     int count = hurried ? Math.clamp(records.size() / MIN_SLICE_RECORDS, 1, threads) : 1;
     while (readers.size() < count) {
       readers.add(new RecordReader(schema, nearKeys));
@@ -94,11 +116,11 @@ final class ChunkDecoder {
       RecordReader reader = readers.get(nth);
       reader.setWindow(
           TimeWindow.retained(schema, nowMillis).upToMaxFuture(schema, clock.wallMillis()));
-      PackedRecords own =
-          packed.subList(records.size() * nth / count, records.size() * (nth + 1) / count);
+      int first = records.size() * nth / count;
+      PackedRecords own = packed.subList(first, records.size() * (nth + 1) / count);
       parsing.add(
           CompletableFuture.supplyAsync(
-              () -> parse(own, reader), nth == count - 1 ? Runnable::run : helpers));
+              () -> parse(own, first, reader), nth == count - 1 ? Runnable::run : helpers));
     }
     List<Slice> slices =
         parsing.stream().map(CompletableFuture::join).flatMap(Optional::stream).toList();
@@ -111,11 +133,9 @@ final class ChunkDecoder {
             : RowBatch.concat(slices.stream().map(Slice::rows).toList());
     LatestEvents latest = new LatestEvents();
     slices.forEach(slice -> latest.addAll(slice.latest()));
-    return withoutErased(
-        rows,
-        slices.stream().flatMap(slice -> slice.rejects().stream()).toList(),
-        slices.stream().mapToLong(Slice::filtered).sum(),
-        latest);
+    SortedMap<Integer, RejectedRecord> rejects = new TreeMap<>();
+    slices.forEach(slice -> rejects.putAll(slice.rejects()));
+    return new Slice(rows, rejects, slices.stream().mapToLong(Slice::filtered).sum(), latest);
   }
 
   /** As {@link #decode}, but the later columns read nothing, and are null. */
@@ -135,23 +155,56 @@ final class ChunkDecoder {
             schema.maxFuture(),
             null,
             schema.archivedBefore());
-    DecodedRecords narrow =
-        new ChunkDecoder(older, helpers, threads, suspects, clock).decode(records, nowMillis);
+    Slice narrow =
+        new ChunkDecoder(older, helpers, threads, suspects, clock).parseAll(records, nowMillis);
     if (narrow == null) {
       return null;
     }
-    RowBatch rows = RowBatch.concat(List.of(RowBatch.empty(schema.types()), narrow.rows().rows()));
-    return withoutErased(rows, narrow.rejects(), narrow.filtered(), narrow.latest());
+    RowBatch rows = RowBatch.concat(List.of(RowBatch.empty(schema.types()), narrow.rows()));
+    return withoutErased(records, older, narrow, rows);
   }
 
   private DecodedRecords withoutErased(
-      RowBatch rows, List<RejectedRecord> rejects, long filtered, LatestEvents latest) {
-    RowBatch kept = erased.dropFrom(rows);
+      List<SourceRecord> records, TableSchema readAs, Slice parsed, RowBatch rows) {
+    IntList places = new IntArrayList();
+    IntUnaryOperator placeOf =
+        row -> {
+          if (places.isEmpty()) {
+            places.addAll(placesOfRows(records, readAs, parsed));
+          }
+          return places.getInt(row);
+        };
+    ErasedRows.Verdict verdict =
+        erased.judge(rows, (older, row) -> isAmong(older, records.get(placeOf.applyAsInt(row))));
+    verdict.doubtful().stream()
+        .map(placeOf)
+        .forEach(at -> parsed.rejects().put(at, reject(records.get(at), ErasedRows.DOUBT)));
     return new DecodedRecords(
-        BucketedRows.of(kept, schema.segmentGranularity()),
-        rejects,
-        filtered + rows.rows() - kept.rows(),
-        latest);
+        BucketedRows.of(verdict.keptOf(rows), schema.segmentGranularity()),
+        List.copyOf(parsed.rejects().values()),
+        parsed.filtered() + verdict.erased().cardinality(),
+        parsed.latest());
+  }
+
+  private boolean isAmong(OlderRecords older, SourceRecord record) {
+    return topicId != null
+        && older.include(topicId, record.partition(), record.offset(), record.timestamp());
+  }
+
+  /** Few chunks need this, so it reads them again to learn which records the filter dropped. */
+  private static IntList placesOfRows(
+      List<SourceRecord> records, TableSchema readAs, Slice parsed) {
+    IntStream places =
+        IntStream.range(0, records.size()).filter(at -> !parsed.rejects().containsKey(at));
+    if (parsed.filtered() == 0) {
+      return IntArrayList.toList(places);
+    }
+    var reader = new RecordReader(readAs);
+    return IntArrayList.toList(
+        places.filter(at -> {
+          reader.setStamp(records.get(at).timestamp());
+          return addRow(records.get(at), reader) == null && !reader.filteredLast();
+        }));
   }
 
   NearKeyTally nearKeys() {
@@ -167,17 +220,17 @@ final class ChunkDecoder {
         .orElse(null);
   }
 
-  private Optional<Slice> parse(PackedRecords records, RecordReader reader) {
+  private Optional<Slice> parse(PackedRecords records, int first, RecordReader reader) {
     try (Suspects.Cursor cursor = suspects.follow(records)) {
-      return parse(records, reader, cursor);
+      return parse(records, first, reader, cursor);
     }
   }
 
   private Optional<Slice> parse(
-      PackedRecords records, RecordReader reader, Suspects.Cursor cursor) {
+      PackedRecords records, int first, RecordReader reader, Suspects.Cursor cursor) {
     long room = SPARE_BYTES + (long) CELL_BYTES * schema.columns().size() * records.size();
     int measured = 0;
-    List<RejectedRecord> rejects = new ArrayList<>();
+    SortedMap<Integer, RejectedRecord> rejects = new TreeMap<>();
     LatestEvents latest = new LatestEvents();
     boolean trusted = !suspects.blamesAny();
 
@@ -201,7 +254,7 @@ final class ChunkDecoder {
       if (problem == null) {
         latest.add(records.partition(nth), reader.lastTime());
       } else {
-        rejects.add(reject(records.get(nth), problem));
+        rejects.put(first + nth, reject(records.get(nth), problem));
       }
     }
     return Optional.of(new Slice(reader.finish(), rejects, reader.filtered(), latest));

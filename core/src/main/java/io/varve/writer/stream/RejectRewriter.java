@@ -158,7 +158,7 @@ final class RejectRewriter {
             1,
             new SuspectRecords(env.suspects(), table.id(), stream),
             Clock.SYSTEM);
-    decoder.leaveOut(ErasedRows.of(table));
+    decoder.leaveOut(ErasedRows.of(table), null);
     decoder.nearKeys().recall(Task.otherFieldsOf(table.tasksOf(stream)));
     var schemas =
         new ReplaySchemas(

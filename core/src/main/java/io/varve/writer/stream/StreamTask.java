@@ -52,6 +52,7 @@ public final class StreamTask {
 
   private final Loop loop;
   private final String stream;
+  private final @Nullable String topicId;
   private final List<Integer> partitions;
   private final TaskLimits limits;
   private final Executor helpers;
@@ -101,6 +102,7 @@ public final class StreamTask {
     this.loop = loop;
     this.limits = limits;
     stream = task.stream();
+    topicId = Objects.requireNonNull(table.stream(stream)).topicId();
     partitions = task.partitions();
     groups = table.width().stored();
     schema = table.schema();
@@ -108,7 +110,7 @@ public final class StreamTask {
     suspects = new SuspectRecords(env.suspects(), table.id(), stream);
 
     decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
-    decoder.leaveOut(ErasedRows.of(table));
+    decoder.leaveOut(ErasedRows.of(table), topicId);
     recallOtherFields(table);
     channel = new TaskChannel(task, loop, env.metadata());
     reader = new PartitionReader(channel, source, suspects, this::takePositions);
@@ -157,7 +159,7 @@ public final class StreamTask {
         decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
         decoder.nearKeys().recall(known);
       }
-      decoder.leaveOut(ErasedRows.of(table));
+      decoder.leaveOut(ErasedRows.of(table), topicId);
       if (lookingAhead) {
         recallOtherFields(table);
       }

@@ -8,6 +8,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.base.Mappers;
+import io.varve.cluster.metadata.MetaApi;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
@@ -20,6 +22,7 @@ import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -96,6 +99,31 @@ final class ErasureRulesTest {
     assertThat(kept).extracting(Tombstones::rows).containsExactly(most, most / 5, most / 2);
     assertThat(kept).extracting(each -> each.form().spares()).containsExactly(0, 1, 0);
     assertThat(kept.get(1).sums()).startsWith(0, 1, 5, 6);
+  }
+
+  @Test
+  void aReplaceFromOutsideMakesItsRowsForeignAndACompactionDoesNot() {
+    world.push(0, List.of(ID));
+    world.compact(THE_HOUR);
+    assertThat(world.table().foreignTimes()).isEqualTo(Interval.NONE);
+
+    long lock = world.lock(World.hours(5, 9));
+    world.stage(lock, 0, World.hours(6, 7).start(), List.of(1L));
+    world.commit(lock);
+    world.restart();
+
+    assertThat(world.follower.requireTable(TABLE).foreignTimes()).isEqualTo(World.hours(6, 7));
+  }
+
+  @Test
+  void theLargestErasureFitsACommand() {
+    long[] sums = new Random(1).longs(Tombstones.MAX_OF_AN_ERASURE).toArray();
+    var some = new Tombstones(form(0), THE_HOUR, sums);
+    var left = new Tombstones.Left(List.of(some, some), 0);
+    Command commit = new Command.CommitReplace(1, null, null, 0, null, left, null);
+
+    assertThat(Mappers.BINARY.writerFor(Command.class).writeValueAsBytes(commit).length)
+        .isLessThan(MetaApi.MAX_COMMAND_BYTES);
   }
 
   private static Tombstones.Form form(int spares) {

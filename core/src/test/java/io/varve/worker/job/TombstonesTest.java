@@ -26,6 +26,8 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.JobSpec.Kind;
 import io.varve.timeline.JobSpec.Mode;
 import io.varve.timeline.TableView;
+import io.varve.timeline.catalog.Catalog;
+import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.Rig;
@@ -44,11 +46,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class TombstonesTest {
   private static final String PEOPLE = "ts,key,text\n1,7,ann\n1,7,\n1,8,bob\n";
 
+  @TempDir Path scratch;
   private Rig rig;
   private long requests;
 
   @BeforeEach
-  void startAWorker(@TempDir Path scratch) {
+  void startAWorker() {
     rig = new Rig(scratch);
     rig.startWorker();
   }
@@ -185,9 +188,9 @@ final class TombstonesTest {
     correct("REPLACE INTO t OVERWRITE ALL SELECT DISTINCT * FROM t", Mode.COMMIT);
     erase(Kind.DELETE, "DELETE FROM t WHERE key = 9");
 
-    read(Kind.BACKFILL, "ts,key,text\n1,9,bob\n1,9,cat\n1,6,bob\n");
+    read(Kind.LOAD, "ts,key,text\n1,9,bob\n1,9,cat\n1,6,bob\n");
 
-    assertThat(people()).containsExactlyInAnyOrder("1 9 cat", "1 6 bob");
+    assertThat(people()).containsExactlyInAnyOrder("1 7 ann", "1 7 null", "1 9 cat", "1 6 bob");
   }
 
   @ParameterizedTest
@@ -239,7 +242,8 @@ final class TombstonesTest {
     erase(Kind.DELETE, "DELETE FROM t WHERE later IS NULL");
     erase(Kind.DELETE, "DELETE FROM t WHERE key = 8");
 
-    read(Kind.BACKFILL, events + "1,8,bob,y\n");
+    read(Kind.BACKFILL, events);
+    read(Kind.LOAD, "ts,key,text,later\n1,8,bob,y\n");
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 ann", "1 8 bob");
   }
@@ -271,7 +275,8 @@ final class TombstonesTest {
 
     assertThat(drop("text").toString()).contains("Refused", "tombstones");
     drop("amount");
-    read(Kind.BACKFILL, PEOPLE + "1,9,ann\n");
+    read(Kind.BACKFILL, PEOPLE);
+    read(Kind.LOAD, "ts,key,text\n1,9,ann\n");
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "1 9 ann");
   }
@@ -285,6 +290,82 @@ final class TombstonesTest {
 
     assertThat(read(Kind.BACKFILL, PEOPLE).error()).isNull();
     assertThat(rig.visible().rows()).isEqualTo(3);
+  }
+
+  /** N3001. */
+  @ParameterizedTest
+  @ValueSource(strings = {"files", "other times"})
+  void anEventIsRefusedIfItsErasedRowHadComeFromElsewhere(String source) {
+    read(Kind.LOAD, PEOPLE);
+    if (source.equals("files")) {
+      read(Kind.BACKFILL, "ts,key,text\n1,70,ann\n1,8,bob\n");
+    } else {
+      correct(
+          "REPLACE INTO t OVERWRITE ALL SELECT MILLIS_TO_TIMESTAMP(1) AS __time, key * 10 AS key, text, \"real\", wide, flag, amount, \"unset\" FROM t WHERE text = 'ann'",
+          Mode.COMMIT);
+    }
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n").error())
+        .contains("may be an erased row")
+        .doesNotContain("ann");
+    assertThat(read(Kind.LOAD, "ts,key,text\n2,7,ann\n1,7,cat\n").error()).isNull();
+    assertThat(people()).contains("2 7 ann", "1 7 cat").doesNotContain("1 7 ann");
+  }
+
+  @Test
+  void onlyTheHoursOfABackfillAreDoubtedAndItsOwnRowsAreStillDropped() {
+    read(Kind.BACKFILL, PEOPLE);
+    read(Kind.LOAD, "ts,key,text\n3600001,7,ann\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    assertThat(read(Kind.BACKFILL, PEOPLE).error()).isNull();
+    assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n3600001,9,ann\n").error()).isNull();
+    correct("REPLACE INTO t OVERWRITE ALL SELECT DISTINCT * FROM t", Mode.COMMIT);
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "3600001 9 ann");
+  }
+
+  /** N3002. */
+  @Test
+  void aBackfillCannotBringAnErasedRowBackWithOtherValues() {
+    read(Kind.LOAD, PEOPLE);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    assertThat(read(Kind.BACKFILL, "ts,key,text\n1,70,ann\n").error())
+        .contains("may be an erased row");
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
+  }
+
+  @Test
+  void anHourThatWasErasedAsAWholeCanBeRefilled() {
+    read(Kind.LOAD, PEOPLE);
+    erase(Kind.DELETE, "DELETE FROM t WHERE __time < TIMESTAMP '1970-01-02 00:00:00'");
+
+    assertThat(read(Kind.BACKFILL, "ts,key,text\n1,70,ann\n").error()).isNull();
+    assertThat(people()).containsExactly("1 70 ann");
+  }
+
+  /** N3001. Its segment has that column, as it would after a merge. */
+  @ParameterizedTest
+  @ValueSource(strings = {"key = 7", "key = 7 OR later = 'z'"})
+  void anEventIsRefusedThoughItFillsAColumnThatAnEarlierReleaseAdded(String condition) {
+    var catalog = new Catalog();
+    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
+    List<Column> columns = new ArrayList<>(schema.columns());
+    columns.add(new Column("later", ColumnType.STRING));
+    for (TableSchema each : List.of(schema, schema.withColumns(columns))) {
+      catalog.apply(Rules.V5, 1, List.of(new Command.PutTable(++requests, Rig.TABLE, each)));
+    }
+    rig = new Rig(scratch);
+    rig.restore(catalog.image());
+    rig.startWorker();
+    read(Kind.LOAD, "ts,key,text,later\n1,7,ann,\n1,8,bob,\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE " + condition);
+
+    assertThat(read(Kind.LOAD, "ts,key,text,later\n1,7,ann,x\n").error())
+        .contains("may be an erased row");
+    assertThat(people()).containsExactly("1 8 bob");
   }
 
   private void addColumn(String name) {

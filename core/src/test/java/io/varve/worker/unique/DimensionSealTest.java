@@ -155,6 +155,24 @@ final class DimensionSealTest {
     assertThat(ErasedRows.of(table()).dropFrom(later).rows()).isOne();
   }
 
+  /** N3000. */
+  @ParameterizedTest
+  @ValueSource(strings = {UPDATE, "DELETE FROM t"})
+  void noOlderRecordBringsAnEarlierRowOfAnErasedKeyBack(String statement) {
+    RowBatch earlier = append(new Random(1), 1).getLast();
+    runFor(1_000);
+    append(new Random(1), 1);
+    runFor(1_000);
+    rig.await(submit(statement, JobSpec.Mode.FINAL));
+    ErasedRows erased = ErasedRows.of(table());
+
+    assertThat(erased.judge(earlier, (_, _) -> true).keptOf(earlier).rows()).isZero();
+    assertThat(erased.judge(earlier, (_, _) -> false).keptOf(earlier).rows()).isOne();
+    RowBatch others = append(new Random(2), 50).getLast();
+    assertThat(erased.judge(others, (_, _) -> true).erased().stream())
+        .allMatch(row -> others.get(1, row) == 0);
+  }
+
   @Test
   void aDerivedColumnCannotReadATime() {
     var hour = new Transform.Derived("v", "HOUR(__time)");

@@ -77,6 +77,12 @@ public record ReplacePlan(
         .toList();
   }
 
+  /** Whether some of its rows may come from another table, or have other times than they had. */
+  public boolean makesRowsAnew() {
+    return edit == null
+        && Operators.copiedFrom(target, rows.plan().root(), 0, -1).anyMatch(place -> place != 0);
+  }
+
   /** Whether it may read rows of its target outside the interval that it changes. */
   public boolean readsTargetElsewhere() {
     if (!rows.plan().tables().contains(target)) {
