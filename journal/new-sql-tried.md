@@ -16,7 +16,7 @@ Someone who had not written these features used them on a cluster of processes, 
 A `MERGE` also refused a quoted time that `INSERT` takes, and now takes it.
 
 **N2901 is a trade-off.** By identity, a stream that is reset cannot bring back an earlier row of an erased key, and by values it can. But by identity, a customer who signs up again is lost for good, with a 200.
-We chose the first promise. Our first fix was not enough: on the cluster, a key was still kept out once a `MERGE` had set the table's other column, since restated columns did not count. In a dimension table they now do.
+We chose the first promise, and [N3000](bugs/N3000-erased-rows-with-other-values.md) later kept both. Our first fix was not enough: on the cluster, a key was still kept out once a `MERGE` had set the table's other column, since restated columns did not count. In a dimension table they now do.
 
 **N2902 has a limit.** A `DATE` or a `TIMESTAMP` literal plus some hours still counts elapsed hours in the query's zone, as the manual says, even if it then goes into `AT TIME ZONE`.
 

@@ -55,4 +55,4 @@ Treating every trailing null as unknown would need no record, but it drops a new
 
 On four busy cores, in one run, erasures of 60,000 and 480,000 narrow rows took 1.5 s and 3.7 s to commit. A backfill of 600,000 rows that met all those tombstones took 3.7 s.
 
-**Still open.** Columns that 0.5.0 added have no such record. An ordinary `UPDATE` before the erasure hid the values that the event gives, which is [N2162](bugs/N2162-updated-row-is-resent.md).
+Columns that 0.5.0 added have no such record, which is part of [N3001](bugs/N3000-erased-rows-with-other-values.md). An ordinary `UPDATE` before the erasure hid the values that the event gives, which is [N2162](bugs/N2162-updated-row-is-resent.md).

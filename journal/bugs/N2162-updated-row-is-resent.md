@@ -15,7 +15,7 @@ The price is that a new event is dropped if the erasure would have matched it, a
 
 A statement restates the columns that it does not hand on as stored, provided that it hands on the time. Otherwise `SELECT DISTINCT *` would mark every column, and leave only the second option above.
 
-**What remains.** Nobody tells the table which columns a backfill from files has changed. Such rows are known by the backfill's values, and the manual says so.
+**What remained.** Nobody tells the table which columns a backfill from files has changed. That is [N3001](N3000-erased-rows-with-other-values.md).
 
 `REPLACE` statements now pass their results through the tombstones too, as backfills did. Before, one that read a staging table brought erased rows back.
 

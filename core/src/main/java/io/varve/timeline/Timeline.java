@@ -239,6 +239,7 @@ public record Timeline(
                     .withBuckets(List.of())
                     .withCuts(List.of())
                     .withCommitted(List.of())
+                    .withForeignTimes(null)
                     .with(Inbox.NONE))
             .toList();
     return new Timeline(commit, nextOrigin, bare, nodes, List.of(), List.of(), placement);

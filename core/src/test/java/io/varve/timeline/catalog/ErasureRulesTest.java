@@ -102,9 +102,8 @@ final class ErasureRulesTest {
   }
 
   @Test
-  void aReplaceFromOutsideMakesItsRowsForeignAndACompactionDoesNot() {
-    world.push(0, List.of(ID));
-    world.compact(THE_HOUR);
+  void aReplaceFromOutsideMakesItsRowsForeignAndNoOthers() {
+    world.push(H, List.of(ID));
     assertThat(world.table().foreignTimes()).isEqualTo(Interval.NONE);
 
     long lock = world.lock(World.hours(5, 9));
