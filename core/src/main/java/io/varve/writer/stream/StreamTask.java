@@ -241,6 +241,7 @@ public final class StreamTask {
     if (paused) {
       return;
     }
+    checkAge();
     if (live.isCutStuck()) {
       channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
     } else if (!restoresShownRows() && live.awaitsStores(skipsLiveStage())) {
@@ -267,6 +268,13 @@ public final class StreamTask {
         && owed.areKnownToRemain(offsets.positions());
   }
 
+  /** The records that an heir owes are older than any that it is late with. */
+  private void checkAge() {
+    if (!restoresShownRows()) {
+      lag.checkAge(loop.wallMillis());
+    }
+  }
+
   private void decode(Records records) {
     if (lookingAhead && decoder.objection() == null) {
       lookAhead();
@@ -284,6 +292,8 @@ public final class StreamTask {
       channel.execute(this::readOn);
       return;
     }
+    lag.noteLatestRecord(records.records().getLast().timestamp());
+    checkAge();
     decoder.hurry(records.leaveSome());
     long cells = (long) records.records().size() * schema.columns().size();
     DecodedRecords chunk = cells > MAX_CHUNK_CELLS ? null : rowsOf(records.records());
@@ -453,7 +463,7 @@ public final class StreamTask {
    */
   private boolean skipsLiveStage() {
     return open.hasBacklog()
-        || (lag.isBacklog()
+        || (lag.callsForFiles()
             && finalizedProtocol.getAsInt() >= 6
             && !schema.hasIdentity()
             && !restoresShownRows());

@@ -2,6 +2,9 @@ package io.varve.writer.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.Need;
+import io.varve.schema.Slots;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Task;
 import io.varve.timeline.Width;
@@ -9,6 +12,8 @@ import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog's rows reach stores only as files. */
 final class BacklogFilesTest {
@@ -107,12 +112,64 @@ final class BacklogFilesTest {
     rig.loop.run(5_000);
 
     rig.assertAllCommittedOnce();
-    assertThat(
-            entries().stream()
-                .filter(entry -> entry.source() == Entry.Source.STREAM)
-                .mapToLong(entry -> entry.stored().summary().rows())
-                .sum())
-        .isLessThan(BACKLOG / 4);
+    assertThat(liveRows()).isLessThan(BACKLOG / 4);
+  }
+
+  /** N3120 */
+  @Test
+  void whatCameDuringATakeOverIsLiveAndWaitsForNoStorage() {
+    rig.withStream().loop.run(500);
+    rig.objects.setFailing(true);
+    produceStamped(-2_500, BACKLOG / 8);
+    rig.restartWriter();
+    rig.loop.run(1_000);
+    assertThat(rig.visible()).isEqualTo(rig.produced());
+
+    rig.objects.setFailing(false);
+    rig.loop.run(3_000);
+    rig.assertAllCommittedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000, 60_000})
+  void recordsThatAreNotStampedLatelyAreABacklogAtOnce(long fromNowMillis) {
+    produceStamped(fromNowMillis, BACKLOG / 8);
+    rig.withStream().loop.run(3_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(entries()).allMatch(entry -> entry.source() == Entry.Source.BACKLOG);
+  }
+
+  @Test
+  void aNewTaskGoesOverToFilesOnceItsRowsAreLateAnyway() {
+    produceStamped(-4_000, BACKLOG);
+    rig.withStream().loop.run(7_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(liveRows()).isBetween(BACKLOG / 8L, BACKLOG / 4L);
+  }
+
+  @Test
+  void aNewTaskThatFullTailsHoldBackGoesOverToFilesToo() {
+    produceStamped(-2_000, BACKLOG / 4);
+    rig.withStream();
+    for (int step = 0; step < 60; step++) {
+      var _ = rig.task().poll(new LivePoll(0, 0, 1, Slots.ALL, Need.ROOM, Long.MAX_VALUE), _ -> {});
+      rig.loop.run(100);
+    }
+
+    rig.assertAllCommittedOnce();
+    assertThat(liveRows()).isEqualTo(3 * FakeTopic.MAX_RECORDS);
+  }
+
+  @Test
+  void aSurgeIsABacklogOnceTheTaskHasCaughtUp() {
+    rig.withStream().loop.run(500);
+    produceStamped(0, BACKLOG);
+    rig.loop.run(7_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(liveRows()).isEqualTo(FakeTopic.MAX_RECORDS);
   }
 
   @Test
@@ -123,6 +180,18 @@ final class BacklogFilesTest {
 
     rig.assertAllCommittedOnce();
     assertThat(entries()).allMatch(entry -> entry.source() == Entry.Source.STREAM);
+  }
+
+  private void produceStamped(long fromNowMillis, int count) {
+    rig.topic.stamp = rig.loop.wallMillis() + fromNowMillis;
+    rig.produce(0, 0, count);
+  }
+
+  private long liveRows() {
+    return entries().stream()
+        .filter(entry -> entry.source() == Entry.Source.STREAM)
+        .mapToLong(entry -> entry.stored().summary().rows())
+        .sum();
   }
 
   private List<Entry> entries() {
