@@ -20,8 +20,11 @@ changed version 3 of the rules, which had been released meanwhile. The cause is 
 
 **Tests.** `FeedTest.theHistoryIsBoundedInBytesThoughNobodyPolls`, and `PartStagerTest.aPartWhoseSegmentsAreMoreThanAThreadsHeapIsRefused`.
 
-**What is left.** A job whose pieces are each small enough can still make more segments than the least heaps hold.
-`ManySegmentsTest` is marked. It shows that the catalog takes such a job, and counts a store's heap by the figure above.
+**One job is now bounded.** From version 6, a replace, a backfill or a load of the lake is refused at the part by which it has staged over 100,000 more small segments than its buckets had.
+A small one has at most 32,768 rows. The check comes at each part, since stores load staged files before the commit. Unlike the removed design, it bounds no table, refuses no rewrite of what is there, and lets a month of full segments in.
+Its price is that even large heaps must take a year of minutes in six jobs. `ManySegmentsTest` has the cases.
+
+**What is left.** Many jobs or appends can still add up to more segments than the least heaps hold.
 Closing idle segments would save only half of that, and one query needs them all at once. A fix needs a timeline that stores hold in part, which was not tried.
 
 **A lead.** The store's cache is bounded only by bytes on disk, so tiny files are all opened. Charging each open file at least the capacity divided by what the heap can hold would bound them with no new mechanism. It was not tried.

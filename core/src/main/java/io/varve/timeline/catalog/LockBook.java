@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param spared whether a gap in the log has renewed the lease since its holder last did
  * @param silentMillis null unless an election has done so. Else how much of the lease had passed at
  *     the last tick.
+ * @param growth its small segments, less the segments that its buckets had before
  */
 record LockBook(
     long id,
@@ -30,7 +31,8 @@ record LockBook(
     List<Bucket> edited,
     @Nullable Count counted,
     boolean spared,
-    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long silentMillis) {
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long silentMillis,
+ @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long growth) {
   static final Order<Long, LockBook> ORDER = Order.byLong(LockBook::id);
 
   private static final Order<Long, Part> PARTS = Order.byLong(Part::number);
@@ -56,7 +58,7 @@ record LockBook(
 
   static LockBook empty(long id, long leaseMillis, long now) {
     return new LockBook(
-        id, leaseMillis, now, List.of(), List.of(), List.of(), List.of(), null, false, null);
+        id, leaseMillis, now, List.of(), List.of(), List.of(), List.of(), null, false, null, 0);
   }
 
   Index<Long, Part> partIndex() {
@@ -73,22 +75,22 @@ record LockBook(
 
   LockBook renewed(long now, boolean byGap) {
     return new LockBook(
-        id, leaseMillis, now, parts, arrivals, balances, edited, counted, byGap, null);
+        id, leaseMillis, now, parts, arrivals, balances, edited, counted, byGap, null, growth);
   }
 
   LockBook withSilence(long now, long millis) {
     return new LockBook(
-        id, leaseMillis, now - millis, parts, arrivals, balances, edited, counted, spared, millis);
+        id, leaseMillis, now - millis, parts, arrivals, balances, edited, counted, spared, millis, growth);
   }
 
   LockBook withArrivals(List<Arrival> others) {
     return new LockBook(
-        id, leaseMillis, renewedAt, parts, others, balances, edited, counted, spared, silentMillis);
+        id, leaseMillis, renewedAt, parts, others, balances, edited, counted, spared, silentMillis, growth);
   }
 
   LockBook withBalances(List<Balance> others) {
     return new LockBook(
-        id, leaseMillis, renewedAt, parts, arrivals, others, edited, counted, spared, silentMillis);
+        id, leaseMillis, renewedAt, parts, arrivals, others, edited, counted, spared, silentMillis, growth);
   }
 
   LockBook with(Part part) {
@@ -104,7 +106,7 @@ record LockBook(
         edited,
         null,
         spared,
-        silentMillis);
+        silentMillis, growth);
   }
 
   Index<Long, Bucket> editedIndex() {
@@ -122,11 +124,15 @@ record LockBook(
         others,
         counted,
         spared,
-        silentMillis);
+        silentMillis, growth);
+  }
+
+  LockBook grownBy(long more) {
+    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, balances, edited, counted, spared, silentMillis, growth + more);
   }
 
   LockBook with(Count count) {
     return new LockBook(
-        id, leaseMillis, renewedAt, parts, arrivals, balances, edited, count, spared, silentMillis);
+        id, leaseMillis, renewedAt, parts, arrivals, balances, edited, count, spared, silentMillis, growth);
   }
 }

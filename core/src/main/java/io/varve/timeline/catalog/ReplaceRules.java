@@ -31,6 +31,9 @@ final class ReplaceRules {
   private static final int MAX_PARTS = 1_000_000;
   private static final int MAX_ARRIVING_PARTS = 4_096;
 
+  /** Stores on the least heaps hold so many. See journal/bugs/N260. */
+  private static final int MAX_GROWTH = 100_000;
+
   private final State state;
   private final LockRules locks;
   private final FileRules files;
@@ -102,6 +105,7 @@ final class ReplaceRules {
                   lock.schema(),
                   kind == JobSpec.Kind.LOAD ? Interval.ALL : target.interval(),
                   command.segments());
+          LockBook grown = grow(lock, book, output);
           output.forEach((start, segments) -> {
             requireRetained(lock, start);
             long commit = command.early() ? undoCutAtGrant(lock, start) : target.cut();
@@ -121,8 +125,33 @@ final class ReplaceRules {
           });
           return kind == JobSpec.Kind.COMPACT
               ? book.withBalances(balance(lock, book, output))
-              : book;
+              : grown;
         });
+  }
+
+  /**
+   * Each segment takes a store's heap from when it is staged, however few its rows are. What only
+   * rearranges rows is never refused, and neither is what leaves a table as many as it had.
+   */
+  private LockBook grow(ReplaceLock lock, LockBook book, Map<Long, List<StoredSegment>> output) {
+    JobSpec.Kind kind = kindOf(lock);
+    if (!state.rules.since(Rules.V6) || kind == JobSpec.Kind.COMPACT || kind == JobSpec.Kind.COMMIT) {
+      return book;
+    }
+    long more = 0;
+    for (Map.Entry<Long, List<StoredSegment>> each : output.entrySet()) {
+      more += each.getValue().stream().filter(it -> it.summary().rows() <= Entry.MAX_FRESH_ROWS).count();
+      Bucket old = state.table(lock.table()).bucket(each.getKey());
+      if (old != null && kind != JobSpec.Kind.LOAD && lock.stagedIndex().find(each.getKey()) == null) {
+        more -= old.committed().size();
+      }
+    }
+    if (book.growth() + more > MAX_GROWTH) {
+      throw Refusal.invalid(
+          "This would add over %d small segments to table %s at once, and each takes a store's heap. Use a table with a coarser segmentGranularity. If the stores' heaps have room, write shorter intervals in turn"
+              .formatted(MAX_GROWTH, lock.table()));
+    }
+    return book.grownBy(more);
   }
 
   /**

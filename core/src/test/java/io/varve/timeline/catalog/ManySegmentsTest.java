@@ -2,10 +2,11 @@ package io.varve.timeline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.known.KnownBug;
+import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,36 +22,56 @@ final class ManySegmentsTest {
 
   private final World world = new World();
 
+  /** N260 */
   @Test
-  @KnownBug(id = "N260", failsWith = "heap that a store needs")
   void aJobOfSmallPartsCommitsNoMoreSegmentsThanAStoreHolds() {
-    List<StoredSegment> part =
-        Collections.nCopies(SEGMENTS_A_PART, world.upload(World.H, List.of(1L)));
-    long lock =
-        apply(world.lockOf(World.THE_HOUR, null))
-            .outcomes()
-            .getFirst()
-            .expect(Outcome.Done.class)
-            .commit();
-    for (int number = 0; number < PARTS; number++) {
-      apply(new Command.StagePart(lock, number, part));
-    }
+    List<Outcome> outcomes = replace(1, PARTS);
 
-    long segments =
-        apply(new Command.CommitReplace(lock, PARTS))
-            .timeline()
-            .requireTable(World.TABLE)
-            .buckets()
-            .stream()
-            .mapToLong(bucket -> bucket.committed().size())
-            .sum();
-
-    assertThat(segments * STORE_BYTES_A_SEGMENT)
+    assertThat(outcomes.get(5).toString()).contains("INVALID", "over 100000 small segments");
+    assertThat(outcomes.getLast()).isInstanceOf(Outcome.Refused.class);
+    assertThat(segments()).isZero();
+    long staged = outcomes.stream().filter(Outcome.Staged.class::isInstance).count();
+    assertThat(staged * SEGMENTS_A_PART * STORE_BYTES_A_SEGMENT)
         .as("heap that a store needs")
         .isLessThan(LEAST_HEAP);
   }
 
-  private Catalog.Applied apply(Command command) {
-    return world.catalog.apply(world.wall, List.of(command));
+  @Test
+  void theSegmentsThatAReplaceTakesAwayCountOnce() {
+    replace(1, 1);
+    List<Outcome> outcomes = replace(1, 7);
+
+    assertThat(outcomes.subList(0, 6)).allMatch(Outcome.Staged.class::isInstance);
+    assertThat(outcomes.get(6)).isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  void largeSegmentsAreNotCounted() {
+    replace(Entry.MAX_FRESH_ROWS + 1, 6);
+
+    assertThat(segments()).isEqualTo(6 * SEGMENTS_A_PART);
+  }
+
+  /** The outcomes of its parts, and then that of its commit. */
+  private List<Outcome> replace(int rowsOfEach, int parts) {
+    StoredSegment each = world.upload(World.H, Collections.nCopies(rowsOfEach, 1L));
+    long lock = apply(world.lockOf(World.THE_HOUR, null)).expect(Outcome.Done.class).commit();
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int number = 0; number < parts; number++) {
+      outcomes.add(
+          apply(new Command.StagePart(lock, number, Collections.nCopies(SEGMENTS_A_PART, each))));
+    }
+    outcomes.add(apply(new Command.CommitReplace(lock, parts)));
+    return outcomes;
+  }
+
+  private long segments() {
+    return world.catalog.timeline().requireTable(World.TABLE).buckets().stream()
+        .mapToLong(bucket -> bucket.committed().size())
+        .sum();
+  }
+
+  private Outcome apply(Command command) {
+    return world.catalog.apply(world.wall, List.of(command)).outcomes().getFirst();
   }
 }
