@@ -127,6 +127,10 @@ final class KeyFiltersOnStoresTest implements PlanRunner {
       count(Way.CACHED_RESULT, stores.stream().anyMatch(FollowingStore::reusedResults));
     }
     assertThat(taken).containsOnlyKeys(Way.values());
+    for (String filter : List.of("$K IS NULL", "unset IS NULL", "$K IS NULL AND unset IN ($P)")) {
+      startStores(random.nextBoolean());
+      compare(withValues("SELECT flag, SUM(amount) FROM t WHERE " + filter + " GROUP BY 1", false), "");
+    }
   }
 
   private void fill() {

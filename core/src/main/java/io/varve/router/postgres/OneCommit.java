@@ -4,9 +4,11 @@ import io.netty.channel.EventLoop;
 import io.varve.router.postgres.types.SqlState;
 import io.varve.router.scatter.HeldCommit;
 import io.varve.router.sql.SqlResult;
+import io.varve.timeline.SameRows;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.View;
-import java.lang.ref.WeakReference;
+import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -31,8 +33,8 @@ final class OneCommit implements AutoCloseable {
 
   private long commit;
 
-  /** What each name stood for at the commit. An idle transaction keeps no old timeline alive. */
-  private final Map<String, WeakReference<Object>> named = new HashMap<>();
+  /** What each name stood for at the commit. An idle transaction gives that up if memory is short. */
+  private final Map<String, SoftReference<Object>> named = new HashMap<>();
 
   OneCommit(EventLoop loop) {
     this.loop = loop;
@@ -74,8 +76,8 @@ final class OneCommit implements AutoCloseable {
   }
 
   private void lapse(Timeline read) {
-    read.tables().forEach(table -> named.put(table.name(), new WeakReference<>(table)));
-    read.views().stream().forEach(view -> named.put(view.name(), new WeakReference<>(view)));
+    read.tables().forEach(table -> named.put(table.name(), new SoftReference<>(table)));
+    read.views().stream().forEach(view -> named.put(view.name(), new SoftReference<>(view)));
     close();
   }
 
@@ -83,9 +85,12 @@ final class OneCommit implements AutoCloseable {
   private boolean hasChanged(String name, Timeline latest) {
     View view = latest.views().find(name);
     Object now = view == null ? latest.table(name) : view;
-    WeakReference<Object> then = named.get(name);
+    SoftReference<Object> then = named.get(name);
     if (now == null || then == null) {
       return now != null || then != null;
+    }
+    if (then.get() instanceof TableView before && now instanceof TableView table) {
+      return !SameRows.in(before, table);
     }
     return then.get() != now
         || (view != null

@@ -141,6 +141,15 @@ class ReadsLittleTest {
   }
 
   @Test
+  void nullKeysLieInOneSlot() {
+    Expr isNull = new Expr.IsNull(KEY);
+    assertThat(Plans.compile(Plans.rows(isNull, KEY)).keyFilter(Params.NONE, 1))
+        .isEqualTo(new KeyFilter.Some(Slots.only(Slots.OF_NULL)));
+    assertThat(Plans.compile(Plans.rows(new Expr.Not(isNull), KEY)).keyFilter(Params.NONE, 1))
+        .isEqualTo(new KeyFilter.None());
+  }
+
+  @Test
   void aFilterWithKeysInEverySlotIsStillAFilter() {
     for (Expr filter :
         List.of(

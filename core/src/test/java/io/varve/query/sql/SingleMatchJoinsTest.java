@@ -105,6 +105,30 @@ class SingleMatchJoinsTest {
         .isEqualTo("1 9; 1 20; 1 25; 2 6; 3 7; null 0");
   }
 
+  /** N3022. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          amount >= bound => 0.00 null; 1.00 b; 1.01 c; 2.50 c
+          amount > bound => 0.00 null; 1.00 a; 1.01 c; 2.50 c
+          bound >= amount => 0.00 a; 1.00 b; 1.01 null; 2.50 null
+          amount < bound => 0.00 a; 1.00 c; 1.01 null; 2.50 null
+          amount >= whole => 0.00 a; 1.00 b; 1.01 b; 2.50 c
+          amount * 1.000000 <= whole => 0.00 a; 1.00 b; 1.01 c; 2.50 null
+          """)
+  void decimalsOfAnyScalesAreComparedExactly(String order, String expected) {
+    tables
+        .with("orders", "amount cents", "0.00; 1.00; 1.01; 2.50")
+        .with("tiers", "bound decimal(9,3), whole long, tier string", "0.999 0 a; 1.000 1 b; 1.001 2 c");
+    String sql = "SELECT amount, tier FROM orders ASOF LEFT JOIN tiers ON " + order + " ORDER BY 1";
+
+    assertThat(tables.select(sql)).isEqualTo(expected);
+    tables.wide = true;
+    assertThat(tables.select(sql)).isEqualTo(expected);
+  }
+
   @Test
   void boundsOnTheLeftTimeAndKeyNarrowTheRightScan() {
     tables.select(

@@ -66,6 +66,21 @@ final class SlipsInSubqueriesTest {
     assertRefused(filter.replace(", 0)", ", 20261101)"));
   }
 
+  /** N3024. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "__time > (SELECT COALESCE(MAX(TIMESTAMP_TO_MILLIS(__time)), -1) FROM t)",
+        "__time > (SELECT COALESCE(MAX(TIMESTAMP_TO_MILLIS(__time)), -1) FROM t WHERE n = 0)",
+        "__time > (SELECT COALESCE(MAX(TIMESTAMP_TO_MILLIS(__time)), -1) - 60000 FROM t)",
+        "TIMESTAMP_TO_MILLIS(__time) > COALESCE(n, -1)"
+      })
+  void aFallbackMayBeMinusOne(String filter) {
+    assertThat(tables.write("DELETE FROM t WHERE " + filter)).isNotNull();
+    assertRefused(filter.replace("-1", "-3600000"));
+    assertRefused(filter.replace("-1", "11-12"));
+  }
+
   private void assertRefused(String filter) {
     assertThatThrownBy(() -> tables.write("DELETE FROM t WHERE " + filter))
         .isInstanceOf(VarveException.class)

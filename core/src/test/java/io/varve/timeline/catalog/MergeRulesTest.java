@@ -12,6 +12,8 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Command.Merge;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
+import io.varve.timeline.SameRows;
+import io.varve.timeline.TableView;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +48,21 @@ final class MergeRulesTest {
     world.collectAfterGrace();
     world.done(new Command.Undo(world.request(), TABLE, commit, "someone", false));
     assertThat(world.rows()).isEqualTo(ids(0, 5));
+  }
+
+  /** N3023. */
+  @Test
+  void aMergeLeavesTheSameRowsAndAReplaceOfAsManyDoesNot() {
+    TableView before = world.table();
+    long lock = world.lock(THE_HOUR);
+    world.single(mergeOfAll()).expect(Outcome.Done.class);
+    assertThat(world.table()).isNotEqualTo(before);
+    assertThat(SameRows.in(before, world.table())).isTrue();
+
+    world.stage(lock, 0, H, ids(5, 9));
+    world.commit(lock);
+    world.single(mergeOfAll()).expect(Outcome.Done.class);
+    assertThat(SameRows.in(before, world.table())).isFalse();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Node;
 import io.varve.timeline.Reopening;
 import io.varve.timeline.TableView;
+import io.varve.timeline.SameRows;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Command.AbortReplace;
@@ -490,6 +491,10 @@ final class Model {
         .map(Reopening::commit)
         .isEqualTo(reopenings);
     recent.removeIf(past -> world.wall - past.wall() >= FileRules.GRACE_MILLIS);
+    assertThat(recent)
+        .as("a table that is said to have the same rows has them")
+        .filteredOn(past -> SameRows.in(past.timeline().requireTable(World.TABLE), world.table()))
+        .allMatch(past -> past.rows().equals(committedIn(Interval.ALL)));
     if (random.nextInt(8) == 0) {
       recent.add(now());
     }

@@ -7,7 +7,7 @@ import io.varve.schema.Slots;
  * or a wide range of keys reaches {@link Slots#ALL} and still leaves rows out.
  */
 public sealed interface KeyFilter {
-  /** No term compares the key with constants. Other terms may still read it. */
+  /** No term compares the key with constants, or asks for null. Other terms may still read it. */
   record None() implements KeyFilter {}
 
   /** Only some keys pass. They lie in these slots, which may be all or none. */

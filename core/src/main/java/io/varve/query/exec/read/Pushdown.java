@@ -8,6 +8,8 @@ import io.varve.query.plan.TimeBuckets;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
+import io.varve.schema.Slots;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +31,10 @@ public final class Pushdown {
   private final List<Expr> timeTerms = new ArrayList<>();
   private final Map<Expr.ColumnRef, List<Expr>> termsByColumn =
       new TreeMap<>((a, b) -> Integer.compare(a.index(), b.index()));
+
+  /** The columns that must be null. Only the kernels test that. */
+  private final BitSet nulls = new BitSet();
+
   private final @Nullable Expr residual;
 
   private Pushdown(List<Expr> conjuncts, boolean push) {
@@ -65,6 +71,9 @@ public final class Pushdown {
   /** Uses a term as far as possible, and returns whether that settles it. */
   private boolean take(Expr conjunct) {
     Expr term = normalized(conjunct);
+    if (term instanceof Expr.IsNull(Expr.ColumnRef tested)) {
+      nulls.set(tested.index());
+    }
     boolean room = termsByColumn.size() + tests.size() < MAX_FILTERS;
     Test test = testOf(term);
     if (test != null && room) {
@@ -234,6 +243,9 @@ public final class Pushdown {
   }
 
   public KeyFilter keyFilter(Bindings bindings, int keyColumn) {
+    if (keyColumn >= 0 && nulls.get(keyColumn)) {
+      return new KeyFilter.Some(Slots.only(Slots.OF_NULL));
+    }
     for (Map.Entry<Expr.ColumnRef, List<Expr>> entry : termsByColumn.entrySet()) {
       if (entry.getKey().index() == keyColumn) {
         return new KeyFilter.Some(filter(entry.getKey(), entry.getValue(), bindings).slots());

@@ -87,7 +87,7 @@ record ExistsBinder(ExprBinder exprs) {
     int split = outer.size();
     JoinSide own = JoinSide.of(from, split, false, false);
     Scope names = own.matched().inside(exprs.input().with(Exprs.references(outer)));
-    JoinTerms terms = new JoinTerms(exprs.coercion(), split);
+    JoinTerms terms = new JoinTerms(exprs.coercion(), split, false);
     terms.add(where, ExprBinder.ofRows(queries, "WHERE", names));
     Join join = terms.join(anyOuter, own.rows(), true, false, Match.ANY);
     BitSet read = new BitSet();

@@ -55,7 +55,7 @@ final class JoinBinder {
   Relation bind() {
     SqlNode condition = join.getCondition();
     JoinType type = join.getJoinType();
-    JoinTerms terms = new JoinTerms(coercion, left.width());
+    JoinTerms terms = new JoinTerms(coercion, left.width(), asof);
     if (condition instanceof SqlNodeList) {
       List<String> names = shared();
       for (int i = 0; i < names.size(); i++) {

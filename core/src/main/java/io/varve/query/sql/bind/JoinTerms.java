@@ -13,19 +13,29 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 
 /** Sorts the terms that a join's matches must meet into keys and the rest. */
 final class JoinTerms {
+  private static final Map<SqlKind, Expr.Compare.Op> ORDERS =
+      Map.of(
+          SqlKind.LESS_THAN, Expr.Compare.Op.LT,
+          SqlKind.LESS_THAN_OR_EQUAL, Expr.Compare.Op.LE,
+          SqlKind.GREATER_THAN, Expr.Compare.Op.GT,
+          SqlKind.GREATER_THAN_OR_EQUAL, Expr.Compare.Op.GE);
+
   private final Coercion coercion;
   private final int split;
+  private final boolean nearest;
   private final List<Join.Key> keys = new ArrayList<>();
   private final List<Expr> conditions = new ArrayList<>();
 
   /** {@code split} is the number of the left side's columns. */
-  JoinTerms(Coercion coercion, int split) {
+  JoinTerms(Coercion coercion, int split, boolean nearest) {
+    this.nearest = nearest;
     this.coercion = coercion;
     this.split = split;
   }
@@ -36,6 +46,9 @@ final class JoinTerms {
     } else if (node.getKind() == SqlKind.EQUALS) {
       List<Expr> sides = new OperatorBinder(exprs).sides((SqlCall) node);
       add(Expr.Compare.Op.EQ, sides.getFirst(), sides.getLast());
+    } else if (nearest && ORDERS.containsKey(node.getKind())) {
+      List<Expr> sides = new OperatorBinder(exprs).sides((SqlCall) node);
+      add(ORDERS.get(node.getKind()), sides.getFirst(), sides.getLast());
     } else {
       conditions.add(exprs.condition(node));
     }
@@ -44,7 +57,8 @@ final class JoinTerms {
   void add(Expr.Compare.Op op, Expr one, Expr other) {
     Join.Key key = op == Expr.Compare.Op.EQ ? Join.Key.of(one, other, split) : null;
     if (key == null) {
-      conditions.add(coercion.compare(op, one, other));
+      List<Expr> sides = nearest ? coercion.decimals().inOneScale(one, other) : List.of(one, other);
+      conditions.add(coercion.compare(op, sides.getFirst(), sides.getLast()));
     } else {
       Expr _ = new Comparisons(coercion).asKeyFor(key.right(), key.left()); // Checks their types.
       keys.add(key);
@@ -78,6 +92,6 @@ final class JoinTerms {
       }
     }
     throw SqlErrors.invalid(
-        "An ASOF JOIN takes equalities of its two sides, and one comparison with <, <=, > or >= of two times or of two numbers of one type. Put any other term in a subquery, to choose the nearest row that meets it, or in WHERE, to test the nearest row");
+        "An ASOF JOIN takes equalities of its two sides, and one comparison with <, <=, > or >= of two times, two exact numbers or two doubles. Put any other term in a subquery, to choose the nearest row that meets it, or in WHERE, to test the nearest row");
   }
 }

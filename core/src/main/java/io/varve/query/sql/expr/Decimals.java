@@ -140,6 +140,18 @@ public record Decimals(boolean wide) {
         value -> Typed.decimal(narrow ? units(value, scale) : text(value), Decimal.ofScale(scale)));
   }
 
+  /**
+   * A decimal and another, or a BIGINT, as longs that count the same digit. One that no long then
+   * holds fails the query. Any other two values stay as they are.
+   */
+  public List<Expr> inOneScale(Expr one, Expr other) {
+    List<Expr> both = List.of(one, other);
+    return both.stream().anyMatch(Typed::isDecimal)
+            && both.stream().allMatch(value -> Typed.typeOf(value) == LONG)
+        ? Exprs.map(alternatives(both), Decimals::narrowed)
+        : both;
+  }
+
   /** The double that is nearest to an exact number. */
   public static Expr toDouble(Expr exact) {
     return isWide(exact) || scaleOf(exact) > 0

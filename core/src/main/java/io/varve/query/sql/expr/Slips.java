@@ -72,6 +72,7 @@ public record Slips(Coercion coercion) {
   private boolean isUnlikely(Expr time, double unitMillis) {
     return coercion.use() == Coercion.Use.WRITE
         && isGivenNumber(time)
+        && !isOpenStart(time)
         && likelySizes(unitMillis).noneMatch(sizes -> hasSize(time, sizes.least, sizes.most));
   }
 
@@ -86,9 +87,13 @@ public record Slips(Coercion coercion) {
         new Sizes(HALF_THE_LARGEST_LONG, Double.POSITIVE_INFINITY));
   }
 
-  /** Whether it is a written 0, which as a time stands for the open start of a range. */
-  public boolean isZero(Expr value) {
-    return isGivenNumber(value) && hasSize(value, 0, 0);
+  /** Whether it is a written 0 or -1, which as a time stands for the open start of a range. */
+  public boolean isOpenStart(Expr value) {
+    return isGivenNumber(value)
+        && !isMadeOfDate(value)
+        && holds(
+            new Expr.In(
+                coercion.cast(value, ColumnType.DOUBLE), List.of(literal(0), literal(-1))));
   }
 
   private String shown(Expr constant) {

@@ -186,7 +186,7 @@ public final class HiddenSlips {
     return origins.stream()
         .filter(origin -> origin.type() == unknown.type())
         // An hour before COALESCE(watermark, 0) is still before every row, as it was meant to be.
-        .filter(origin -> !(varies && slips.isZero(origin)))
+        .filter(origin -> !(varies && slips.isOpenStart(origin)))
         .map(origin -> Exprs.mapChildren(formula, part -> part.equals(unknown) ? origin : part))
         .filter(origin -> terms(origin) <= MAX_TERMS)
         .toList();
