@@ -53,8 +53,12 @@ public final class Texts {
 
   /** Decodes a user's bytes, or refuses them under the given name. */
   public static String ofUtf8(byte[] bytes, String what) {
+    // Lenient decoding is far quicker, and marks whatever it could not read.
+    String text = new String(bytes, UTF_8);
     try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      return text.indexOf('\ufffd') < 0
+          ? text
+          : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException e) {
       throw VarveException.badInput(what + " is not UTF-8");
     }

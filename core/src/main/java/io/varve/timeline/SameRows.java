@@ -18,7 +18,9 @@ public final class SameRows {
         || (then.id() == now.id()
             && then.schema().equals(now.schema())
             && liveCuts(then).equals(liveCuts(now))
-            && then.rollups().archivesIn(Interval.ALL).equals(now.rollups().archivesIn(Interval.ALL))
+            && then.rollups()
+                .archivesIn(Interval.ALL)
+                .equals(now.rollups().archivesIn(Interval.ALL))
             && in(then.buckets(), now.buckets()));
   }
 
@@ -32,7 +34,9 @@ public final class SameRows {
         || (then.size() == now.size() && then.stream().allMatch(each -> in(each, later.next())));
   }
 
-  /** Within a version, only a merge takes entries away. An append may be dated back, but adds rows. */
+  /**
+   * Within a version, only a merge takes entries away. An append may be dated back, but adds rows.
+   */
   private static boolean in(Bucket then, Bucket now) {
     if (then == now) {
       return true;

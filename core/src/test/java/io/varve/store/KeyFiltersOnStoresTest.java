@@ -129,7 +129,8 @@ final class KeyFiltersOnStoresTest implements PlanRunner {
     assertThat(taken).containsOnlyKeys(Way.values());
     for (String filter : List.of("$K IS NULL", "unset IS NULL", "$K IS NULL AND unset IN ($P)")) {
       startStores(random.nextBoolean());
-      compare(withValues("SELECT flag, SUM(amount) FROM t WHERE " + filter + " GROUP BY 1", false), "");
+      compare(
+          withValues("SELECT flag, SUM(amount) FROM t WHERE " + filter + " GROUP BY 1", false), "");
     }
   }
 

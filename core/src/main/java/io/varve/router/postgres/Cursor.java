@@ -3,11 +3,8 @@ package io.varve.router.postgres;
 import io.netty.buffer.ByteBuf;
 import io.varve.base.Tenant;
 import io.varve.query.sql.parse.SqlErrors;
-import io.varve.router.postgres.types.BinaryValues;
-import io.varve.router.postgres.types.Field;
 import io.varve.router.postgres.types.Rows;
 import java.time.ZoneId;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +35,12 @@ final class Cursor {
 
   /** Writes up to {@code most} rows, and stops after the one that fills a chunk. */
   int write(int most, IntPredicate binary, ZoneId zone, ByteBuf out) {
-    List<Field> fields = rows.fields();
+    int width = rows.fields().size();
     Consumer<ByteBuf> row =
         cells -> {
-          cells.writeShort(fields.size());
-          for (int i = 0; i < fields.size(); i++) {
-            BinaryValues.writeCell(
-                rows.value(position, i), fields.get(i).type(), binary.test(i), zone, cells);
+          cells.writeShort(width);
+          for (int i = 0; i < width; i++) {
+            rows.write(position, i, binary.test(i), zone, cells);
             if (cells.readableBytes() > MAX_ROW_BYTES) {
               throw SqlErrors.pastLimit("size of a row in bytes", MAX_ROW_BYTES);
             }

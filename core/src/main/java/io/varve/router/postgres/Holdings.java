@@ -60,7 +60,10 @@ final class Holdings {
   /** One connection's. Used only on its loop. */
   final class Account implements AutoCloseable {
     private final Share share;
-    private final Set<Held> open = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** The pool does not count the others. */
+    private final Set<Held> large = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private long bytes;
     private boolean closed;
 
@@ -79,10 +82,11 @@ final class Holdings {
             ErrorCode.OVERLOADED,
             "Connections hold too many unread rows and prepared statements: close some cursors");
       }
-      QueryMemory memory = pool.open();
-      memory.hold(more);
-      var held = new Held(this, more, memory);
-      open.add(held);
+      var held = new Held(this, more, more > FREE_BYTES ? pool.open() : null);
+      if (held.memory != null) {
+        held.memory.hold(more);
+        large.add(held);
+      }
       count(more);
       return held;
     }
@@ -98,18 +102,35 @@ final class Holdings {
 
     @Override
     public void close() {
+      List.copyOf(large).forEach(Held::close);
+      count(-bytes);
       closed = true;
-      List.copyOf(open).forEach(Held::close);
       share.connections.decrementAndGet();
     }
   }
 
-  record Held(Account account, long bytes, QueryMemory memory) implements AutoCloseable {
+  static final class Held implements AutoCloseable {
+    private final Account account;
+    private final long bytes;
+    private final @Nullable QueryMemory memory;
+    private boolean closed;
+
+    private Held(Account account, long bytes, @Nullable QueryMemory memory) {
+      this.account = account;
+      this.bytes = bytes;
+      this.memory = memory;
+    }
+
     @Override
     public void close() {
-      if (account.open.remove(this)) {
+      if (closed || account.closed) {
+        return;
+      }
+      closed = true;
+      account.count(-bytes);
+      if (memory != null) {
         memory.close();
-        account.count(-bytes);
+        account.large.remove(this);
       }
     }
   }

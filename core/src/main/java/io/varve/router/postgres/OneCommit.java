@@ -33,7 +33,9 @@ final class OneCommit implements AutoCloseable {
 
   private long commit;
 
-  /** What each name stood for at the commit. An idle transaction gives that up if memory is short. */
+  /**
+   * What each name stood for at the commit. An idle transaction gives that up if memory is short.
+   */
   private final Map<String, SoftReference<Object>> named = new HashMap<>();
 
   OneCommit(EventLoop loop) {

@@ -3,6 +3,7 @@ package io.varve.router.postgres;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.types.SqlState;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -80,8 +81,13 @@ final class Portals {
   }
 
   void closePortals(Predicate<Portal> chosen) {
-    portals.values().stream().filter(chosen).forEach(Portal::close);
-    portals.values().removeIf(chosen);
+    for (Iterator<Portal> all = portals.values().iterator(); all.hasNext(); ) {
+      Portal portal = all.next();
+      if (chosen.test(portal)) {
+        portal.close();
+        all.remove();
+      }
+    }
   }
 
   boolean holdsRows() {

@@ -35,6 +35,7 @@ public final class PostgresServer implements AutoCloseable {
   final Tokens tokens;
   final @Nullable SslContext tls;
   final Holdings holdings;
+  final KnownQueries known = new KnownQueries();
 
   private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final Map<Long, Runnable> cancellers = new ConcurrentHashMap<>();

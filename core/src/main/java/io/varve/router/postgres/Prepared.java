@@ -11,6 +11,7 @@ import io.varve.router.postgres.types.PgType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that has been read, and can be run many times. */
@@ -42,9 +43,21 @@ final class Prepared {
         ofCatalog || tokens.size() == 0
             ? null
             : new OnTables(Translator.translate(tokens), new ColumnNames(tokens));
+    this.parameters = padded(declared, tokens.parameters());
+  }
+
+  /** The same query on tables, for another client. */
+  Prepared(Prepared read, List<PgType> declared) {
+    this.command = read.command;
+    this.onCatalog = null;
+    this.onTables = Objects.requireNonNull(read.onTables);
+    this.parameters = padded(declared, tokens().parameters());
+  }
+
+  private static List<PgType> padded(List<PgType> declared, int count) {
     List<PgType> all = new ArrayList<>(declared);
-    all.addAll(Collections.nCopies(Math.max(0, tokens.parameters() - all.size()), PgType.UNKNOWN));
-    this.parameters = all;
+    all.addAll(Collections.nCopies(Math.max(0, count - all.size()), PgType.UNKNOWN));
+    return all;
   }
 
   /** Those of its query or its change, if it has one. */

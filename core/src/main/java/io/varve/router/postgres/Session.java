@@ -86,6 +86,9 @@ final class Session implements AutoCloseable {
   }
 
   <T> CompletableFuture<T> onLoop(CompletableFuture<T> work) {
+    if (work.isDone()) {
+      return work;
+    }
     var moved = new CompletableFuture<T>();
     var _ =
         work.whenComplete((value, failure) -> {
@@ -123,19 +126,17 @@ final class Session implements AutoCloseable {
     boolean endsTurn = message.type == 'S' || (!dropping && "QF".indexOf(message.type) >= 0);
     betweenStatements = false;
     cancellation = new CompletableFuture<>();
-    return DONE.thenCompose(_ -> settleWrite(message))
-        .thenCompose(_ -> dropping ? DONE : dispatch(message))
+    return DONE.thenCompose(_ ->
+            write == null
+                ? dispatch(message)
+                : settle(write, message).thenCompose(_ -> dispatch(message)))
         .exceptionally(this::failed)
         .thenCompose(_ ->
             endsTurn ? ready() : message.type == 'H' || replies.full() ? replies.flush() : DONE);
   }
 
   /** Postgres would roll a write back if a later statement before the Sync failed. */
-  private CompletableFuture<Void> settleWrite(Message next) {
-    Portal waiting = write;
-    if (waiting == null) {
-      return DONE;
-    }
+  private CompletableFuture<Void> settle(Portal waiting, Message next) {
     write = null;
     if (next.type != 'S' && next.type != 'H') {
       throw notAlone();
@@ -176,6 +177,9 @@ final class Session implements AutoCloseable {
   }
 
   private CompletableFuture<Void> dispatch(Message message) {
+    if (dropping) {
+      return DONE;
+    }
     return switch (message.type) {
       case 'Q' -> query(message);
       case 'P' -> parse(message);
@@ -258,16 +262,25 @@ final class Session implements AutoCloseable {
       types.add(type);
     }
     message.end();
+    Prepared known = server.known.find(sql, types);
+    if (known != null) {
+      keep(name, known, sql);
+      return DONE;
+    }
     return read(sql, types)
         .thenAccept(statements -> {
           if (statements.size() > 1) {
             throw new VarveException(
                 ErrorCode.SQL_SYNTAX, "Only one statement can be prepared at a time");
           }
-          Prepared statement = statements.getFirst();
-          portals.add(name, statement, () -> account.hold(statement.bytes() + 2L * sql.length()));
-          replies.add('1');
+          keep(name, statements.getFirst(), sql);
+          server.known.note(sql, statements.getFirst());
         });
+  }
+
+  private void keep(String name, Prepared statement, String sql) {
+    portals.add(name, statement, () -> account.hold(statement.bytes() + 2L * sql.length()));
+    replies.add('1');
   }
 
   private CompletableFuture<Void> bind(Message message) {

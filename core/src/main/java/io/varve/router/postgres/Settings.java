@@ -3,6 +3,7 @@ package io.varve.router.postgres;
 import io.varve.base.Version;
 import io.varve.query.function.Times;
 import io.varve.query.sql.parse.SqlErrors;
+import io.varve.router.freshness.Age;
 import io.varve.router.postgres.catalog.Client;
 import io.varve.router.postgres.dialect.Constants;
 import io.varve.router.postgres.dialect.Token;
@@ -105,11 +106,22 @@ final class Settings implements Client {
       QueryContext.KEYS.stream()
           .filter(key -> !key.equals("sqlTimeZone"))
           .collect(Collectors.toMap(key -> OWN + lower(key), key -> key));
+  private static final Pattern HOURS = Pattern.compile("[+-]?\\d\\d?");
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|)");
   private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([^= ]+)=((?:\\\\.|\\S)*+)");
 
   /** What a transaction puts back if it is rolled back. */
-  record State(Map<String, String> lasting, Map<String, String> local) {}
+  record State(Map<String, String> lasting, Map<String, String> local) {
+    private State with(String key, @Nullable String value, boolean isLocal) {
+      State next = new State(new HashMap<>(lasting), new HashMap<>(local));
+      next.local.remove(key);
+      (isLocal ? next.local : next.lasting).compute(key, (_, _) -> value);
+      if (next.lasting.size() + next.local.size() > MAX_SETTINGS) {
+        throw SqlErrors.pastLimit("number of settings", MAX_SETTINGS);
+      }
+      return next;
+    }
+  }
 
   private record Derived(State of, Map<String, String> all, ZoneId zone, QueryContext context) {}
 
@@ -121,14 +133,13 @@ final class Settings implements Client {
   private Derived now;
   private boolean untold = true;
   private long lastCommit;
-  private String lastAge = "unknown";
+  private Age lastAge = Age.UNKNOWN;
 
   Settings(Map<String, String> startup, int processId) {
     this.processId = processId;
     Map<String, String> given = new LinkedHashMap<>(startup);
     user = Objects.requireNonNullElse(given.remove("user"), "varve");
     database = Objects.requireNonNullElse(given.remove("database"), user);
-    now = derived(new State(Map.of(), Map.of()));
     String options = Objects.requireNonNullElse(given.remove("options"), "");
     if (!OPTION.matcher(options).replaceAll("").isBlank()) {
       throw SqlState.INVALID_SETTING.failure("Give each of the options as -c name=value");
@@ -137,8 +148,13 @@ final class Settings implements Client {
         .matcher(options)
         .results()
         .forEach(it -> given.put(it.group(1), it.group(2).replaceAll("\\\\(.)", "$1")));
-    given.forEach((name, value) -> set(name, value, false));
-    initial = now.of.lasting;
+    State state = new State(Map.of(), Map.of());
+    for (Map.Entry<String, String> each : given.entrySet()) {
+      String key = keyOf(each.getKey());
+      state = state.with(key, checked(key, each.getValue()), isOfTransaction(key));
+    }
+    now = derived(state);
+    initial = state.lasting;
   }
 
   private static Map<String, String> pairs(String lines) {
@@ -153,7 +169,7 @@ final class Settings implements Client {
   }
 
   private Derived derived(State state) {
-    Map<String, String> all = new TreeMap<>(DEFAULTS);
+    Map<String, String> all = new HashMap<>(DEFAULTS);
     Stream.of(FIXED, state.lasting, state.local).forEach(all::putAll);
     all.put("session_authorization", user);
     all.putIfAbsent(ISOLATION, all.get("default_" + ISOLATION));
@@ -176,7 +192,7 @@ final class Settings implements Client {
   /** As in Postgres, a bare number counts hours east, and any other offset counts them west. */
   private static ZoneId zoneOf(String name) {
     return Times.zone(
-        name.matches("[+-]?\\d\\d?")
+        HOURS.matcher(name).matches()
             ? "%+03d".formatted(Integer.parseInt(name))
             : Constants.zone(name));
   }
@@ -200,19 +216,12 @@ final class Settings implements Client {
   public String set(String name, String given, boolean local) {
     String key = keyOf(name);
     String value = checked(key, given);
-    change(key, value, local || key.equals(ISOLATION) || key.equals(READ_ONLY));
+    restore(now.of.with(key, value, local || isOfTransaction(key)));
     return value;
   }
 
-  private void change(String key, @Nullable String value, boolean local) {
-    Map<String, String> lasting = new HashMap<>(now.of.lasting);
-    Map<String, String> locals = new HashMap<>(now.of.local);
-    locals.remove(key);
-    (local ? locals : lasting).compute(key, (_, _) -> value);
-    if (lasting.size() + locals.size() > MAX_SETTINGS) {
-      throw SqlErrors.pastLimit("number of settings", MAX_SETTINGS);
-    }
-    restore(new State(lasting, locals));
+  private static boolean isOfTransaction(String key) {
+    return key.equals(ISOLATION) || key.equals(READ_ONLY);
   }
 
   private static String checked(String key, String value) {
@@ -269,7 +278,7 @@ final class Settings implements Client {
     } else {
       String key = keyOf(name);
       requireSettable(key);
-      change(key, initial.getOrDefault(key, local ? DEFAULTS.get(key) : null), local);
+      restore(now.of.with(key, initial.getOrDefault(key, local ? DEFAULTS.get(key) : null), local));
     }
   }
 
@@ -306,7 +315,7 @@ final class Settings implements Client {
   /** Keeps what HTTP would send in headers, for {@code SHOW}. */
   void noteAnswer(SqlResult result) {
     lastCommit = result.commit();
-    lastAge = result.age().spelled();
+    lastAge = result.age();
   }
 
   QueryContext context() {
@@ -332,7 +341,7 @@ final class Settings implements Client {
     String value =
         switch (key) {
           case "varve.commit" -> Long.toString(lastCommit);
-          case "varve.age" -> lastAge;
+          case "varve.age" -> lastAge.spelled();
           default -> now.all.getOrDefault(key, CONTEXT_KEYS.containsKey(key) ? "" : null);
         };
     if (value == null) {
@@ -343,7 +352,7 @@ final class Settings implements Client {
 
   @Override
   public Map<String, String> settings() {
-    return now.all;
+    return new TreeMap<>(now.all);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.LexedTexts;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.LocalStages;
 import io.varve.query.sql.relation.PlannedQuery;
@@ -47,6 +48,7 @@ final class SqlService {
 
   private final SqlPlanner planner;
   private final LookupCache lookups;
+  private final LexedTexts texts = new LexedTexts();
   private final CompoundPermits compounds = new CompoundPermits();
   private final QueryRunner runner;
   private final TenantCores cores;
@@ -115,7 +117,7 @@ final class SqlService {
   }
 
   private Lexed lexed(SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
-    Lexed plain = Lexed.of(query, tenant);
+    Lexed plain = texts.of(query).limitedTo(tenant);
     boolean past = options.readsThePast() || !plain.snapshots.isEmpty();
     Timeline present = tenant == null || !past ? null : runner.serving();
     return tenant == null || present == null

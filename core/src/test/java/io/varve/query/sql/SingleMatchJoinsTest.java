@@ -121,7 +121,10 @@ class SingleMatchJoinsTest {
   void decimalsOfAnyScalesAreComparedExactly(String order, String expected) {
     tables
         .with("orders", "amount cents", "0.00; 1.00; 1.01; 2.50")
-        .with("tiers", "bound decimal(9,3), whole long, tier string", "0.999 0 a; 1.000 1 b; 1.001 2 c");
+        .with(
+            "tiers",
+            "bound decimal(9,3), whole long, tier string",
+            "0.999 0 a; 1.000 1 b; 1.001 2 c");
     String sql = "SELECT amount, tier FROM orders ASOF LEFT JOIN tiers ON " + order + " ORDER BY 1";
 
     assertThat(tables.select(sql)).isEqualTo(expected);

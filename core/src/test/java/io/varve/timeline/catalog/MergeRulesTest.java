@@ -8,12 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.SameRows;
+import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Command.Merge;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
-import io.varve.timeline.SameRows;
-import io.varve.timeline.TableView;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -92,8 +92,7 @@ public record Slips(Coercion coercion) {
     return isGivenNumber(value)
         && !isMadeOfDate(value)
         && holds(
-            new Expr.In(
-                coercion.cast(value, ColumnType.DOUBLE), List.of(literal(0), literal(-1))));
+            new Expr.In(coercion.cast(value, ColumnType.DOUBLE), List.of(literal(0), literal(-1))));
   }
 
   private String shown(Expr constant) {

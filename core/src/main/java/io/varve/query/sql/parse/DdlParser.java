@@ -55,7 +55,8 @@ public final class DdlParser {
 
   /** Whether a statement is for {@link #parse}. It looks at the first word alone. */
   public static boolean takes(String sql) {
-    return BEGINNING.matcher(sql).lookingAt();
+    return !sql.regionMatches(true, 0, "SELECT", 0, "SELECT".length())
+        && BEGINNING.matcher(sql).lookingAt();
   }
 
   public static Ddl parse(SqlQuery query) {

@@ -89,10 +89,14 @@ public final class Lexed {
 
   /** A query that can read only a tenant's tables and rows, if there is a tenant. */
   public static Lexed of(SqlQuery query, @Nullable Tenant tenant) {
-    return tenant == null ? of(query) : of(query).limitedTo(tenant);
+    return of(query).limitedTo(tenant);
   }
 
-  private Lexed limitedTo(Tenant caller) {
+  /** The same for one that has no tenant yet. */
+  public Lexed limitedTo(@Nullable Tenant caller) {
+    if (caller == null) {
+      return this;
+    }
     List<Value> all = new ArrayList<>(slots);
     Value now = all.removeLast();
     StringBuilder kinds = new StringBuilder(shape.kinds);

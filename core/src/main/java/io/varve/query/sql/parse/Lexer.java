@@ -10,6 +10,7 @@ import io.varve.timeline.NamedSnapshot;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,9 @@ public final class Lexer {
   private int words;
   private int items;
   private int parameters;
+
+  /** The slots of the parameters. */
+  final BitSet given = new BitSet();
 
   Lexer(SqlQuery query) {
     this(query, 0);
@@ -357,10 +361,11 @@ public final class Lexer {
 
   private void parameter() {
     at++;
-    List<Value> given = query.parameters();
+    List<Value> values = query.parameters();
     Value value =
-        parameters < given.size() ? given.get(parameters) : Value.nullOf(ColumnType.STRING);
+        parameters < values.size() ? values.get(parameters) : Value.nullOf(ColumnType.STRING);
     parameters++;
+    given.set(slots.size());
     if (value.type() != ColumnType.STRING || value.text() == null || !addSnapshot(value.text())) {
       addNumber(value);
     }
@@ -378,8 +383,13 @@ public final class Lexer {
       addSlot(Value.ofTimestamp(value.bits()), 'T', "'");
       return;
     }
+    addSlot(value, kindOf(value), "");
+  }
+
+  /** That of a parameter which its slot holds as it is. */
+  static char kindOf(Value value) {
     char ifMissing = value.type() == ColumnType.DOUBLE ? NULL_DOUBLE : NULL;
-    addSlot(value, value.missing() ? ifMissing : value.type().name().charAt(0), "");
+    return value.missing() ? ifMissing : value.type().name().charAt(0);
   }
 
   private void addString(String value) {

@@ -13,12 +13,18 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A statement in Varve's SQL, with gaps for its parameters. */
-public record Translation(String text, List<Slot> slots) {
+/**
+ * A statement in Varve's SQL, with gaps for its parameters.
+ *
+ * @param marked the text with a question mark in each gap, which is all that most values need
+ */
+public record Translation(String text, List<Slot> slots, String marked) {
+  private static final String MARK = "?";
   private static final String NO_ROWS = "SELECT NULL LIMIT 0";
 
   /** What a statement does with a parameter. */
@@ -40,16 +46,26 @@ public record Translation(String text, List<Slot> slots) {
   /** The text with question marks, and their values in order. */
   public record Filled(String sql, List<Value> values) {}
 
+  public Translation(String text, List<Slot> slots) {
+    this(text, slots, spelled(text, slots, Collections.nCopies(slots.size(), MARK)));
+  }
+
+  private static String spelled(String text, List<Slot> slots, List<String> gaps) {
+    var sql = new StringBuilder(text.length() + slots.size());
+    int copied = 0;
+    for (int i = 0; i < slots.size(); copied = slots.get(i++).offset) {
+      sql.append(text, copied, slots.get(i).offset).append(gaps.get(i));
+    }
+    return sql.append(text, copied, text.length()).toString();
+  }
+
   public Filled fill(List<@Nullable Object> parameters, List<PgType> types, ZoneId zone) {
     if (slots.isEmpty()) {
       return new Filled(text, List.of());
     }
-    var sql = new StringBuilder(text.length() + slots.size());
-    List<Value> values = new ArrayList<>();
-    int copied = 0;
+    List<String> gaps = new ArrayList<>(slots.size());
+    List<Value> values = new ArrayList<>(slots.size());
     for (Slot slot : slots) {
-      sql.append(text, copied, slot.offset);
-      copied = slot.offset;
       Object value = parameters.get(slot.parameter);
       if (value instanceof String given) {
         value =
@@ -65,31 +81,33 @@ public record Translation(String text, List<Slot> slots) {
           slot.use == Use.CLOCK
               || (slot.use == Use.VALUE && types.get(slot.parameter) == PgType.TIMESTAMP);
       if (isClock && value instanceof Instant time) {
-        sql.append(" TIMESTAMP '").append(time).append("' ");
+        gaps.add(" TIMESTAMP '" + time + "' ");
       } else if (value instanceof List<?> list) {
+        var sql = new StringBuilder();
         sql.append(slot.use == Use.LIST ? list.isEmpty() ? NO_ROWS : "" : "ARRAY[");
         for (int i = 0; i < list.size(); i++) {
-          add(list.get(i), zone, sql.append(i == 0 ? "" : ", "), values);
+          sql.append(i == 0 ? "" : ", ").append(add(list.get(i), zone, values));
         }
-        sql.append(slot.use == Use.LIST ? "" : "]");
+        gaps.add(sql.append(slot.use == Use.LIST ? "" : "]").toString());
       } else {
-        add(value, zone, sql, values);
+        gaps.add(add(value, zone, values));
       }
     }
-    return new Filled(sql.append(text, copied, text.length()).toString(), values);
+    return new Filled(
+        Collections.frequency(gaps, MARK) == gaps.size() ? marked : spelled(text, slots, gaps),
+        values);
   }
 
-  /** Only a literal can hold a time that is finer than a millisecond. */
-  private static void add(
-      @Nullable Object value, ZoneId zone, StringBuilder sql, List<Value> values) {
+  /**
+   * Gives what stands for a value. Only a literal can hold a time that is finer than a millisecond.
+   */
+  private static String add(@Nullable Object value, ZoneId zone, List<Value> values) {
     if (values.size() >= Lexer.MAX_LENGTH) {
       throw SqlErrors.pastLimit("number of values", Lexer.MAX_LENGTH);
     }
     if (value instanceof Instant time && !time.truncatedTo(ChronoUnit.MILLIS).equals(time)) {
-      sql.append(Constants.time(time.toString(), true));
-      return;
+      return Constants.time(time.toString(), true);
     }
-    sql.append('?');
     values.add(
         switch (value) {
           case null -> Value.nullOf(ColumnType.STRING);
@@ -101,6 +119,7 @@ public record Translation(String text, List<Slot> slots) {
           case LocalDate day -> Value.ofDate(day.atStartOfDay(zone).toInstant().toEpochMilli());
           default -> Value.ofString(value.toString());
         });
+    return MARK;
   }
 
   /** The elements of an array's literal, to follow IN. */

@@ -68,7 +68,7 @@ public final class BinaryValues {
   }
 
   /** Postgres takes the ends of a long's range for infinities. */
-  private static long micros(Instant time) {
+  static long micros(Instant time) {
     long seconds = time.getEpochSecond() - EPOCH_SECOND;
     if (Math.abs(seconds) >= Long.MAX_VALUE / MICROS_A_SECOND) {
       return seconds < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
@@ -158,7 +158,9 @@ public final class BinaryValues {
 
   /** Reads all of {@code in}, which must be UTF-8. */
   public static String text(ByteBuf in) {
-    return Texts.ofUtf8(ByteBufUtil.getBytes(in.readSlice(in.readableBytes())), "A message's text");
+    byte[] bytes = new byte[in.readableBytes()];
+    in.readBytes(bytes);
+    return Texts.ofUtf8(bytes, "A message's text");
   }
 
   private static Number readDecimal(ByteBuf in) {

@@ -1,5 +1,6 @@
 package io.varve.router.postgres.types;
 
+import io.netty.buffer.ByteBuf;
 import io.varve.base.Mappers;
 import io.varve.query.plan.Rational;
 import io.varve.schema.Column;
@@ -8,6 +9,7 @@ import io.varve.schema.Decimal;
 import io.varve.schema.Nested;
 import io.varve.segment.column.RowBatch;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,11 @@ public interface Rows {
   int count();
 
   @Nullable Object value(int row, int column);
+
+  /** Writes a value after its length, in either format. */
+  default void write(int row, int column, boolean binary, ZoneId zone, ByteBuf out) {
+    BinaryValues.writeCell(value(row, column), fields().get(column).type(), binary, zone, out);
+  }
 
   /** About what it takes of the heap. */
   long bytes();
@@ -46,6 +53,22 @@ public interface Rows {
     @Override
     public long bytes() {
       return batch.heapBytes();
+    }
+
+    /** Most of a dashboard's cells are numbers and times, whose bits need no object. */
+    @Override
+    public void write(int row, int column, boolean binary, ZoneId zone, ByteBuf out) {
+      PgType type = fields.get(column).type();
+      boolean time = type == PgType.TIMESTAMPTZ;
+      if (binary
+          && (time || type == PgType.INT8 || type == PgType.FLOAT8)
+          && !batch.isNull(column, row)) {
+        long bits = batch.get(column, row);
+        out.writeInt(Long.BYTES)
+            .writeLong(time ? BinaryValues.micros(Instant.ofEpochMilli(bits)) : bits);
+      } else {
+        Rows.super.write(row, column, binary, zone, out);
+      }
     }
 
     @Override
