@@ -166,15 +166,16 @@ record TaskEndpoint(
 
   /**
    * A REPLACE from another table is a backfill or a rollup. What its own streams have yet to read
-   * may count twice, and what its sources' streams have is missing.
+   * may count twice, and what its sources' streams have is missing. An erasure would miss it.
    */
   private static boolean awaitsStreams(Planned planned, QueryContext context) {
     if (context.text("caughtUp") != null) {
       return context.isOn("caughtUp");
     }
-    return planned.plan().edit() == null
-        && !context.isOn("dryRun")
-        && planned.sources().stream().anyMatch(name -> !name.equals(planned.plan().target()));
+    boolean readsOthers =
+        planned.plan().edit() == null
+            && planned.sources().stream().anyMatch(name -> !name.equals(planned.plan().target()));
+    return !context.isOn("dryRun") && (readsOthers || context.isOn("final"));
   }
 
   private CompletableFuture<?> catchUp(Planned planned, QueryContext context) {

@@ -8,6 +8,7 @@ import io.varve.query.plan.Params;
 import io.varve.query.plan.TransformStep;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.expr.AssignmentCast;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.ColumnType;
@@ -62,6 +63,7 @@ final class TombstoneCollector {
    */
   private final boolean byIdentity;
 
+  private final boolean deletes;
   private final BitSet deciding;
   private final BitSet unsteady;
   private final BitSet changed = new BitSet();
@@ -78,19 +80,31 @@ final class TombstoneCollector {
     filter = Objects.requireNonNullElse(plan.matches().stages().getFirst().filter(), TRUE);
     params = plan.matches().params();
     matching = RowMapping.filtering(filter, schema.types(), params);
-    byIdentity = schema.hasIdentity() && !schema.keyed() && plan.deletes();
+    deletes = plan.deletes();
+    byIdentity = schema.hasIdentity() && !schema.keyed() && deletes;
     unsteady = unsteadyColumns(schema);
     deciding = Exprs.columnsOf(filter);
     deciding.set(0);
     IntStream.of(schema.identityColumns()).forEach(deciding::set);
     List<Expr> outputs = plan.rewrite().stages().getFirst().outputs();
     for (int column : schema.liveIds()) {
-      if (!(outputs.get(column) instanceof Expr.ColumnRef kept && kept.index() == column)) {
+      if (!keeps(outputs.get(column), column)) {
         changed.set(column);
         deciding.set(column);
         deciding.or(Exprs.columnsOf(outputs.get(column)));
       }
     }
+  }
+
+  /** {@code SET price = price} only rewrites files. */
+  private static boolean keeps(Expr output, int column) {
+    return switch (AssignmentCast.unchecked(output)) {
+      case Expr.ColumnRef kept -> kept.index() == column;
+      case Expr.Case either ->
+          keeps(either.otherwise(), column)
+              && either.results().stream().allMatch(each -> keeps(each, column));
+      default -> false;
+    };
   }
 
   /** Notes the rows of a segment that the job matches, as far as there is room. */
@@ -129,6 +143,9 @@ final class TombstoneCollector {
 
   /** Narrowest first. A statement that names only times is no reason to refuse their refill. */
   private List<Group> looserGroupsFor(Interval bucket) {
+    if (!deletes && changed.isEmpty()) {
+      return List.of();
+    }
     if (schema.keyed()) {
       return List.of(group(Scope.OLDER_RECORDS, schema.columns().size()));
     }

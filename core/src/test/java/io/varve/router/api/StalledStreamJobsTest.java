@@ -56,6 +56,16 @@ final class StalledStreamJobsTest extends ApiSetting {
     assertThat(finished(queued).path("error").asString()).contains("Stream s of table " + name);
   }
 
+  /** N3003. */
+  @Test
+  void norDoesAFinalErasureWhichWouldMissTheUnreadRows() throws Exception {
+    startStalledStream();
+    String erasure =
+        "{'query': 'DELETE FROM " + name + " WHERE n = 1', 'context': {'final': true}}";
+
+    assertRefused(409, "Stream s of table " + name, TASK, erasure);
+  }
+
   /** A broker that is slow to answer leaves the stream behind, with no error yet. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

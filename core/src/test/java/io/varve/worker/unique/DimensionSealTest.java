@@ -174,6 +174,15 @@ final class DimensionSealTest {
   }
 
   @Test
+  void aFinalUpdateThatOnlyRewritesFilesKeepsNoRecordOut() {
+    append(new Random(1), 5);
+    runFor(1_000);
+
+    assertThat(rig.await(submit("UPDATE t SET v = v", JobSpec.Mode.FINAL)).error()).isNull();
+    assertThat(table().tombstones()).isEmpty();
+  }
+
+  @Test
   void aDerivedColumnCannotReadATime() {
     var hour = new Transform.Derived("v", "HOUR(__time)");
     TableSchema derived = SCHEMA.transformedBy(Transform.of(List.of(), List.of(hour), null));
@@ -203,7 +212,7 @@ final class DimensionSealTest {
             new JobRequest(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0), false, true)
                 .toJson(),
             null,
-            sql.equals(UPDATE) ? JobSpec.Kind.UPDATE : JobSpec.Kind.DELETE,
+            sql.startsWith("UPDATE") ? JobSpec.Kind.UPDATE : JobSpec.Kind.DELETE,
             mode,
             null,
             null,
