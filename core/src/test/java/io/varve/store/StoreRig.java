@@ -374,7 +374,8 @@ public final class StoreRig {
             new StoreApi.Status(
                 StoreApi.Epochs.of(commit),
                 StoreApi.Holding.of(ShardRanges.of(Shards.ALL)),
-                false));
+                false,
+                1));
   }
 
   private static long coverage(List<Stored> bucket) {

@@ -53,7 +53,8 @@ public final class StoreApi {
       new Method<>(
           "store.status",
           Codec.of(Watch::write, Watch::read),
-          Codec.of(Status::write, Status::read));
+          Codec.of(Status::write, Status::read)
+              .changedIn(6, Codec.of(Status::writeWithCores, Status::readWithCores)));
 
   /** Answered once the store has loaded those of the segments that lie in its slots. */
   public static final Method<Warm, Empty> WARM =
@@ -180,10 +181,11 @@ public final class StoreApi {
    * What a store can answer quickly.
    *
    * @param draining whether it is about to stop
+   * @param cores how many scans it can run at once, or 1 if it is of release 0.5.0
    */
-  public record Status(Epochs epochs, Holding holding, boolean draining) {
+  public record Status(Epochs epochs, Holding holding, boolean draining, int cores) {
     public static final Status UNKNOWN =
-        new Status(Epochs.of(), Holding.of(ShardRanges.NONE), false);
+        new Status(Epochs.of(), Holding.of(ShardRanges.NONE), false, 1);
 
     /** Its latest epoch, or -1 before its first. */
     public long commit() {
@@ -225,7 +227,17 @@ public final class StoreApi {
     }
 
     static Status read(ByteBuf in) {
-      return new Status(Epochs.read(in), Holding.read(in), in.readBoolean());
+      return new Status(Epochs.read(in), Holding.read(in), in.readBoolean(), 1);
+    }
+
+    void writeWithCores(ByteBuf out) {
+      write(out);
+      out.writeInt(cores);
+    }
+
+    static Status readWithCores(ByteBuf in) {
+      Status rest = read(in);
+      return new Status(rest.epochs, rest.holding, rest.draining, in.readInt());
     }
   }
 

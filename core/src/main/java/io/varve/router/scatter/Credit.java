@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * in a socket.
  *
  * <p>Holding costs nothing, so it begins at once. Refusing begins only when the queue stands: it is
- * old or huge, and is not shrinking. A key is then refused what it asks beyond an equal share.
+ * not shrinking, and is either huge, or old and too long for a cold start. A key is then refused
+ * what it asks beyond an equal share.
  */
 final class Credit<T extends Credit.Waiter> {
   /** A leg, from when it is offered. */
@@ -66,6 +68,9 @@ final class Credit<T extends Credit.Waiter> {
   /** A standing queue keeps no older leg, and a queue's length is compared over this time. */
   private static final long STANDING_NANOS = Duration.ofMillis(400).toNanos();
 
+  /** The store's. So many legs make no queue there, whatever else delays them. */
+  private final IntSupplier cores;
+
   private final Int2IntOpenHashMap legsByKey = new Int2IntOpenHashMap(4);
   private final Int2ObjectLinkedOpenHashMap<Deque<T>> heldByKey =
       new Int2ObjectLinkedOpenHashMap<>(4);
@@ -84,7 +89,13 @@ final class Credit<T extends Credit.Waiter> {
 
   private long countedAtNanos;
 
-  Credit(long now) {
+  /** How many it has had answered since then. */
+  private int answersSince;
+
+  private long heldSinceNanos;
+
+  Credit(IntSupplier cores, long now) {
+    this.cores = cores;
     answeredAtNanos = now;
     bindsUntilNanos = now;
     standsUntilNanos = now;
@@ -134,7 +145,7 @@ final class Credit<T extends Credit.Waiter> {
     if (sent) {
       inFlight++;
     } else {
-      held++;
+      heldSinceNanos = held++ == 0 ? now : heldSinceNanos;
       heldByKey.computeIfAbsent(leg.key(), _ -> new ArrayDeque<>(2)).add(leg);
     }
     return sent;
@@ -173,6 +184,7 @@ final class Credit<T extends Credit.Waiter> {
     granted *= Math.exp((double) Math.min(0, answeredAtNanos - now) / memory);
     granted += (ran + waitNanos) / memory;
     answeredAtNanos = now;
+    answersSince++;
     ended(leg);
     boolean late = (double) tripNanos > ran + waitNanos;
     if (late) {
@@ -201,12 +213,13 @@ final class Credit<T extends Credit.Waiter> {
    */
   synchronized List<T> review(boolean prompt, long now) {
     boolean due = now - countedAtNanos > STANDING_NANOS;
+    boolean stuck = due && legs() >= legsBefore && legs() > room() && outlastsAColdStart(now);
     List<T> late = new ArrayList<>(0);
     for (Deque<T> ofKey : heldByKey.values()) {
       T oldest = ofKey.element();
       long patience =
           Timeouts.waitedOutNanos(prompt ? 0 : oldest.deadlineNanos() - oldest.sinceNanos());
-      if (due && legs() >= legsBefore && now - oldest.sinceNanos() > patience && legs() > room()) {
+      if (stuck && now - oldest.sinceNanos() > patience) {
         stand(now);
       }
       ofKey.removeIf(leg -> isTooLate(leg, now) && late.add(leg));
@@ -238,6 +251,13 @@ final class Credit<T extends Credit.Waiter> {
     return legs() == 0 && !binds(now) && now - answeredAtNanos > Timeouts.LONG_QUEUE.toNanos();
   }
 
+  /** Whether the queue would, at the present rate of answers, even if no more legs came. */
+  private boolean outlastsAColdStart(long now) {
+    double nanosAnAnswer = (double) (now - countedAtNanos) / answersSince;
+    return (double) (now - heldSinceNanos) + held * nanosAnAnswer
+        > (double) Timeouts.LONGEST_QUEUE.toNanos();
+  }
+
   private boolean isTooLate(T leg, long now) {
     long age = now - leg.sinceNanos();
     long left = leg.deadlineNanos() - now;
@@ -248,7 +268,8 @@ final class Credit<T extends Credit.Waiter> {
 
   private int limit() {
     double harmless = Math.min(HARMLESS_NANOS / usualRunNanos, MOST_HARMLESS);
-    return 1 + (int) Math.max(granted, harmless < LEAST_HARMLESS ? 0 : harmless);
+    return Math.max(
+        cores.getAsInt(), 1 + (int) Math.max(granted, harmless < LEAST_HARMLESS ? 0 : harmless));
   }
 
   private int room() {
@@ -289,6 +310,7 @@ final class Credit<T extends Credit.Waiter> {
 
   private void count(long now) {
     legsBefore = legs();
+    answersSince = 0;
     countedAtNanos = now;
   }
 }

@@ -38,6 +38,7 @@ final class Credits<T extends Credit.Waiter> {
   private final AtomicInteger outstanding = new AtomicInteger();
   private final Sender<T> sender;
   private volatile int crowd = CROWD;
+  private volatile int cores = 1;
 
   // Any thread writes these two, since a lost update does no harm.
   private float lateShare = 1;
@@ -50,6 +51,11 @@ final class Credits<T extends Credit.Waiter> {
   /** Notes how many stores the router has. */
   void shareWith(int stores) {
     crowd = Math.max(LEAST_CROWD, CROWD / stores);
+  }
+
+  /** Notes how many scans the store can run at once. */
+  void runsOn(int storeCores) {
+    cores = storeCores;
   }
 
   /** The legs that are held or in flight. */
@@ -69,7 +75,7 @@ final class Credits<T extends Credit.Waiter> {
   void offer(T leg, int shape, long now) {
     Credit<T> credit = byShape.get(shape);
     if (credit == null) {
-      credit = byShape.computeIfAbsent(shape, _ -> new Credit<>(now));
+      credit = byShape.computeIfAbsent(shape, _ -> new Credit<>(() -> cores, now));
     }
     outstanding.incrementAndGet();
     if (credit.offer(leg, now)) {

@@ -246,6 +246,7 @@ final class StoreLink {
             advancedAtNanos = loop.nanos();
           }
           status = latest;
+          credits.runsOn(latest.cores());
           statusOverdue = false;
           heard();
           watcher.statusEnded(this, Duration.ZERO);

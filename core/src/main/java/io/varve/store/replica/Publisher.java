@@ -60,6 +60,7 @@ public final class Publisher {
   private record Prepared(Epoch epoch, Map<Long, TableEpochs> tables) {}
 
   private final Loop loop;
+  private final int cores;
   private final SegmentCache cache;
   private final SlotClaim claim;
   private final Images images;
@@ -91,6 +92,7 @@ public final class Publisher {
       BooleanSupplier warming) {
     this.warming = warming;
     this.loop = env.loop();
+    cores = env.cores().scans().cores();
     this.cache = cache;
     this.ingestionMustYield = ingestionMustYield;
     this.claim = claim;
@@ -378,7 +380,8 @@ public final class Publisher {
                   strained.toLongArray(),
                   ingestionMustYield.getAsBoolean()),
               holding,
-              claim.draining());
+              claim.draining(),
+              cores);
         });
   }
 }

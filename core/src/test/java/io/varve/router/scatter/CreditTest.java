@@ -400,6 +400,37 @@ class CreditTest {
     assertThat(travelled).isGreaterThan(10 * answersASecond);
   }
 
+  /** N3081. As when a whole machine is cold. The store has a core for each of these legs. */
+  @Test
+  void norOneWhoseScansAreSlow() {
+    timeout = Duration.ofSeconds(10);
+    credits.runsOn(32);
+    eachStep =
+        () -> {
+          if (now % 2_500_000 == 0) {
+            travel(new Flow(11, 100 + random.nextInt(10_000)), 60_000_000, 8_000_000, 0);
+          }
+        };
+    run(10, 0, 0, this::anyKey);
+
+    assertThat(refused).isZero();
+    assertThat(credits.outstanding()).isLessThan(40);
+  }
+
+  /** N3082. The queue gets 3.6 s old while it still grows, as after the first load of a table. */
+  @Test
+  void aColdStartThatCanBeWorkedOffInTimeIsNotRefused() {
+    timeout = Duration.ofSeconds(10);
+    credits.shareWith(1);
+    run(2, 1_500, 100, this::anyKey);
+    run(2, 1_500, 600, this::anyKey);
+    run(1.5, 1_500, 1_000, this::anyKey);
+    run(2, 1_500, 10_000, this::anyKey);
+
+    assertThat(refused + dropped).isZero();
+    assertThat(delayMillis.longStream().max().orElseThrow()).isGreaterThan(3_000);
+  }
+
   @Test
   void aNegativeTimeOfRunningFailsNoLeg() {
     eachStep = () -> travel(NEIGHBOUR, 0, -70_000_000, 0);
