@@ -74,6 +74,11 @@ final class Credit<T extends Credit.Waiter> {
   private final Int2IntOpenHashMap legsByKey = new Int2IntOpenHashMap(4);
   private final Int2ObjectLinkedOpenHashMap<Deque<T>> heldByKey =
       new Int2ObjectLinkedOpenHashMap<>(4);
+
+  /** The held legs in order of age, among some that are held no more. */
+  private final Deque<T> byAge = new ArrayDeque<>(0);
+
+  private boolean oldestGoesNext;
   private int busiestKey;
   private int inFlight;
   private int held;
@@ -147,16 +152,23 @@ final class Credit<T extends Credit.Waiter> {
     } else {
       heldSinceNanos = held++ == 0 ? now : heldSinceNanos;
       heldByKey.computeIfAbsent(leg.key(), _ -> new ArrayDeque<>(2)).add(leg);
+      byAge.add(leg);
     }
     return sent;
   }
 
-  /** A held leg that the caller must now send, or null. */
+  /**
+   * A held leg that the caller must now send, or null. Keys take turns. But a busy key would then
+   * wait for as long as any queue lasts, so until that stands, every other turn is the oldest leg's.
+   */
   synchronized @Nullable T next(long now) {
     if (held == 0 || (binds(now) && inFlight >= limit())) {
       return null;
     }
-    Deque<T> ofKey = heldByKey.getAndMoveToLast(heldByKey.firstIntKey());
+    oldestGoesNext = !oldestGoesNext && now - standsUntilNanos >= 0;
+    dropGone();
+    int key = oldestGoesNext ? byAge.element().key() : heldByKey.firstIntKey();
+    Deque<T> ofKey = heldByKey.getAndMoveToLast(key);
     T leg = ofKey.remove();
     if (ofKey.isEmpty()) {
       heldByKey.removeLast();
@@ -227,6 +239,7 @@ final class Credit<T extends Credit.Waiter> {
     heldByKey.values().removeIf(Deque::isEmpty);
     held -= late.size();
     late.forEach(this::forget);
+    dropGone();
     if (due) {
       count(now);
     }
@@ -249,6 +262,17 @@ final class Credit<T extends Credit.Waiter> {
 
   synchronized boolean isIdle(long now) {
     return legs() == 0 && !binds(now) && now - answeredAtNanos > Timeouts.LONG_QUEUE.toNanos();
+  }
+
+  /** The oldest held leg is the first of its key. */
+  @SuppressWarnings("ReferenceEquality") // Legs are things, not values.
+  private void dropGone() {
+    for (T first; (first = byAge.peek()) != null; byAge.remove()) {
+      Deque<T> ofKey = heldByKey.get(first.key());
+      if (ofKey != null && ofKey.element() == first) {
+        return;
+      }
+    }
   }
 
   /** Whether the queue would, at the present rate of answers, even if no more legs came. */

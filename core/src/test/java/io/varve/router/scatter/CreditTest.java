@@ -422,10 +422,12 @@ class CreditTest {
   void aColdStartThatCanBeWorkedOffInTimeIsNotRefused() {
     timeout = Duration.ofSeconds(10);
     credits.shareWith(1);
-    run(2, 1_500, 100, this::anyKey);
-    run(2, 1_500, 600, this::anyKey);
-    run(1.5, 1_500, 1_000, this::anyKey);
-    run(2, 1_500, 10_000, this::anyKey);
+    Supplier<Flow> uneven =
+        () -> new Flow(30 + random.nextInt(8), (int) Math.pow(10_000, random.nextDouble()));
+    run(2, 1_500, 100, uneven);
+    run(2, 1_500, 600, uneven);
+    run(1.5, 1_500, 1_000, uneven);
+    run(2, 1_500, 10_000, uneven);
 
     assertThat(refused + dropped).isZero();
     assertThat(delayMillis.longStream().max().orElseThrow()).isGreaterThan(3_000);
