@@ -22,6 +22,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.Granularity;
+import io.varve.schema.InputField;
 import io.varve.schema.Nested;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
@@ -97,6 +98,16 @@ final class SmallTables implements Schemas, PlanRunner {
       batch.endRow();
     }
     tables.put(name, new Table(all, batch.build()));
+    return this;
+  }
+
+  /** Makes a column NOT NULL from now on, whatever it holds. */
+  SmallTables requiring(String name, String required) {
+    Table table = tables.get(name);
+    List<Column> columns = new ArrayList<>(table.columns());
+    columns.replaceAll(column ->
+        column.name().equals(required) ? column.readFrom(new InputField(null, true)) : column);
+    tables.put(name, new Table(columns, table.rows()));
     return this;
   }
 
