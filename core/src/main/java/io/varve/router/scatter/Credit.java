@@ -159,7 +159,8 @@ final class Credit<T extends Credit.Waiter> {
 
   /**
    * A held leg that the caller must now send, or null. Keys take turns. But a busy key would then
-   * wait for as long as any queue lasts, so until that stands, every other turn is the oldest leg's.
+   * wait for as long as any queue lasts, so until that stands, every other turn is the oldest
+   * leg's.
    */
   synchronized @Nullable T next(long now) {
     if (held == 0 || (binds(now) && inFlight >= limit())) {
