@@ -133,7 +133,15 @@ final class FileBatches {
   ReadAhead readAhead(Path file, Partitions folders, int files, int width) {
     long spare = heapForReaders() - readers() * HEAP_A_READER;
     var ahead = new ReadAhead(spare / 4 / files);
-    ahead.start(batches -> read(file, folders, files, width, held -> ahead.narrow((spare / files - 2 * held) / 4), _ -> {}, batches));
+    ahead.start(batches ->
+        read(
+            file,
+            folders,
+            files,
+            width,
+            held -> ahead.narrow((spare / files - 2 * held) / 4),
+            _ -> {},
+            batches));
     return ahead;
   }
 
@@ -160,7 +168,10 @@ final class FileBatches {
           window.replaces() ? provenance.telling(survey.doubting(file.toString())) : provenance,
           window,
           width,
-          held -> { reading.narrow(readersBeside(held * files) / files); onHold.accept(held); },
+          held -> {
+            reading.narrow(readersBeside(held * files) / files);
+            onHold.accept(held);
+          },
           new RowFile.Slices() {
             private double lastShare;
 

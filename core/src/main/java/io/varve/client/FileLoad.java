@@ -205,11 +205,13 @@ final class FileLoad {
 
   /** After a restore, only a lane that gets another batch refuses it for a gap. */
   private void requireAllInTable() {
-      if (InFlight.any(IntStream.range(Math.max(0, count - LANES), count).boxed().toList(), index -> job.marks().nextSeq(lane(producer, index % LANES)) <= index / LANES)) {
-        throw new VarveException(
-            ErrorCode.CONFLICT,
-            file
-                + ": the table lacks rows that it had taken, so it was restored or created anew meanwhile. Run the same command again");
+    if (InFlight.any(
+        IntStream.range(Math.max(0, count - LANES), count).boxed().toList(),
+        index -> job.marks().nextSeq(lane(producer, index % LANES)) <= index / LANES)) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          file
+              + ": the table lacks rows that it had taken, so it was restored or created anew meanwhile. Run the same command again");
     }
   }
 
@@ -464,11 +466,14 @@ final class FileLoad {
   }
 
   private static boolean repeatsAFileOf(Loads loads, FirstRows first, FirstLines lines) {
-    return InFlight.any(List.<BooleanSupplier>of(() -> first.repeatsRowsOf(loads),
-        () -> lines.repeatsLinesOf(loads),
-        () -> LongerFiles.anyBeginsWith(lines, loads),
-        () -> lines.mayBeCut() && first.mayBeACutCopyOf(loads),
-        () -> first.repeatsNarrowerRowsOf(loads)), BooleanSupplier::getAsBoolean);
+    return InFlight.any(
+        List.<BooleanSupplier>of(
+            () -> first.repeatsRowsOf(loads),
+            () -> lines.repeatsLinesOf(loads),
+            () -> LongerFiles.anyBeginsWith(lines, loads),
+            () -> lines.mayBeCut() && first.mayBeACutCopyOf(loads),
+            () -> first.repeatsNarrowerRowsOf(loads)),
+        BooleanSupplier::getAsBoolean);
   }
 
   private boolean mayRepeatUnmarkedRows(FirstRows first, Loads alike) {

@@ -123,9 +123,9 @@ record FirstRows(List<String> digests, List<Map<Integer, Object>> rows) {
    */
   boolean repeatsNarrowerRowsOf(Table table) {
     return table.hasRowWithNullsOr(rows.getFirst())
-        && InFlight.any(rows.stream()
-            .flatMap(row -> row.keySet().stream())
-            .distinct().toList(), column -> column > 0 && before(column).repeatsRowsOf(table));
+        && InFlight.any(
+            rows.stream().flatMap(row -> row.keySet().stream()).distinct().toList(),
+            column -> column > 0 && before(column).repeatsRowsOf(table));
   }
 
   /**

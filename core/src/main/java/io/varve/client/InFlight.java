@@ -36,7 +36,9 @@ final class InFlight<T> implements AutoCloseable {
     this.inOrder = inOrder;
   }
 
-  /** Asks side by side, since each question waits for the metadata's log, and they can share that. */
+  /**
+   * Asks side by side, since each question waits for the metadata's log, and they can share that.
+   */
   static <T> boolean any(List<T> subjects, Predicate<T> question) {
     List<Boolean> answers = new ArrayList<>();
     try (var asking = new InFlight<Boolean>(MAX_QUESTIONS, answers::add)) {

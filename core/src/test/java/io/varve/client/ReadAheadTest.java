@@ -3,9 +3,9 @@ package io.varve.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.client.FileBatches.Batch;
-import io.varve.base.Interval;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;

@@ -32,7 +32,7 @@ record LockBook(
     @Nullable Count counted,
     boolean spared,
     @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long silentMillis,
- @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long growth) {
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long growth) {
   static final Order<Long, LockBook> ORDER = Order.byLong(LockBook::id);
 
   private static final Order<Long, Part> PARTS = Order.byLong(Part::number);
@@ -80,17 +80,47 @@ record LockBook(
 
   LockBook withSilence(long now, long millis) {
     return new LockBook(
-        id, leaseMillis, now - millis, parts, arrivals, balances, edited, counted, spared, millis, growth);
+        id,
+        leaseMillis,
+        now - millis,
+        parts,
+        arrivals,
+        balances,
+        edited,
+        counted,
+        spared,
+        millis,
+        growth);
   }
 
   LockBook withArrivals(List<Arrival> others) {
     return new LockBook(
-        id, leaseMillis, renewedAt, parts, others, balances, edited, counted, spared, silentMillis, growth);
+        id,
+        leaseMillis,
+        renewedAt,
+        parts,
+        others,
+        balances,
+        edited,
+        counted,
+        spared,
+        silentMillis,
+        growth);
   }
 
   LockBook withBalances(List<Balance> others) {
     return new LockBook(
-        id, leaseMillis, renewedAt, parts, arrivals, others, edited, counted, spared, silentMillis, growth);
+        id,
+        leaseMillis,
+        renewedAt,
+        parts,
+        arrivals,
+        others,
+        edited,
+        counted,
+        spared,
+        silentMillis,
+        growth);
   }
 
   LockBook with(Part part) {
@@ -106,7 +136,8 @@ record LockBook(
         edited,
         null,
         spared,
-        silentMillis, growth);
+        silentMillis,
+        growth);
   }
 
   Index<Long, Bucket> editedIndex() {
@@ -124,15 +155,37 @@ record LockBook(
         others,
         counted,
         spared,
-        silentMillis, growth);
+        silentMillis,
+        growth);
   }
 
   LockBook grownBy(long more) {
-    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, balances, edited, counted, spared, silentMillis, growth + more);
+    return new LockBook(
+        id,
+        leaseMillis,
+        renewedAt,
+        parts,
+        arrivals,
+        balances,
+        edited,
+        counted,
+        spared,
+        silentMillis,
+        growth + more);
   }
 
   LockBook with(Count count) {
     return new LockBook(
-        id, leaseMillis, renewedAt, parts, arrivals, balances, edited, count, spared, silentMillis, growth);
+        id,
+        leaseMillis,
+        renewedAt,
+        parts,
+        arrivals,
+        balances,
+        edited,
+        count,
+        spared,
+        silentMillis,
+        growth);
   }
 }

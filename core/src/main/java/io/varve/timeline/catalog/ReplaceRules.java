@@ -135,14 +135,21 @@ final class ReplaceRules {
    */
   private LockBook grow(ReplaceLock lock, LockBook book, Map<Long, List<StoredSegment>> output) {
     JobSpec.Kind kind = kindOf(lock);
-    if (!state.rules.since(Rules.V6) || kind == JobSpec.Kind.COMPACT || kind == JobSpec.Kind.COMMIT) {
+    if (!state.rules.since(Rules.V6)
+        || kind == JobSpec.Kind.COMPACT
+        || kind == JobSpec.Kind.COMMIT) {
       return book;
     }
     long more = 0;
     for (Map.Entry<Long, List<StoredSegment>> each : output.entrySet()) {
-      more += each.getValue().stream().filter(it -> it.summary().rows() <= Entry.MAX_FRESH_ROWS).count();
+      more +=
+          each.getValue().stream()
+              .filter(it -> it.summary().rows() <= Entry.MAX_FRESH_ROWS)
+              .count();
       Bucket old = state.table(lock.table()).bucket(each.getKey());
-      if (old != null && kind != JobSpec.Kind.LOAD && lock.stagedIndex().find(each.getKey()) == null) {
+      if (old != null
+          && kind != JobSpec.Kind.LOAD
+          && lock.stagedIndex().find(each.getKey()) == null) {
         more -= old.committed().size();
       }
     }
