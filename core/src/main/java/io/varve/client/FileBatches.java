@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -190,6 +191,11 @@ final class FileBatches {
             @Override
             public void finish() {
               reading.finish();
+            }
+
+            @Override
+            public Executor helpers() {
+              return InFlight.THREADS;
             }
           });
     }

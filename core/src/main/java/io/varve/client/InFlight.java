@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 
 /** Runs tasks in parallel, a bounded number at a time, and hands over their results in order. */
 final class InFlight<T> implements AutoCloseable {
-  private static final Executor THREADS = Pools.growing("request");
+  static final Executor THREADS = Pools.growing("request");
 
   private static final long HEAP = Runtime.getRuntime().maxMemory();
 

@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import com.google.common.base.Throwables;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.values.BadValue;
@@ -13,12 +14,16 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts Parquet's columns into slices. Whoever reads a slice fits its values to the table. */
 final class ParquetSlicer {
@@ -41,6 +46,11 @@ final class ParquetSlicer {
    * of them ends a slice at any row.
    */
   private static final int MAX_SPELLED_BYTES = 16 << 20;
+
+  /** Columns that are inflated side by side need a buffer each, so the limit must be far off. */
+  private static final int ROOM_FOR_HELPERS = 8;
+
+  private static final int MAX_HELPERS = 16;
 
   /** Rows that lie within one page of each column, from an index of each. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -101,7 +111,8 @@ final class ParquetSlicer {
       InputLayout.Request request,
       int sliceRows,
       Function<InputLayout, RowFile.Decoders> slices,
-      RowFile.Memory memory)
+      RowFile.Memory memory,
+      @Nullable Executor helpers)
       throws IOException {
     try {
       FileMetaData footer = ParquetLayout.footerOf(part.file());
@@ -109,8 +120,9 @@ final class ParquetSlicer {
       List<Group> groups = slicer.groupsOf(footer, part);
       long total = footer.getNum_rows();
       footer = null; // A large file's takes much of the heap.
-      memory.reserve(slicer.mostHeldBytes(groups));
-      slicer.slice(groups, total);
+      long held = slicer.mostHeldBytes(groups);
+      memory.reserve(held);
+      slicer.slice(groups, total, held < memory.limit() / ROOM_FOR_HELPERS ? helpers : null);
     } catch (VarveException | BadValue known) {
       throw known;
     } catch (StackOverflowError _) {
@@ -186,7 +198,8 @@ final class ParquetSlicer {
     return 2 * largest.getSum() + Math.max(0, largest.getMax());
   }
 
-  private void slice(List<Group> groups, long total) throws IOException {
+  private void slice(List<Group> groups, long total, @Nullable Executor helpers)
+      throws IOException {
     RangeStream stream = null;
     for (Group group : groups) {
       long length = group.end() - group.start();
@@ -194,6 +207,7 @@ final class ParquetSlicer {
         slice(
             group,
             total,
+            helpers,
             chunk -> {
               long share = SMALL_GROUP_BYTES * chunk.getTotal_compressed_size() / length;
               return new BufferedInputStream(
@@ -224,6 +238,7 @@ final class ParquetSlicer {
       slice(
           group,
           total,
+          helpers,
           chunk ->
               new ByteArrayInputStream(
                   bytes,
@@ -233,7 +248,11 @@ final class ParquetSlicer {
     endSlice(total);
   }
 
-  private void slice(Group group, long total, Function<ColumnMetaData, InputStream> bytes)
+  private void slice(
+      Group group,
+      long total,
+      @Nullable Executor helpers,
+      Function<ColumnMetaData, InputStream> bytes)
       throws IOException {
     heldBytes = 0;
     List<Values> readers = readersOf(group, bytes);
@@ -243,11 +262,8 @@ final class ParquetSlicer {
     for (long done = 0; done < group.rows(); ) {
       boolean full = false;
       int count = (int) Math.min(step - rows % step, group.rows() - done);
+      turnPages(readers, pages, starts, group.rows() < STEP_ROWS ? null : helpers);
       for (int i = 0; i < pages.length; i++) {
-        if (done == 0 || starts[i] == pages[i].size()) {
-          pages[i] = readers.get(i).next();
-          starts[i] = 0;
-        }
         count = Math.min(count, pages[i].size() - starts[i]);
       }
       long[] text = textOf(pages, starts, count);
@@ -270,6 +286,50 @@ final class ParquetSlicer {
           || (rows % step == 0 && (rows >= sliceRows || textBytes >= RowFile.SLICE_BYTES))) {
         endSlice(total);
       }
+    }
+  }
+
+  /**
+   * Replaces the pages that have ended. After a short one, a helper would cost more than it saves.
+   */
+  private static void turnPages(
+      List<Values> readers, ParquetValues[] pages, int[] starts, @Nullable Executor helpers)
+      throws IOException {
+    List<CompletableFuture<Void>> helped = new ArrayList<>();
+    try {
+      for (int i = 0; i < pages.length; i++) {
+        int column = i;
+        if (pages[i] != null && starts[i] < pages[i].size()) {
+          continue;
+        }
+        if (helpers != null
+            && helped.size() < MAX_HELPERS
+            && (pages[i] == null || starts[i] >= STEP_ROWS)) {
+          helped.add(
+              CompletableFuture.runAsync(
+                  () -> pages[column] = nextOf(readers.get(column)), helpers));
+        } else {
+          pages[i] = readers.get(i).next();
+        }
+        starts[i] = 0;
+      }
+    } finally {
+      helped.forEach(each -> each.exceptionally(_ -> null).join());
+    }
+    for (CompletableFuture<Void> each : helped) {
+      if (each.isCompletedExceptionally()) {
+        Throwable failure = each.exceptionNow();
+        Throwables.throwIfUnchecked(failure);
+        throw (IOException) failure;
+      }
+    }
+  }
+
+  private static ParquetValues nextOf(Values reader) {
+    try {
+      return reader.next();
+    } catch (IOException failure) {
+      throw new CompletionException(failure);
     }
   }
 
@@ -320,7 +380,7 @@ final class ParquetSlicer {
     };
   }
 
-  private void hold(long moreBytes) {
+  private synchronized void hold(long moreBytes) {
     heldBytes += moreBytes;
     if (heldBytes + textBytes > memory.limit()) {
       throw memory.refusal();

@@ -15,11 +15,13 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a file of any size into slices that can be read on other threads: NDJSON, CSV or Parquet,
@@ -83,6 +85,11 @@ public final class RowFile {
 
     /** Returns once the slices so far have been read, and so hold no pages. */
     default void finish() {}
+
+    /** Threads that may inflate a Parquet file's columns side by side, if there are any. */
+    default @Nullable Executor helpers() {
+      return null;
+    }
   }
 
   /** Puts a slice's rows into an assembler. */
@@ -320,7 +327,7 @@ public final class RowFile {
   }
 
   private void readParquet(Part plain) throws IOException {
-    ParquetSlicer.slice(plain, request, sliceRows, this::decodersFor, memory);
+    ParquetSlicer.slice(plain, request, sliceRows, this::decodersFor, memory, slices.helpers());
   }
 
   private static String peek(InputStream bytes) throws IOException {

@@ -20,8 +20,11 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -129,6 +132,59 @@ class ParquetTest {
 
     assertThat(rows).allMatch(count -> count < 600);
     assertThat(rows.stream().mapToInt(count -> count).sum()).isEqualTo(1200);
+  }
+
+  @Test
+  void helpersChangeNoSliceAndNoComplaint() throws Exception {
+    Path file =
+        write(
+            "SELECT i AS ts, nullif(hash(i) % 9, 0)::BIGINT AS user_id, i / 7 AS price, 'n' || hash(i) % 5000 AS name, i % 3 = 0 AS ok FROM range(250000) r(i)");
+    byte[] sound = Files.readAllBytes(file);
+    AtomicInteger helped = new AtomicInteger();
+    Executor helpers =
+        work -> {
+          helped.incrementAndGet();
+          Thread.ofPlatform().start(work);
+        };
+    assertThat(slicesOf(file, helpers)).hasSize(2).isEqualTo(slicesOf(file, null));
+    assertThat(helped).hasPositiveValue();
+
+    List<Object> endings = new ArrayList<>();
+    for (int part = 0; part < 12; part++) {
+      byte[] damaged = sound.clone();
+      int from = 4 + part * (sound.length / 12);
+      Arrays.fill(damaged, from, from + 2_000, (byte) 0x7f);
+      Files.write(file, damaged);
+      List<Object> alone = slicesOf(file, null);
+      assertThat(slicesOf(file, helpers)).isEqualTo(alone);
+      endings.add(alone.getLast());
+    }
+    assertThat(endings).hasAtLeastOneElementOfType(String.class);
+  }
+
+  /** The bytes of each, and then any complaint. */
+  private static List<Object> slicesOf(Path file, Executor threads) {
+    List<Object> slices = new ArrayList<>();
+    try {
+      RowFile.slice(
+          file,
+          Inputs.SCHEMA,
+          TimeWindow.ANY,
+          new RowFile.Slices() {
+            @Override
+            public void accept(RowFile.Slice slice, double share) {
+              slices.add(ByteBuffer.wrap(ColumnBatch.write(Inputs.SCHEMA, slice.get().batch())));
+            }
+
+            @Override
+            public Executor helpers() {
+              return threads;
+            }
+          });
+    } catch (VarveException refusal) {
+      slices.add(refusal.getMessage());
+    }
+    return slices;
   }
 
   @Test
