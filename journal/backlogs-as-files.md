@@ -138,3 +138,17 @@ Each time, rows that were 2 or 3 s old waited for a hold, an upload and a downlo
 | No files for any record that Kafka stamped lately | Reasoned only. A surge that tails cannot take would become late before it went to files, where today it goes at once. |
 | Never combine the heirs | Reasoned only. Tasks would pile up, and a writer's return regroups them anyway. |
 | No files for records that Kafka stamped within 5 s, until a new task has first caught up | Built. A topic with old or wrong stamps is read as before. |
+
+**The gain is not well shown.** We killed one of three writers at 240,000 events a second on six busy cores, with the threshold, fetches and chunks cut to a sixth, to stand for 500,000 a writer. Each cell is one run, and no answer was wrong.
+
+| Storage's median and p99 | The greatest age, s | Before | After |
+| --- | --- | --- | --- |
+| 600 and 1,500 ms for rows, 25 and 200 for metadata | At the heirs | 7.2 | 5.7 |
+| | At the combined tasks | 4.5 | 3.3 |
+| 350 and 1,200 ms for everything | At the heirs | 12.2 | 12.8 |
+| | At the combined tasks | 9.4 | 9.1 |
+
+In the first pair, answers were partial for 2.6 and 3.9 s, and the kill's marks lasted about 5 s in both. Both runs also had later stalls of 3 to 4 s in which stores held the writers back, as in K19. That gave the new code an age of 7 s.
+
+**The second pair shows another cause, which is not fixed.** Each entry of the log waits for storage, and a hand-over is a chain of five or more: the last two commits, the new tasks, their start, and their allocations.
+An heir allocates again for each chunk that meets a new hour, which these small chunks exaggerate. So the goal of 4 s is missed wherever storage is that slow. Allocating the predecessor's hours with the task, and starting it before the old one has left, would shorten the chain.

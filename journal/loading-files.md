@@ -75,3 +75,38 @@ Neither change showed, so that guess was wrong. Both were kept, as they take wor
 The collector's log of one load on shared cores says more. Nothing is parsed for the first 2.8 s, while the JVM starts and the file is hashed. Pauses, 11 of them full, then take 1.6 s. That leaves 1.6 of
 the 6 s that the goal allows. `--check` alone, which hashes and sends nothing, takes 6.1 s, or 5.6 with a heap of 4 GiB, at 1.1 to 1.5 µs of CPU a row. The next steps would be a name for a file that
 needs no pass of its own, and a heap that grows with the cores: 1 GiB allows 12 readers.
+
+## The serial parts of a load
+
+We logged when each request of a load left, and how long it took. Four things ran with nothing beside them.
+
+| Part | What it took | Change |
+| --- | --- | --- |
+| 42 small requests before the second batch, and 32 after the last | About 50 ms each on 32 cores, since each waits for the metadata's log | Questions that do not depend on each other go side by side, and so do the series of marks. Their order around the first batch and the turn is as before. |
+| The hash that names the file | 1.5 s more for 2.2 GB of CSV than for its Parquet | The file is read meanwhile, into the heap that the readers leave free. If the attempt turns out to be cut in another way, that reading is dropped. |
+| Full collections while the heap grew | 11 in one load | With over 8 cores the heap starts at its limit, which is half of the memory up to 3 GiB. At most 16 cores read. |
+| Inflating Parquet's pages on the thread that cuts the file | 23% of the command's CPU, or 195 ns a row on busy cores | Columns are inflated side by side, unless pages are short or the heap is tight. Workers' jobs do not do this. |
+
+**The first three together,** in `bin/varve bench hour --files --rows 30000000` on 32 idle cores. Each line is one run, so the ranges are not known. The last two had the log of requests on, and all totals were exact.
+
+| Seconds | CSV, cold cluster | Parquet | CSV | Parquet |
+| --- | --- | --- | --- | --- |
+| Before (af4bfd80) | 15.6 | 10.6 | 11.1 | 10.3 |
+| After | 12.4 | 7.6 | 8.2 | 6.8 |
+| After, with `--parallel 32` | 10.0 | 6.6 | 7.1 | 9.5 |
+
+That is 2.4 to 4.4 million rows a second, against 1.9 to 2.9. **The goal of 5 million is still missed.** In the last line's slow load even small requests took four times as long, which was not traced.
+
+By themselves, on six busy cores with 10 million rows and the old heap, the first two took a CSV load from 9.9 and 10.2 s to 6.7 and 7.5. They were not timed apart, and the heap was not timed alone.
+The fourth took `--check` of Parquet from 3.2, 3.7 and 3.3 s to 2.8, 3.2 and 2.7, in alternate runs, for 1 to 2.4 CPU seconds more. Huge pages again gained nothing, and took 2 s more in the kernel.
+
+**What is left** of the second CSV load's 8.2 s:
+
+| Seconds | For | What might remove it |
+| --- | --- | --- |
+| 0.7 | The JVM's start | |
+| 2.3 | The hash, with the requests for the table before it | A name that several threads can work out. The old name would still be needed wherever an earlier release may have loaded the file. |
+| 1.1 | The questions, the first batch and its marks | Files that the catalog remembers, in place of marks |
+| 3.8 | 315 batches, 16 at a time, at 190 ms each | 32 at a time took 2.8 s. The default stays, since that was not tried on a small cluster. |
+
+We had expected parsing to matter. It is half of the command's CPU for CSV, but with reading ahead the batches wait for the cluster. So a parser for plain CSV was not built.

@@ -133,3 +133,9 @@ The largest step left is LZ4, at a tenth of the loop. In the same run, a store's
 
 **A bug on the way.** A record whose length passed its batch's end was added to the chunk before that was noticed, while the position stayed before it. Each retry could then have added its row again.
 It takes a valid checksum over a malformed batch, which Kafka refuses to append. `FetchedLogTest` has the case.
+
+## One more profile
+
+One writer took 250,000 events a second from 24 partitions on six busy cores, and was sampled from its 38th second to its 56th, twice. It took 7 CPU seconds for the timed 5 million events both times, which the report rounds, or about 715,000 a second.
+In the second run parsing had 28%, fetching and inflating 24%, segments 17%, and **the compilers still 11%**. No method had over 6%. In the first run, the collector's marking added about a tenth.
+So a writer that has run for minutes may pass 800,000, and this profile does not show it. Nothing was changed.
