@@ -110,6 +110,7 @@ and B another broken promise. K was known at the release, and N was found while 
 ## SQL
 
 - [The Postgres protocol](postgres-protocol.md)
+- [Long lists of keys](long-lists.md)
 - [Trying the Postgres protocol and the console](trying-postgres-and-the-console.md)
 - [Calcite parses shapes, never values](plan-cache.md)
 - [A query's parts run while it is being bound](compound-queries.md), and later [SQL is planned into operators](operator-plans.md)

@@ -62,6 +62,21 @@ This does not show that the protocol is as quick as HTTP. The CPU is level, but 
 A guess, not yet profiled: a router's warm-up runs only the code of HTTP, and queries over this protocol are not kept as copies for a router that starts. The timed part may thus have begun before the code was compiled.
 The next steps are a run on quiet cores with the usual warm-up, and a rehearsal over this port.
 
+### What a prepared statement costs the router
+
+A profile on four busy cores, at 2,500 queries a second, gave these shares of the router's Java samples. There was no hand-off between threads, and one flush for each query.
+
+| Cost | Share | Change |
+| --- | --- | --- |
+| Parse, while cold and while the pool grew | 14.5% | Connections share what has been read of a text. |
+| Logins, likewise | 11.3% | Settings are derived once, and not once for each that the client gives. |
+| Writing rows, when warm | 6.9% | Binary numbers and times are written from their bits. |
+| Bind | 4.9% | Text is decoded without a decoder, unless it looks broken. |
+| Closing the portal | 3.7% | Small holdings are in no set, so they need no identity hash. |
+| Filling the text, lexing it, and looking for DDL | 6.1% | A text with parameters is lexed once. HTTP's and JDBC's parameters gain too. |
+
+The shares bound what each change can gain. None was timed by itself.
+
 ## What went wrong
 
 - SQLAlchemy with psycopg 3 sends `LIMIT $1::INTEGER`, which no test with pgjdbc did. Only the real client showed it.

@@ -22,6 +22,7 @@ final class LexedTextsTest {
           "SELECT DECIMAL '2.5', -? -- ?\n, '?' || ?;",
           "SELECT ? FROM t AT SNAPSHOT ? WHERE n > 5",
           "SELECT ?, ? FROM t AT SNAPSHOT 'x'",
+          "SELECT ? IN (" + "1, ".repeat(16) + "?)",
           "SELECT DECIMAL ?");
 
   private final LexedTexts texts = new LexedTexts();

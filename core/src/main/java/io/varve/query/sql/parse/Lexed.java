@@ -173,7 +173,7 @@ public final class Lexed {
 
   /** A statement with a question mark for each of its values. */
   public static String withoutValues(SqlQuery query) {
-    return withMarks(ofJob(query).shape.text());
+    return withMarks(new Lexer(query).asWritten().lex().shape.text());
   }
 
   /** A shape's text with a question mark for each slot. */

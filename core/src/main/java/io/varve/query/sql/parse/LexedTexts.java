@@ -7,12 +7,15 @@ import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lexes a statement with parameters only once, since its text comes again. Thread-safe. */
 public final class LexedTexts {
   private static final int MAX_BYTES = 4 << 20;
   private static final int BYTES_A_CHARACTER = 32;
+  private static final Value UNUSED = Value.ofLong(0);
 
   private final Cache<String, Form> forms =
       Caffeine.newBuilder()
@@ -22,22 +25,23 @@ public final class LexedTexts {
           .build();
 
   /**
-   * @param slots with null for each parameter, and without the time
+   * @param slots without the time
+   * @param sources for each of those, the parameter that replaces it, or -1
    */
-  private record Form(Lexed.Shape shape, List<@Nullable Value> slots, int parameters, int tokens) {
+  private record Form(
+      Lexed.Shape shape, List<Value> slots, IntList sources, int parameters, int tokens) {
     /** Null unless the parameters are of the same kinds. */
     @Nullable Lexed filled(SqlQuery query) {
       if (query.parameters().size() != parameters) {
         return null;
       }
       List<Value> all = new ArrayList<>(slots.size() + 1);
-      int next = 0;
-      for (Value written : slots) {
-        Value value = written == null ? query.parameters().get(next++) : written;
-        if (written == null && Lexer.kindOf(value) != shape.kinds().charAt(all.size())) {
+      for (int slot = 0; slot < slots.size(); slot++) {
+        int source = sources.getInt(slot);
+        all.add(source < 0 ? slots.get(slot) : query.parameters().get(source));
+        if (source >= 0 && Lexer.kindOf(all.getLast()) != shape.kinds().charAt(slot)) {
           return null;
         }
-        all.add(value);
       }
       all.add(Value.ofTimestamp(query.now()));
       return new Lexed(query, shape, all, tokens, null, Map.of(), List.of());
@@ -58,9 +62,14 @@ public final class LexedTexts {
     Lexer lexer = new Lexer(query);
     Lexed fresh = lexer.lex();
     if (fresh.snapshots.isEmpty()) {
-      List<@Nullable Value> slots = new ArrayList<>(fresh.slots.subList(0, fresh.slots.size() - 1));
-      lexer.given.stream().forEach(slot -> slots.set(slot, null));
-      forms.put(query.sql(), new Form(fresh.shape, slots, query.parameters().size(), fresh.tokens));
+      // A parameter may be large, and is not kept.
+      List<Value> written =
+          IntStream.range(0, lexer.sources.size())
+              .mapToObj(slot -> lexer.sources.getInt(slot) < 0 ? fresh.slots.get(slot) : UNUSED)
+              .toList();
+      forms.put(
+          query.sql(),
+          new Form(fresh.shape, written, lexer.sources, query.parameters().size(), fresh.tokens));
     }
     return fresh;
   }

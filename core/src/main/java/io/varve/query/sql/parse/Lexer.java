@@ -10,7 +10,9 @@ import io.varve.timeline.NamedSnapshot;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.jspecify.annotations.Nullable;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,12 @@ public final class Lexer {
    */
   public static final char FIRST_DECIMAL = 128;
 
+  /** Shorter lists have few shapes, which are quickly planned. */
+  private static final int MAX_UNPADDED = 16;
+
+  /** Padding must not take a statement past a limit on its size. */
+  private static final int MAX_PADDED_SLOTS = 16_384;
+
   private static final char NULL = '-';
   private static final char NULL_DOUBLE = 'd';
 
@@ -75,8 +83,16 @@ public final class Lexer {
   private int items;
   private int parameters;
 
-  /** The slots of the parameters. */
-  final BitSet given = new BitSet();
+  /** For each slot, the parameter that fills it, or -1. */
+  final IntList sources = new IntArrayList();
+
+  /** The IN whose parenthesis was the last one, if that opened. */
+  private @Nullable OpenList list;
+
+  private boolean padsLists = true;
+
+  /** How many of these came before it. */
+  private record OpenList(int words, int slots) {}
 
   Lexer(SqlQuery query) {
     this(query, 0);
@@ -88,6 +104,12 @@ public final class Lexer {
     this.query = query;
     this.sql = query.sql();
     this.text = new StringBuilder(sql.length() + 32);
+  }
+
+  /** Its shape has a slot for each value that was written, and no more. */
+  Lexer asWritten() {
+    padsLists = false;
+    return this;
   }
 
   Lexed lex() {
@@ -185,11 +207,39 @@ public final class Lexer {
       }
       if (c == '(') {
         countItem();
-      } else if (c != ',' && c != ')' && !signsItem(c)) {
+        list = startOfLast("IN") < 0 ? null : new OpenList(words, slots.size());
+      } else if (c == ')') {
+        closeList();
+      } else if (c != ',' && !signsItem(c)) {
         countWord();
       }
       text.append(c);
       at++;
+    }
+  }
+
+  /**
+   * Repeats the last value of an IN's list up to one of four lengths in each doubling. Otherwise
+   * each length would be a shape, which takes milliseconds to plan and crowds others out.
+   */
+  private void closeList() {
+    OpenList open = list;
+    list = null;
+    if (open == null || !padsLists || open.words != words) {
+      return;
+    }
+    int length = slots.size() - open.slots;
+    if (length <= MAX_UNPADDED || slots.size() > MAX_PADDED_SLOTS) {
+      return;
+    }
+    int last = slots.size() - 1;
+    String quote = text.charAt(text.length() - 2) == '\'' ? "'" : "";
+    if (!endsWith(", " + quote + (FIRST_SLOT + slotsBefore + last) + quote + " ")) {
+      return;
+    }
+    for (int more = Math.floorMod(-length, Integer.highestOneBit(length) / 4); more > 0; more--) {
+      text.append(',');
+      appendSlot(slots.get(last), kinds.charAt(last), quote, sources.getInt(last));
     }
   }
 
@@ -365,9 +415,9 @@ public final class Lexer {
     Value value =
         parameters < values.size() ? values.get(parameters) : Value.nullOf(ColumnType.STRING);
     parameters++;
-    given.set(slots.size());
     if (value.type() != ColumnType.STRING || value.text() == null || !addSnapshot(value.text())) {
       addNumber(value);
+      sources.set(slots.size() - 1, parameters - 1);
     }
   }
 
@@ -442,6 +492,11 @@ public final class Lexer {
 
   private void addSlot(Value value, char kind, String quote) {
     countItem();
+    appendSlot(value, kind, quote, -1);
+  }
+
+  private void appendSlot(Value value, char kind, String quote, int source) {
+    sources.add(source);
     space();
     text.append(quote).append(FIRST_SLOT + slotsBefore + slots.size()).append(quote).append(' ');
     kinds.append(kind);
@@ -450,6 +505,10 @@ public final class Lexer {
 
   private boolean endsWith(char c) {
     return !text.isEmpty() && text.charAt(text.length() - 1) == c;
+  }
+
+  private boolean endsWith(String ending) {
+    return text.indexOf(ending, text.length() - ending.length()) >= 0;
   }
 
   private char peek(int ahead) {
