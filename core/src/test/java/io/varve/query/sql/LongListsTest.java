@@ -65,8 +65,7 @@ final class LongListsTest {
   void onlyListsOfValuesArePadded() {
     for (String sql :
         List.of("n IN (SELECT n FROM t ORDER BY %s)", "MARGIN(%s)", "n IN ((%s), (1))")) {
-      assertThat(Lexed.of(SampleSql.query(sql.formatted(SEVENTEEN))).slots)
-          .hasSizeLessThan(20);
+      assertThat(Lexed.of(SampleSql.query(sql.formatted(SEVENTEEN))).slots).hasSizeLessThan(20);
     }
   }
 

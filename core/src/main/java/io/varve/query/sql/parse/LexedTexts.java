@@ -4,10 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

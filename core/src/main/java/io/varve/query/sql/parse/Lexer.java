@@ -7,17 +7,17 @@ import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.timeline.NamedSnapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import org.jspecify.annotations.Nullable;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the values out of a statement in one pass, and drops its comments and spare white space.
