@@ -63,4 +63,14 @@ public final class Timeouts {
   public static long waitedOutNanos(long timeoutNanos) {
     return Math.clamp(timeoutNanos / 4, LONG_QUEUE.toNanos(), LONGEST_QUEUE.toNanos());
   }
+
+  /**
+   * Whether a queue would outlast a cold start, even if nothing more joined it. Refusing from one
+   * that would not gains little, and costs most of what waits in it.
+   *
+   * @param nanosEach how long it has lately taken for one to leave it
+   */
+  public static boolean outlastsAColdStart(long lastedNanos, int waiting, double nanosEach) {
+    return (double) lastedNanos + waiting * nanosEach > (double) LONGEST_QUEUE.toNanos();
+  }
 }

@@ -226,7 +226,12 @@ final class Credit<T extends Credit.Waiter> {
    */
   synchronized List<T> review(boolean prompt, long now) {
     boolean due = now - countedAtNanos > STANDING_NANOS;
-    boolean stuck = due && legs() >= legsBefore && legs() > room() && outlastsAColdStart(now);
+    double nanosEach = (double) (now - countedAtNanos) / answersSince;
+    boolean stuck =
+        due
+            && legs() >= legsBefore
+            && legs() > room()
+            && Timeouts.outlastsAColdStart(now - heldSinceNanos, held, nanosEach);
     List<T> late = new ArrayList<>(0);
     for (Deque<T> ofKey : heldByKey.values()) {
       T oldest = ofKey.element();
@@ -274,13 +279,6 @@ final class Credit<T extends Credit.Waiter> {
         return;
       }
     }
-  }
-
-  /** Whether the queue would, at the present rate of answers, even if no more legs came. */
-  private boolean outlastsAColdStart(long now) {
-    double nanosAnAnswer = (double) (now - countedAtNanos) / answersSince;
-    return (double) (now - heldSinceNanos) + held * nanosAnAnswer
-        > (double) Timeouts.LONGEST_QUEUE.toNanos();
   }
 
   private boolean isTooLate(T leg, long now) {

@@ -126,6 +126,7 @@ final class Line {
             state = State.WAITING;
             sinceNanos = now;
             renewedAt = admissions + taken;
+            queuedSinceNanos = byAge.isEmpty() ? now : queuedSinceNanos;
             byAge.add(this);
             fair.add(ticket.flow.path(), this);
           }
@@ -201,6 +202,7 @@ final class Line {
   private int taken;
   private int placed;
   private long admissions;
+  private long queuedSinceNanos;
   private long lateAtNanos;
   private boolean standing;
 
@@ -286,7 +288,13 @@ final class Line {
       return false;
     }
     long timeout = oldest.timeoutNanos();
-    long patience = scanClass.patienceNanos(byAge.size() > crowd ? 0 : timeout);
+    boolean crowded = byAge.size() > crowd;
+    boolean passing =
+        !crowded
+            && scanClass.needsOnlyCores()
+            && !Timeouts.outlastsAColdStart(
+                now - queuedSinceNanos, byAge.size(), (double) age / (double) passedOver);
+    long patience = passing ? timeout : scanClass.patienceNanos(crowded ? 0 : timeout);
     standing =
         (standing && now - lateAtNanos < Timeouts.LONG_QUEUE.toNanos())
             || (age >= Math.min(timeout / 2, patience)

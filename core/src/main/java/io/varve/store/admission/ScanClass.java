@@ -63,6 +63,10 @@ enum ScanClass implements FairQueue.Priced {
     };
   }
 
+  boolean needsOnlyCores() {
+    return compareTo(LONG) <= 0;
+  }
+
   /** How many of the places one scan takes. */
   int placesFor(int lackedFiles) {
     return this == COLD ? Math.clamp(lackedFiles, FEW_FILES, COLD_FILES / 4) : 1;

@@ -80,7 +80,7 @@ public final class ScanGate {
   /** How many scans have or want a core, and nothing else. */
   public int demand() {
     return lines.stream()
-        .filter(line -> line.scanClass.compareTo(ScanClass.LONG) <= 0)
+        .filter(line -> line.scanClass.needsOnlyCores())
         .mapToInt(line -> line.placed() + line.waiting())
         .sum();
   }

@@ -128,6 +128,16 @@ final class ScanGateTest implements Clock {
     assertThat(waiting).allMatch(Job::answered);
   }
 
+  /** N3082. Routers send so many before the first late answer, and then hold the rest. */
+  @Test
+  void andWhatComesToAColdStoreAtFirst() {
+    List<Job> onset =
+        many(1_000, key -> new Job(flow(1, key), 4, Duration.ofSeconds(10)).start());
+    runAll();
+
+    assertThat(onset).allMatch(Job::answered);
+  }
+
   @Test
   void aLastingFloodOnOneKeyIsRefusedYoungAndDelaysNoOtherKey() {
     List<Job> flood = every(1, 10_000, _ -> job(flow(1, 0), 3));
