@@ -131,8 +131,7 @@ final class ScanGateTest implements Clock {
   /** N3082. Routers send so many before the first late answer, and then hold the rest. */
   @Test
   void andWhatComesToAColdStoreAtFirst() {
-    List<Job> onset =
-        many(1_000, key -> new Job(flow(1, key), 4, Duration.ofSeconds(10)).start());
+    List<Job> onset = many(1_000, key -> new Job(flow(1, key), 4, Duration.ofSeconds(10)).start());
     runAll();
 
     assertThat(onset).allMatch(Job::answered);
