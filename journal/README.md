@@ -207,6 +207,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [The first seconds of a flood, and of a router](flood-onset.md)
 - [What a query costs, and a flag that slowed decoding](inlining.md)
 - [Splitting packages, and halving the manual](packages-and-manual.md)
+- [A manual that teaches](manual-that-teaches.md)
 - [Assumptions about Kafka, Ratis and S3](assumptions.md)
 - [Following the manual as a new user](first-use.md)
 - [A table remembers its files](taken-files.md)

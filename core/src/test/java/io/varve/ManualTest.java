@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -33,6 +35,9 @@ final class ManualTest {
   private static final Pattern HEADING = Pattern.compile("^#+ (.*)", Pattern.MULTILINE);
   private static final Pattern RUNBOOK =
       Pattern.compile("runbook: docs/operations/runbooks\\.md#(.*)");
+  private static final Pattern ISSUE =
+      Pattern.compile("(?m)^\\| ([\\w, ]+) \\|.*\\| `(\\w+)` \\|$");
+  private static final Pattern MARK = Pattern.compile("@KnownBug\\(\\s*id = \"(\\w+)\"");
 
   @Test
   void everyLinkLeadsToAFileAndAHeading() throws IOException {
@@ -60,6 +65,37 @@ final class ManualTest {
     assertThat(named)
         .hasSameSizeAs(alerts.lines().filter(line -> line.contains("- alert:")).toList())
         .isSubsetOf(anchors(Path.of("../docs/operations/runbooks.md")));
+  }
+
+  @Test
+  void theKnownIssuesAreThoseThatTestsMark() throws IOException {
+    String page = Files.readString(Path.of("../docs/operations/known-issues.md"));
+    List<String> listed =
+        ISSUE
+            .matcher(page)
+            .results()
+            .flatMap(row -> Stream.of(row.group(1).split(", ")).map(id -> id + " " + row.group(2)))
+            .toList();
+
+    assertThat(listed).containsExactlyInAnyOrderElementsOf(markedBugs());
+  }
+
+  /** Each as its id and its test's class. The marks that test the marking itself are left out. */
+  private static Set<String> markedBugs() throws IOException {
+    Set<String> marked = new TreeSet<>();
+    for (String module : List.of("core", "jdbc", "bench", "audit")) {
+      try (Stream<Path> files = Files.walk(Path.of("..", module, "src"))) {
+        for (Path file : files.filter(each -> each.toString().endsWith("Test.java")).toList()) {
+          String test = file.getFileName().toString().replace(".java", "");
+          if (!test.equals("ExpectedFailureTest")) {
+            MARK.matcher(Files.readString(file))
+                .results()
+                .forEach(mark -> marked.add(mark.group(1) + " " + test));
+          }
+        }
+      }
+    }
+    return marked;
   }
 
   private static List<Path> pages() throws IOException {
