@@ -29,6 +29,9 @@ public record Rollups(List<StoredRollup> built, List<StoredRollup> builds, List<
   public static final long DAY = LENGTHS.get(1);
   public static final long MONTH = LENGTHS.getLast();
 
+  /** The most rows that a rollup keeps as they are. More would take too long to write again. */
+  public static final long MOST_KEPT_ROWS = 256_000_000;
+
   /** Beyond every stored time, and far enough from the ends of a long to be rounded. */
   public static final long FAR = 3L << 61;
 

@@ -398,6 +398,47 @@ final class StoredRollupsTest {
   }
 
   @Test
+  void largeSegmentsAreKeptByKeyToo() {
+    rig.define(SampleRows.schema(List.of("key")));
+    rig.append(270_000, 744, 745);
+    IntStream.range(746, 768).forEach(hour -> rig.append(1, hour));
+    FollowingStore small = new FollowingStore(rig, 1 << 20);
+    askOften(small, "SELECT flag, SUM(amount) FROM t WHERE key = -3 GROUP BY 1", 60);
+
+    assertThat(rig.timeline().requireTable(Rig.TABLE).rollups().chosen())
+        .extracting(Rollups.Chosen::projection)
+        .containsOnlyNulls();
+  }
+
+  @Test
+  void aChosenLayerIsBegunAtOnceAndTheOthersKeepTheirFiles() {
+    rig.define(SampleRows.schema(List.of("key"), PROJECTIONS));
+    IntStream.range(744, 768).forEach(hour -> rig.append(400, hour));
+    rig.startWorker().buildRollups();
+    while (built().isEmpty()) {
+      rig.loop.run(10);
+    }
+    StoredRollup before = built().getFirst();
+    long begun = buildsBegun();
+
+    var wanted = new Projection(Granularity.HOUR, List.of("key", "flag"), List.of("amount"));
+    rig.done(new Command.ChooseRollup(Rig.TABLE, wanted, before.span()));
+    rig.loop.run(50);
+    assertThat(buildsBegun()).isEqualTo(begun + 1);
+    rig.loop.run(600_000);
+
+    assertThat(built().getFirst().layers())
+        .containsAll(before.layers())
+        .hasSize(before.layers().size() + 1);
+    assertThat(rig.image().condemned(Integer.MAX_VALUE))
+        .noneMatch(each -> rollupObjects().contains(each.key()));
+    assertThat(fetchedBy(BY_DAY)).isNotEmpty().isSubsetOf(rollupObjects());
+    assertThat(fetchedBy("SELECT flag, MAX(amount) FROM t WHERE key = -3 GROUP BY 1"))
+        .isNotEmpty()
+        .isSubsetOf(rollupObjects());
+  }
+
+  @Test
   void aMonthOfManySegmentsIsCopiedWhole() {
     rig.define(SampleRows.schema(List.of("text")));
     IntStream.range(0, 150).forEach(hour -> rig.append(30, hour));

@@ -95,18 +95,22 @@ final class Candidate {
     return times.map(each -> new Command.ChooseRollup(table.name(), asked, each));
   }
 
-  /**
-   * Rows gain most by the month. Queries that reach the newest days will read the next ones too.
-   */
+  /** Queries that reach the newest days will read the next ones too. */
   private Interval widened(Interval days, TableView table) {
-    long length = key.need == null ? Rollups.MONTH : Rollups.DAY;
-    long end = Rollups.spanOf(days.end() - 1, length).end();
+    long end = spanAround(days.end() - 1, table).end();
     boolean recent =
         table.buckets(new Interval(end, Long.MAX_VALUE)).size()
                 * table.schema().segmentGranularity().millis()
             <= 2 * Rollups.DAY;
-    return new Interval(
-        Rollups.spanOf(days.start(), length).start(), recent ? Long.MAX_VALUE : end);
+    return new Interval(spanAround(days.start(), table).start(), recent ? Long.MAX_VALUE : end);
+  }
+
+  /** Rows gain most by the month, if one rollup can keep that. */
+  private Interval spanAround(long time, TableView table) {
+    Interval month = Rollups.spanOf(time, Rollups.MONTH);
+    return key.need == null && DailyCharges.costOf(table, month) <= Rollups.MOST_KEPT_ROWS
+        ? month
+        : Rollups.spanOf(time, Rollups.DAY);
   }
 
   /** Grouping a row takes longer than copying it, and a chart has three grains. */

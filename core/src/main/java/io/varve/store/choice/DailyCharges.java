@@ -71,7 +71,7 @@ final class DailyCharges {
       return Optional.empty();
     }
     weighedAt = total;
-    NavigableMap<Long, Long> costs = costsOfDays(table);
+    NavigableMap<Long, Long> costs = costsOfDays(table, Interval.ALL);
     long bucketMillis = table.schema().segmentGranularity().millis();
     unspread.forEach((days, cost) -> {
       int buckets = table.buckets(days).size();
@@ -107,10 +107,15 @@ final class DailyCharges {
     return Optional.ofNullable(best);
   }
 
+  /** Of copying the rows of some whole days. */
+  static long costOf(TableView table, Interval days) {
+    return costsOfDays(table, days).values().stream().mapToLong(each -> each).sum();
+  }
+
   /** For each day with rows. A dense day has 30,000 entries, so it goes by a sample. */
-  private static NavigableMap<Long, Long> costsOfDays(TableView table) {
+  private static NavigableMap<Long, Long> costsOfDays(TableView table, Interval days) {
     NavigableMap<Long, Long> costs = new TreeMap<>();
-    for (List<Bucket> rest = table.buckets(); !rest.isEmpty(); ) {
+    for (List<Bucket> rest = table.buckets(days); !rest.isEmpty(); ) {
       Interval day = Rollups.spanOf(rest.getFirst().start(), Rollups.DAY);
       List<Bucket> buckets = table.buckets(day);
       List<Entry> entries = buckets.get(buckets.size() / 2).committed();
@@ -120,7 +125,7 @@ final class DailyCharges {
               .average()
               .orElse(0);
       costs.put(day.start(), LEAST_COST + (long) (mean * entries.size() * buckets.size()));
-      rest = table.buckets(new Interval(day.end(), Long.MAX_VALUE));
+      rest = table.buckets(new Interval(day.end(), days.end()));
     }
     return costs;
   }

@@ -36,12 +36,6 @@ public final class RollupDemand {
   /** A query that was refused or timed out costs its user more than the time. */
   private static final int WEIGHT_OF_A_FAILURE = 8;
 
-  /**
-   * Smaller segments cost more to find than to read. One copy of their rows by key then serves
-   * every query on a key, and a month of them is still quick to build.
-   */
-  private static final long THIN_ROWS = 1 << 18;
-
   /** Queries that would need another go uncounted, until one of these falls idle. */
   private static final int MAX_CANDIDATES = 256;
 
@@ -50,7 +44,7 @@ public final class RollupDemand {
    *
    * @param projectedMillis how much of its window stored projections answer
    * @param readsRows whether it reads a rollup that keeps rows
-   * @param lacking the rows of each segment that it must fetch from
+   * @param lacking for each segment that it must fetch from, about how many rows its bucket has
    */
   public record Use(
       long table,
@@ -83,25 +77,33 @@ public final class RollupDemand {
     boolean counts = bareMillis >= Rollups.DAY && cache.loadedBytes() > cache.capacityBytes() / 2;
     long fetching = counts ? weight * COST_OF_A_FETCH * use.lacking.getCount() : 0;
     int key = use.image.schema().keyColumn();
+    long bucketMillis = use.image.schema().segmentGranularity().millis();
     boolean toRows =
         fetching > 0
             && key > 0
-            && (need == null || use.lacking.getAverage() <= THIN_ROWS)
+            && (need == null || canBeKept(use.lacking.getMax(), bucketMillis))
             && query.select().keyFilter(query.params(), key).skipsSlots();
     if (toRows || use.readsRows) {
       charge(new Candidate.Key(use.table, null), use, toRows ? fetching : 0);
     }
     if (need != null && (bareMillis >= Rollups.DAY || use.projectedMillis > 0)) {
-      long buckets =
-          use.readsRows || toRows
-              ? 0
-              : bareMillis / use.image.schema().segmentGranularity().millis();
+      long buckets = use.readsRows || toRows ? 0 : bareMillis / bucketMillis;
       long reading = COST_OF_A_BUCKET * buckets + rawRows / ROWS_SCANNED_FOR_ONE_COPIED;
       charge(
           new Candidate.Key(use.table, need),
           use,
           bareMillis < Rollups.DAY ? 0 : reading + (toRows ? 0 : fetching));
     }
+  }
+
+  /**
+   * Whether buckets of so many rows leave slack in the shortest rollup that could keep them. That
+   * comes before a projection: it is several times as quick to build, and serves every query on a
+   * key, wherever its window ends.
+   */
+  private static boolean canBeKept(long bucketRows, long bucketMillis) {
+    long span = bucketMillis < Rollups.DAY ? Rollups.DAY : Rollups.MONTH;
+    return bucketMillis < span && 2 * bucketRows * (span / bucketMillis) <= Rollups.MOST_KEPT_ROWS;
   }
 
   private void charge(Candidate.Key key, Use use, long cost) {

@@ -3,6 +3,7 @@ package io.varve.store.scan;
 import io.netty.buffer.Unpooled;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
+import io.varve.schema.Slots;
 import io.varve.segment.KeyCells;
 import io.varve.segment.RolledBatch;
 import io.varve.segment.RowSet;
@@ -290,7 +291,8 @@ final class Pieces {
     int before = missing.size();
     this.<RowSet>open(file, file::inItsSlots, times, into, use);
     if (missing.size() > before) {
-      lackingSegments.accept(file.rows());
+      lackingSegments.accept(
+          file.rows() * Slots.COUNT / Long.bitCount(KeyCells.slotsOf(file.copy().cells)));
     }
   }
 
@@ -366,7 +368,7 @@ final class Pieces {
     return !missing.isEmpty() && !satisfied;
   }
 
-  /** The rows of each of the table's own segments that lacked pages. */
+  /** For each of the table's own segments that lacked pages, the rows of a bucket of its like. */
   LongSummaryStatistics lackingSegments() {
     return lackingSegments;
   }

@@ -4,6 +4,7 @@ import io.varve.query.exec.Limits;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
 import io.varve.timeline.Entry;
+import io.varve.timeline.Rollups;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -65,9 +66,9 @@ public record Capacity(long outputCells, long waveRows, long heapBytes, long que
         && Run.rowsOf(bucket) >= (long) LARGE_FROM_OUTPUTS * outputRows(schema);
   }
 
-  /** The most rows that a rollup keeps as they are. More would take too long to write again. */
+  /** See {@link Rollups#MOST_KEPT_ROWS}. */
   public long keptRows() {
-    return 4 * waveRows;
+    return Rollups.MOST_KEPT_ROWS / STANDARD.waveRows * waveRows;
   }
 
   /** A month of no more rows is copied straight from its segments, and not day by day. */

@@ -73,10 +73,25 @@ public final class RollupScheduler {
   }
 
   public void onTimeline(Timeline next) {
+    List<TableView> asking = new ArrayList<>(0);
+    timeline
+        .tableIndex()
+        .compareWith(
+            next.tableIndex(),
+            (before, after) -> {
+              if (before != null
+                  && after != null
+                  && !before.rollups().chosen().equals(after.rollups().chosen())) {
+                asking.add(after);
+              }
+            });
     timeline = next;
     running.values().forEach(build -> build.onTimeline(next));
     while (!awaited.isEmpty() && awaited.firstKey() <= next.commit()) {
       awaited.pollFirstEntry().getValue().complete(null);
+    }
+    if (!asking.isEmpty()) {
+      sweep(); // Stores may be refusing queries for lack of it.
     }
   }
 
@@ -160,13 +175,13 @@ public final class RollupScheduler {
             .thenComposeAsync(this::onceShown, loop),
         _ -> {
           context.metrics().rollupsBuilt().increment();
-          finish(spans, job, Duration.ZERO);
+          finish(spans, job, plan, Duration.ZERO);
         },
         failure -> {
           if (!begun.isCompletedExceptionally()) {
             drop(table, span, begun.resultNow().commit());
           }
-          finish(spans, job, report(table, span, failure));
+          finish(spans, job, plan, report(table, span, failure));
         });
   }
 
@@ -218,10 +233,10 @@ public final class RollupScheduler {
     var _ = context.settle(new Command.DropRollup(table.name(), span, cut));
   }
 
-  private void finish(TableRollups spans, Job job, Duration rest) {
+  private void finish(TableRollups spans, Job job, int plan, Duration rest) {
     running.remove(job);
     underWay.remove(job);
-    spans.ended(job.span, loop.nanos(), rest);
+    spans.ended(job.span, plan, loop.nanos(), rest);
     sweep();
   }
 }

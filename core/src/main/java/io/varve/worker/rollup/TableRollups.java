@@ -57,6 +57,9 @@ final class TableRollups {
     long stirredAtNanos;
     long restsUntilNanos;
 
+    /** The fingerprint of the plan from which it rests. */
+    int restsFrom;
+
     /** When it was last seen with no late rows beside its rollup. */
     long coveredAtNanos;
 
@@ -108,7 +111,7 @@ final class TableRollups {
                   && !comesAfterItsMonth(span);
       if ((isBehind(span, times, watch, now) || lacks)
           && ready
-          && now - watch.restsUntilNanos >= 0) {
+          && (now - watch.restsUntilNanos >= 0 || planOf(span).fingerprint() != watch.restsFrom)) {
         due.put(span, times);
       }
       if (lacks) {
@@ -177,11 +180,15 @@ final class TableRollups {
         && lacks(month, watch);
   }
 
-  /** Notes that a span's build has ended. After a failure, it waits for some time more. */
-  void ended(Interval span, long now, Duration rest) {
+  /**
+   * Notes that a span's build has ended. It then rests, unless it gets another plan, and after a
+   * failure for some time more.
+   */
+  void ended(Interval span, int plan, long now, Duration rest) {
     Watch watch = watches.get(span);
     if (watch != null) {
       watch.coveredAtNanos = now;
+      watch.restsFrom = plan;
       watch.restsUntilNanos =
           now + rest.toNanos() + (goesByDays(span, watch) ? 0 : patienceOf(span));
     }
