@@ -104,7 +104,8 @@ final class S3Calls {
   private final String bucket;
   private final S3Deadlines deadlines;
   private final S3Backoff backoff;
-  private final UploadPace pace = new UploadPace();
+  private final TransferPace uploads = new TransferPace();
+  private final TransferPace downloads = new TransferPace();
 
   /** For the lake. */
   S3Calls(S3Location location, AwsCredentialsProvider credentials, S3Deadlines deadlines) {
@@ -250,7 +251,7 @@ final class S3Calls {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
     var request = GetObjectRequest.builder().bucket(bucket).key(key).ifMatch(tag).range(range);
     try {
-      return send(
+      return download(
           length,
           limit -> {
             Range<T> got =
@@ -439,7 +440,12 @@ final class S3Calls {
 
   private <T> T upload(long bytes, Function<AwsRequestOverrideConfiguration, T> request)
       throws Failure {
-    return call(() -> deadlines.upload(bytes, pace, request));
+    return call(() -> deadlines.transfer(bytes, uploads, request));
+  }
+
+  private <T> T download(long bytes, Function<AwsRequestOverrideConfiguration, T> request)
+      throws Failure {
+    return call(() -> deadlines.transfer(bytes, downloads, request));
   }
 
   /** The SDK throws more than its own exceptions, such as an {@code UncheckedIOException}. */

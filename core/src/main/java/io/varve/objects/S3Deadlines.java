@@ -45,8 +45,9 @@ record S3Deadlines(Duration slack, long slowestBytesASecond) {
     return send(bytes, limitOf(1, bytes), request);
   }
 
-  /** The same, but the first try is given up once it is far slower than the uploads before it. */
-  <T> T upload(long bytes, UploadPace pace, Function<AwsRequestOverrideConfiguration, T> request) {
+  /** The same, but the first try is given up once it is far slower than the transfers before it. */
+  <T> T transfer(
+      long bytes, TransferPace pace, Function<AwsRequestOverrideConfiguration, T> request) {
     Duration first = limitOf(1, bytes);
     Duration likely = pace.timeFor(bytes);
     if (likely != null) {

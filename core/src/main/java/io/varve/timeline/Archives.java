@@ -52,6 +52,18 @@ public record Archives(TableSchema schema) {
                 .map(grain -> Shape.of(schema, part, grain, Rollups.DAY)));
   }
 
+  /** The days whose rows are due to go, and stay because their rollups lack a layer. */
+  public static List<Interval> stuckDaysOf(TableView table) {
+    List<Shape> shapes = new Archives(table.schema()).shapes();
+    return shapes.isEmpty() || table.schema().retention() == null
+        ? List.of()
+        : table.rollups().built().stream()
+            .filter(day -> day.forArchive() && !day.isArchive())
+            .filter(day -> !shapes.stream().allMatch(day::has))
+            .map(StoredRollup::span)
+            .toList();
+  }
+
   /** Fails if the filter of a final erasure reaches an archive. */
   public static void requireErasable(TableView table, Interval times) {
     List<StoredRollup> archives = table.rollups().archivesIn(times);

@@ -43,8 +43,8 @@ final class S3DeadlinesTest {
   @Test
   void anUploadIsFirstGivenUpByThePaceOfThoseBeforeIt() {
     int bytes = 4 << 20;
-    UploadPace pace = new UploadPace();
-    assertThat(limitsOf(bytes, new UploadPace())).containsExactly(18L, 20L);
+    TransferPace pace = new TransferPace();
+    assertThat(limitsOf(bytes, new TransferPace())).containsExactly(18L, 20L);
 
     pace.note(bytes, Duration.ofMillis(250).toNanos());
     pace.note(10, Duration.ofSeconds(1).toNanos());
@@ -58,9 +58,9 @@ final class S3DeadlinesTest {
   }
 
   /** The seconds that each try gets, if the first times out. */
-  private static List<Long> limitsOf(int bytes, UploadPace pace) {
+  private static List<Long> limitsOf(int bytes, TransferPace pace) {
     List<Long> limits = new ArrayList<>();
-    return S3Deadlines.USUAL.upload(
+    return S3Deadlines.USUAL.transfer(
         bytes,
         pace,
         limit -> {

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -285,6 +286,31 @@ final class S3FailureTest {
 
       assertFails(ErrorCode.UNAVAILABLE, "timeout", () -> stalled.put("key", new byte[16 << 20]));
     }
+  }
+
+  /** N3101. Its bytes alone would allow it days. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aDownloadThatIsFarSlowerThanThoseBeforeIsSentAgain(@TempDir Path dir) {
+    String body = "x".repeat(300_000);
+    script.add(reply(206, body));
+    script.add(exchange -> {
+      exchange.sendResponseHeaders(206, body.length());
+      while (true) {
+        exchange.getResponseBody().write('y');
+        exchange.getResponseBody().flush();
+        LockSupport.parkNanos(SHORT.toNanos());
+      }
+    });
+    script.add(reply(206, body));
+    var location =
+        S3Location.parse("s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort());
+    var patient = new S3ObjectStore(location, SeaweedFs.CREDENTIALS, new S3Deadlines(SHORT, 1));
+
+    patient.download("key", 0, body.length(), dir.resolve("first"));
+    patient.download("key", 0, body.length(), dir.resolve("second"));
+
+    assertThat(dir.resolve("second")).hasContent(body);
   }
 
   /** A backfill does without a listing that is forbidden, but not without one in an outage. */

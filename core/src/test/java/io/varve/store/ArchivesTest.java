@@ -3,6 +3,7 @@ package io.varve.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.known.KnownBug;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.ColumnChange;
 import io.varve.schema.Granularity;
@@ -227,6 +228,14 @@ final class ArchivesTest {
 
     assertThat(archives()).hasSize(4);
     CHARTS.forEach(this::assertRight);
+  }
+
+  @Test
+  @KnownBug(id = "N3103", failsWith = "CONFLICT")
+  void aQueryMayTakeAMeasureAndASketchOfOneProjection() {
+    archiveSomeDays();
+
+    assertRight("SELECT key, SUM(amount), APPROX_COUNT_DISTINCT(wide) FROM t GROUP BY 1");
   }
 
   @Test

@@ -2,9 +2,14 @@ package io.varve.router.api;
 
 import io.varve.cluster.metadata.MetaStatus;
 import io.varve.cluster.streams.StreamProblems;
+import io.varve.timeline.Archives;
 import io.varve.timeline.Job;
 import io.varve.timeline.Node;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -41,8 +46,25 @@ final class Problems {
     if (!streams.isEmpty()) {
       problems.add(some(streams, " "));
     }
+    List<String> stuck = timeline.tables().stream().flatMap(Problems::stuckDaysOf).toList();
+    if (!stuck.isEmpty()) {
+      problems.add(some(stuck, " "));
+    }
     problems.addAll(ZoneProblems.of(meta.replicas(), timeline.placement()));
     return problems.isEmpty() ? null : String.join(" ", problems);
+  }
+
+  private static Stream<String> stuckDaysOf(TableView table) {
+    List<String> days =
+        Archives.stuckDaysOf(table).stream()
+            .map(day ->
+                LocalDate.ofInstant(Instant.ofEpochMilli(day.start()), ZoneOffset.UTC).toString())
+            .toList();
+    return days.isEmpty()
+        ? Stream.empty()
+        : Stream.of(
+            "Table %s keeps the rows of %s past its retention, since a projection with a retention cannot be rolled up there. Correct the rows whose sum overflows or is NaN, or the key that has too many groups."
+                .formatted(table.name(), some(days, ", ")));
   }
 
   private static void missingRoles(Timeline timeline, List<String> problems) {

@@ -4,14 +4,15 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How slowly large uploads have gone of late. A deadline must otherwise allow for the slowest link,
- * and a lost upload of one commit would hold up a stream for 20 s. Safe for many threads.
+ * How slowly large uploads, or downloads, have gone of late. A deadline must otherwise allow for
+ * the slowest link, and one lost request would hold up a stream or a query for 20 s. Safe for many
+ * threads.
  */
-final class UploadPace {
+final class TransferPace {
   /** The time of a smaller one says nothing about the link. */
   private static final int LEAST_BYTES = 256 << 10;
 
-  /** A slow upload is forgotten by this factor with each later one. */
+  /** A slow one is forgotten by this factor with each later one. */
   private static final double FADING = 0.9;
 
   private double nanosAByte = Double.NaN;
