@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class RollupCover<R extends RollupCover.Candidate<L>, L extends RollupCover.Layer> {
   private static final int MONTHS = Rollups.LENGTHS.size() - 1;
 
+  /** A dashboard's last day, wherever it starts, is shorter. */
+  private static final int FEW_DAYS = 2;
+
   /** A rollup as one kind of node keeps it. */
   public interface Candidate<L> {
     StoredRollup stored();
@@ -143,14 +146,31 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
       for (L layer : rollup.layers()) {
         if (layer.keepsRows() && keyFilter().skipsSlots()) {
           for (Interval part : partsOf(rollup, from, to)) {
-            coverWithRows(level - 1, at, part.start());
-            choices.read(rollup, layer, part);
-            at = part.end();
+            if (level < MONTHS || !suitsDays(part)) {
+              coverWithRows(level - 1, at, part.start());
+              choices.read(rollup, layer, part);
+              at = part.end();
+            }
           }
         }
       }
     }
     coverWithRows(level - 1, at, to);
+  }
+
+  /**
+   * Whether some times are short, and their days keep all their rows. Many keys share a page there,
+   * while in a month each key's last day has pages of its own.
+   */
+  private boolean suitsDays(Interval times) {
+    long first = Rollups.spanOf(times.start(), Rollups.DAY).start();
+    return Rollups.lengthOf(times) <= FEW_DAYS * Rollups.DAY
+        && Rollups.lengthOf(times)
+            == finder.startingIn(MONTHS - 1, new Interval(first, times.end())).stream()
+                .filter(day -> day.stored().keepsRows())
+                .flatMap(day -> partsOf(day, times.start(), times.end()).stream())
+                .mapToLong(Rollups::lengthOf)
+                .sum();
   }
 
   /** What a rollup answers for between two times. */

@@ -398,6 +398,23 @@ final class StoredRollupsTest {
   }
 
   @Test
+  void aShortWindowReadsTheRowsOfItsDaysAndALongOneThoseOfItsMonth() {
+    rig.define(SampleRows.schema(List.of("key")));
+    IntStream.range(0, 5 * 24).forEach(hour -> rig.append(100, hour));
+    rig.done(new Command.ChooseRollup(Rig.TABLE, null, Interval.ALL));
+    rig.startWorker().buildRollups();
+    rig.loop.run(60_000);
+    List<String> ofTheMonth = built().getLast().files().map(each -> each.file().key()).toList();
+    String sql = "SELECT * FROM t WHERE key = -3 AND ";
+
+    assertThat(fetchedBy(sql + window(30 * HOUR + 7, 54 * HOUR)))
+        .hasSize(2)
+        .isSubsetOf(rollupObjects())
+        .doesNotContainAnyElementsOf(ofTheMonth);
+    assertThat(fetchedBy(sql + window(30 * HOUR, 100 * HOUR))).hasSize(1).isSubsetOf(ofTheMonth);
+  }
+
+  @Test
   void largeSegmentsAreKeptByKeyToo() {
     rig.define(SampleRows.schema(List.of("key")));
     rig.append(270_000, 744, 745);

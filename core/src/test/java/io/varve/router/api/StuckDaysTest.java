@@ -2,12 +2,12 @@ package io.varve.router.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Interval;
 import io.varve.cluster.metadata.MetaStatus;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
-import io.varve.timeline.Interval;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.command.Command;
 import io.varve.worker.Rig;
