@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * in a socket.
  *
  * <p>Holding costs nothing, so it begins at once. Refusing begins only when the queue stands: it is
- * old or huge, and is not shrinking. A key is then refused what it asks beyond an equal share.
+ * not shrinking, and is either huge, or old and too long for a cold start. A key is then refused
+ * what it asks beyond an equal share.
  */
 final class Credit<T extends Credit.Waiter> {
   /** A leg, from when it is offered. */
@@ -66,9 +68,17 @@ final class Credit<T extends Credit.Waiter> {
   /** A standing queue keeps no older leg, and a queue's length is compared over this time. */
   private static final long STANDING_NANOS = Duration.ofMillis(400).toNanos();
 
+  /** The store's. So many legs make no queue there, whatever else delays them. */
+  private final IntSupplier cores;
+
   private final Int2IntOpenHashMap legsByKey = new Int2IntOpenHashMap(4);
   private final Int2ObjectLinkedOpenHashMap<Deque<T>> heldByKey =
       new Int2ObjectLinkedOpenHashMap<>(4);
+
+  /** The held legs in order of age, among some that are held no more. */
+  private final Deque<T> byAge = new ArrayDeque<>(0);
+
+  private boolean oldestGoesNext;
   private int busiestKey;
   private int inFlight;
   private int held;
@@ -84,7 +94,13 @@ final class Credit<T extends Credit.Waiter> {
 
   private long countedAtNanos;
 
-  Credit(long now) {
+  /** How many it has had answered since then. */
+  private int answersSince;
+
+  private long heldSinceNanos;
+
+  Credit(IntSupplier cores, long now) {
+    this.cores = cores;
     answeredAtNanos = now;
     bindsUntilNanos = now;
     standsUntilNanos = now;
@@ -134,18 +150,26 @@ final class Credit<T extends Credit.Waiter> {
     if (sent) {
       inFlight++;
     } else {
-      held++;
+      heldSinceNanos = held++ == 0 ? now : heldSinceNanos;
       heldByKey.computeIfAbsent(leg.key(), _ -> new ArrayDeque<>(2)).add(leg);
+      byAge.add(leg);
     }
     return sent;
   }
 
-  /** A held leg that the caller must now send, or null. */
+  /**
+   * A held leg that the caller must now send, or null. Keys take turns. But a busy key would then
+   * wait for as long as any queue lasts, so until that stands, every other turn is the oldest
+   * leg's.
+   */
   synchronized @Nullable T next(long now) {
     if (held == 0 || (binds(now) && inFlight >= limit())) {
       return null;
     }
-    Deque<T> ofKey = heldByKey.getAndMoveToLast(heldByKey.firstIntKey());
+    oldestGoesNext = !oldestGoesNext && now - standsUntilNanos >= 0;
+    dropGone();
+    int key = oldestGoesNext ? byAge.element().key() : heldByKey.firstIntKey();
+    Deque<T> ofKey = heldByKey.getAndMoveToLast(key);
     T leg = ofKey.remove();
     if (ofKey.isEmpty()) {
       heldByKey.removeLast();
@@ -173,6 +197,7 @@ final class Credit<T extends Credit.Waiter> {
     granted *= Math.exp((double) Math.min(0, answeredAtNanos - now) / memory);
     granted += (ran + waitNanos) / memory;
     answeredAtNanos = now;
+    answersSince++;
     ended(leg);
     boolean late = (double) tripNanos > ran + waitNanos;
     if (late) {
@@ -201,12 +226,13 @@ final class Credit<T extends Credit.Waiter> {
    */
   synchronized List<T> review(boolean prompt, long now) {
     boolean due = now - countedAtNanos > STANDING_NANOS;
+    boolean stuck = due && legs() >= legsBefore && legs() > room() && outlastsAColdStart(now);
     List<T> late = new ArrayList<>(0);
     for (Deque<T> ofKey : heldByKey.values()) {
       T oldest = ofKey.element();
       long patience =
           Timeouts.waitedOutNanos(prompt ? 0 : oldest.deadlineNanos() - oldest.sinceNanos());
-      if (due && legs() >= legsBefore && now - oldest.sinceNanos() > patience && legs() > room()) {
+      if (stuck && now - oldest.sinceNanos() > patience) {
         stand(now);
       }
       ofKey.removeIf(leg -> isTooLate(leg, now) && late.add(leg));
@@ -214,6 +240,7 @@ final class Credit<T extends Credit.Waiter> {
     heldByKey.values().removeIf(Deque::isEmpty);
     held -= late.size();
     late.forEach(this::forget);
+    dropGone();
     if (due) {
       count(now);
     }
@@ -238,6 +265,24 @@ final class Credit<T extends Credit.Waiter> {
     return legs() == 0 && !binds(now) && now - answeredAtNanos > Timeouts.LONG_QUEUE.toNanos();
   }
 
+  /** The oldest held leg is the first of its key. */
+  @SuppressWarnings("ReferenceEquality") // Legs are things, not values.
+  private void dropGone() {
+    for (T first; (first = byAge.peek()) != null; byAge.remove()) {
+      Deque<T> ofKey = heldByKey.get(first.key());
+      if (ofKey != null && ofKey.element() == first) {
+        return;
+      }
+    }
+  }
+
+  /** Whether the queue would, at the present rate of answers, even if no more legs came. */
+  private boolean outlastsAColdStart(long now) {
+    double nanosAnAnswer = (double) (now - countedAtNanos) / answersSince;
+    return (double) (now - heldSinceNanos) + held * nanosAnAnswer
+        > (double) Timeouts.LONGEST_QUEUE.toNanos();
+  }
+
   private boolean isTooLate(T leg, long now) {
     long age = now - leg.sinceNanos();
     long left = leg.deadlineNanos() - now;
@@ -248,7 +293,8 @@ final class Credit<T extends Credit.Waiter> {
 
   private int limit() {
     double harmless = Math.min(HARMLESS_NANOS / usualRunNanos, MOST_HARMLESS);
-    return 1 + (int) Math.max(granted, harmless < LEAST_HARMLESS ? 0 : harmless);
+    return Math.max(
+        cores.getAsInt(), 1 + (int) Math.max(granted, harmless < LEAST_HARMLESS ? 0 : harmless));
   }
 
   private int room() {
@@ -289,6 +335,7 @@ final class Credit<T extends Credit.Waiter> {
 
   private void count(long now) {
     legsBefore = legs();
+    answersSince = 0;
     countedAtNanos = now;
   }
 }

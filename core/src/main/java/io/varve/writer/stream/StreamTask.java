@@ -52,6 +52,7 @@ public final class StreamTask {
 
   private final Loop loop;
   private final String stream;
+  private final @Nullable String topicId;
   private final List<Integer> partitions;
   private final TaskLimits limits;
   private final Executor helpers;
@@ -101,6 +102,7 @@ public final class StreamTask {
     this.loop = loop;
     this.limits = limits;
     stream = task.stream();
+    topicId = Objects.requireNonNull(table.stream(stream)).topicId();
     partitions = task.partitions();
     groups = table.width().stored();
     schema = table.schema();
@@ -108,7 +110,7 @@ public final class StreamTask {
     suspects = new SuspectRecords(env.suspects(), table.id(), stream);
 
     decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
-    decoder.leaveOut(ErasedRows.of(table));
+    decoder.leaveOut(ErasedRows.of(table), topicId);
     recallOtherFields(table);
     channel = new TaskChannel(task, loop, env.metadata());
     reader = new PartitionReader(channel, source, suspects, this::takePositions);
@@ -157,7 +159,7 @@ public final class StreamTask {
         decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
         decoder.nearKeys().recall(known);
       }
-      decoder.leaveOut(ErasedRows.of(table));
+      decoder.leaveOut(ErasedRows.of(table), topicId);
       if (lookingAhead) {
         recallOtherFields(table);
       }
@@ -239,6 +241,7 @@ public final class StreamTask {
     if (paused) {
       return;
     }
+    checkAge();
     if (live.isCutStuck()) {
       channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
     } else if (!restoresShownRows() && live.awaitsStores(skipsLiveStage())) {
@@ -265,6 +268,13 @@ public final class StreamTask {
         && owed.areKnownToRemain(offsets.positions());
   }
 
+  /** The records that an heir owes are older than any that it is late with. */
+  private void checkAge() {
+    if (!restoresShownRows()) {
+      lag.checkAge(loop.wallMillis());
+    }
+  }
+
   private void decode(Records records) {
     if (lookingAhead && decoder.objection() == null) {
       lookAhead();
@@ -282,6 +292,8 @@ public final class StreamTask {
       channel.execute(this::readOn);
       return;
     }
+    lag.noteLatestRecord(records.records().getLast().timestamp());
+    checkAge();
     decoder.hurry(records.leaveSome());
     long cells = (long) records.records().size() * schema.columns().size();
     DecodedRecords chunk = cells > MAX_CHUNK_CELLS ? null : rowsOf(records.records());
@@ -451,7 +463,7 @@ public final class StreamTask {
    */
   private boolean skipsLiveStage() {
     return open.hasBacklog()
-        || (lag.isBacklog()
+        || (lag.callsForFiles()
             && finalizedProtocol.getAsInt() >= 6
             && !schema.hasIdentity()
             && !restoresShownRows());
