@@ -428,7 +428,7 @@ final class StoredRollupsTest {
   }
 
   @Test
-  void aChosenLayerIsBegunAtOnceAndTheOthersKeepTheirFiles() {
+  void aChosenLayerIsBegunAtOnceEvenIfItsDayHasJustBeenBuilt() {
     rig.define(SampleRows.schema(List.of("key"), PROJECTIONS));
     IntStream.range(744, 768).forEach(hour -> rig.append(400, hour));
     rig.startWorker().buildRollups();
@@ -442,14 +442,8 @@ final class StoredRollupsTest {
     rig.done(new Command.ChooseRollup(Rig.TABLE, wanted, before.span()));
     rig.loop.run(50);
     assertThat(buildsBegun()).isEqualTo(begun + 1);
-    rig.loop.run(600_000);
+    rig.loop.run(60_000);
 
-    assertThat(built().getFirst().layers())
-        .containsAll(before.layers())
-        .hasSize(before.layers().size() + 1);
-    assertThat(rig.image().condemned(Integer.MAX_VALUE))
-        .noneMatch(each -> rollupObjects().contains(each.key()));
-    assertThat(fetchedBy(BY_DAY)).isNotEmpty().isSubsetOf(rollupObjects());
     assertThat(fetchedBy("SELECT flag, MAX(amount) FROM t WHERE key = -3 GROUP BY 1"))
         .isNotEmpty()
         .isSubsetOf(rollupObjects());

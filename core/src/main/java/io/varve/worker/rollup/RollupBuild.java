@@ -106,9 +106,6 @@ final class RollupBuild {
   private final StoredRollup begun;
   private final List<RollupSources> layers;
 
-  /** Those of the span's earlier rollup, if it lacks only some more. They keep their files. */
-  private final List<Layer> carried;
-
   /** Of the shapes that may outlive the rows. */
   private final Map<Shape, Duration> retentions = new HashMap<>();
 
@@ -133,31 +130,14 @@ final class RollupBuild {
     RollupPlan plan = RollupPlan.of(table, build.span(), context.capacity());
     plan.archived()
         .forEach(shape -> retentions.put(shape, new Archives(schema).retentionOf(shape)));
-    StoredRollup earlier = table.rollups().builtIndex().find(build.span());
-    carried = earlier != null && onlyGains(earlier, plan) ? earlier.layers() : List.of();
     layers =
         plan.shapes().stream()
-            .filter(shape -> carried.stream().noneMatch(layer -> layer.shape().equals(shape)))
             .filter(
                 shape -> !shape.keepsRows() || build.coveredRows() <= context.capacity().keptRows())
             .map(shape -> RollupSources.of(table, build, shape, context.capacity()))
             .flatMap(Optional::stream)
             .toList();
     layers.forEach(layer -> sizes.put(layer.shape, Size.NONE));
-  }
-
-  /**
-   * Layers share objects, so they stay all or none. What may become an archive is read and packed
-   * anew, as that is what proves it whole.
-   */
-  private boolean onlyGains(StoredRollup earlier, RollupPlan plan) {
-    return plan.archived().isEmpty()
-        && !earlier.isArchive()
-        && earlier.staleSlots() == 0
-        && earlier.holes().isEmpty()
-        && earlier.times().equals(begun.times())
-        && earlier.totals().equals(begun.totals())
-        && earlier.layers().stream().allMatch(layer -> plan.shapes().contains(layer.shape()));
   }
 
   private synchronized Entry entryOf(StoredSegment file) {
@@ -188,7 +168,6 @@ final class RollupBuild {
         .thenCompose(groups -> pool.forEachAsync(groups, this::build))
         .thenCompose(_ ->
             WorkerPool.inTurn(wanted().filter(layer -> layer.shape.ownKey()).toList(), this::sweep))
-        .thenComposeAsync(_ -> carry(), context.loop())
         .thenComposeAsync(_ -> commit(), context.loop());
   }
 
@@ -471,18 +450,8 @@ final class RollupBuild {
         });
   }
 
-  private CompletableFuture<?> carry() {
-    return carried.isEmpty()
-        ? CompletableFuture.allOf()
-        : context.settle(
-            new Command.StageRollup(context.random().nextLong(), begun.cut(), carried),
-            Outcome.Done.class);
-  }
-
   private CompletableFuture<Outcome.Done> commit() {
-    List<Shape> kept =
-        Stream.concat(carried.stream().map(Layer::shape), wanted().map(layer -> layer.shape))
-            .toList();
+    List<Shape> kept = wanted().map(layer -> layer.shape).toList();
     if (!kept.containsAll(retentions.keySet())
         && view().table.rollups().archivesIn(begun.span()).isEmpty()) {
       LOG.warn(
