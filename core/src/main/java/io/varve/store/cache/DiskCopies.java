@@ -280,11 +280,6 @@ public final class DiskCopies implements LocalCopies {
   }
 
   @Override
-  public CompletableFuture<Void> flush(FileRef file) {
-    return writeBehind.addAtOnce(pathOf(file), file.length());
-  }
-
-  @Override
   public void remove(FileRef file) {
     giveRoom(file);
     DiskCopy copy = opened.remove(file);

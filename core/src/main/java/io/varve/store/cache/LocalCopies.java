@@ -59,11 +59,6 @@ public interface LocalCopies {
   /** Deletes those that nobody has claimed, until the rest fit. */
   default void trimLeftovers(long spareBytes) {}
 
-  /** Ends once a copy that has just been made no longer waits to be written. It never fails. */
-  default CompletableFuture<Void> flush(FileRef file) {
-    return CompletableFuture.allOf();
-  }
-
   /** Deletes a copy at once. A scan that has the segment open reads on from object storage. */
   void remove(FileRef file);
 

@@ -63,11 +63,11 @@ public final class SegmentCache {
     loads = new Loads(copies, space, unreadable, loaders, fetchers.threads);
     preloads =
         new Preloads(
-            this::worthLoading, entry -> loadAhead(entry, CacheSpace.Reason.SPARE_ROOM), loaders);
+            this::worthLoading, entry -> load(entry, CacheSpace.Reason.SPARE_ROOM), loaders);
     favourites =
         new Preloads(
-            entry -> entry.holders > 0 && entry.segment == null && !isLeftToQueries(entry),
-            entry -> loadAhead(entry, CacheSpace.Reason.LIKELY_USE),
+            entry -> entry.holders > 0 && entry.segment == null,
+            entry -> load(entry, CacheSpace.Reason.LIKELY_USE),
             loaders);
     reopenings =
         new Preloads(
@@ -115,15 +115,6 @@ public final class SegmentCache {
     return whileHeld(entry, held -> loads.load(held, reason));
   }
 
-  /**
-   * If queries must fetch, it ends only once the copy is on the disk. Loads that ran ahead of the
-   * disk would have the system hold up every write, and so the pages that queries wait for.
-   */
-  private CompletableFuture<?> loadAhead(CachedSegment entry, CacheSpace.Reason reason) {
-    return load(entry, reason)
-        .thenCompose(_ -> fitsAll() ? CompletableFuture.allOf() : copies.flush(entry.file));
-  }
-
   /** The one given may have been forgotten. */
   private <T> T whileHeld(CachedSegment entry, Function<CachedSegment, T> begin) {
     CachedSegment current = holds.hold(entry.stored, false);
@@ -155,21 +146,7 @@ public final class SegmentCache {
    * just when queries need them, and each page that those fetch would first have to evict one.
    */
   boolean isLikely(CachedSegment entry) {
-    return fitsAll() || isLittle((long) holds.bytesSince(entry));
-  }
-
-  private boolean fitsAll() {
-    return holds.heldBytes() <= capacityBytes();
-  }
-
-  /**
-   * Whether room is short, and queries of this run or the last have begun on a segment. They fetch
-   * what they read, which is seldom a quarter of it.
-   */
-  private boolean isLeftToQueries(CachedSegment entry) {
-    return !fitsAll()
-        && entry.loadsUnderWay.get() == 0
-        && (entry.opening() != null || copies.claimLeftover(entry.file) > 0);
+    return holds.heldBytes() <= capacityBytes() || isLittle((long) holds.bytesSince(entry));
   }
 
   /** How many spans like this one have begun since it did, and at least one. */
@@ -216,13 +193,17 @@ public final class SegmentCache {
     preloads.add(entry);
   }
 
-  /** The same for one that queries are likely to read, for which others make way. */
+  /**
+   * The same for one that queries are likely to read, for which others make way. If the cache has
+   * some of it, queries have already shown what they read.
+   */
   public void preloadFavourite(CachedSegment entry) {
-    favourites.add(entry);
+    boolean known = entry.opening() != null || copies.claimLeftover(entry.file) > 0;
+    (known ? preloads : favourites).add(entry);
   }
 
   boolean worthLoading(CachedSegment entry) {
-    return loads.worthLoading(entry) && isLikely(entry) && !isLeftToQueries(entry);
+    return loads.worthLoading(entry) && isLikely(entry);
   }
 
   public boolean preloading() {

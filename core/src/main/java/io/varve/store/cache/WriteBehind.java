@@ -21,21 +21,14 @@ final class WriteBehind {
   /** Most outputs of merges have been merged again by then, and never reach the disk. */
   private static final Duration DELAY = Duration.ofSeconds(4);
 
-  private final Executor thread = Pools.fixed("write-behind", 1);
   private final Executor later =
-      CompletableFuture.delayedExecutor(DELAY.toMillis(), TimeUnit.MILLISECONDS, thread);
+      CompletableFuture.delayedExecutor(
+          DELAY.toMillis(), TimeUnit.MILLISECONDS, Pools.fixed("write-behind", 1));
 
   void add(Path file, long bytes) {
     if (bytes >= BulkLoads.LARGE_BYTES) {
       later.execute(() -> sync(file));
     }
-  }
-
-  /** Ends when it has had its turn. */
-  CompletableFuture<Void> addAtOnce(Path file, long bytes) {
-    return bytes >= BulkLoads.LARGE_BYTES
-        ? CompletableFuture.runAsync(() -> sync(file), thread)
-        : CompletableFuture.allOf();
   }
 
   private static void sync(Path file) {

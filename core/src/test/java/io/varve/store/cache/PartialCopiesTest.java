@@ -274,55 +274,6 @@ final class PartialCopiesTest {
     assertThat(byAge.subList(8, 20)).allMatch(entry -> entry.opened() == null);
   }
 
-  @Test
-  void ifRoomIsShortASegmentThatQueriesHaveBegunOnIsLeftToThem() {
-    var rows = SampleRows.random(new Random(1), 10_000, Granularity.HOUR.floor(loop.wallMillis()));
-    EncodedSegment newest = SegmentWriter.write(SampleRows.schema(List.of("key")), rows);
-    List<CachedSegment> begun = Stream.generate(() -> hold(newest)).limit(3).toList();
-    begun.forEach(this::open);
-
-    cache.preload(begun.get(0));
-    holdMany(16);
-    cache.preload(begun.get(1));
-    cache.preloadFavourite(begun.get(2));
-
-    assertThat(begun).map(entry -> entry.segment != null).containsExactly(true, false, false);
-  }
-
-  @Test
-  void ifRoomIsShortLoadsAheadKeepInStepWithTheDisk() {
-    List<CompletableFuture<Void>> flushes = new ArrayList<>();
-    LocalCopies heap = new HeapCopies(objects);
-    LocalCopies slowDisk =
-        new LocalCopies() {
-          @Override
-          public Segment open(StoredSegment segment) {
-            return heap.open(segment);
-          }
-
-          @Override
-          public List<Segment> openSmall(List<StoredSegment> segments) {
-            return heap.openSmall(segments);
-          }
-
-          @Override
-          public void remove(FileRef file) {}
-
-          @Override
-          public CompletableFuture<Void> flush(FileRef file) {
-            flushes.add(new CompletableFuture<>());
-            return flushes.getLast();
-          }
-        };
-    cache = new SegmentCache(slowDisk, Runnable::run, loop, 2L * Preloads.AT_ONCE * LENGTH);
-
-    holdMany(3 * Preloads.AT_ONCE).forEach(cache::preloadFavourite);
-
-    assertThat(cache.loadedSegments()).isEqualTo(Preloads.AT_ONCE);
-    flushes.getFirst().complete(null);
-    assertThat(cache.loadedSegments()).isEqualTo(Preloads.AT_ONCE + 1);
-  }
-
   private Segment open(CachedSegment entry) {
     return read(entry, 0, 0);
   }
