@@ -710,7 +710,8 @@ public sealed interface Command {
    * @param round the last that its carry has finished, so that a late copy cannot end the next
    * @param files those that the job has read, if the table is to remember them
    * @param erased the tombstones of a final job
-   * @param restated the ids of the columns that a statement has given other values
+   * @param restated the ids of the columns that a statement has given other values, with 0 if it
+   *     has made rows anew
    */
   record CommitReplace(
       long lock,
@@ -1027,9 +1028,16 @@ public sealed interface Command {
    */
   @Since(6)
   record Once(long id, long contents, List<Command> changes) implements Command {
+    private static final String PRODUCERS = "varve-sql-insert:";
+
     /** The producer of an INSERT's one batch, by which that statement is recalled. */
     public static String producerOf(long contents) {
-      return "insert-" + Long.toHexString(contents);
+      return PRODUCERS + Long.toHexString(contents);
+    }
+
+    /** No append may give such a name. */
+    public static boolean isProducer(@Nullable String producer) {
+      return producer != null && producer.startsWith(PRODUCERS);
     }
   }
 

@@ -155,6 +155,33 @@ final class DimensionSealTest {
     assertThat(ErasedRows.of(table()).dropFrom(later).rows()).isOne();
   }
 
+  /** N3000. */
+  @ParameterizedTest
+  @ValueSource(strings = {UPDATE, "DELETE FROM t"})
+  void noOlderRecordBringsAnEarlierRowOfAnErasedKeyBack(String statement) {
+    RowBatch earlier = append(new Random(1), 1).getLast();
+    runFor(1_000);
+    append(new Random(1), 1);
+    runFor(1_000);
+    rig.await(submit(statement, JobSpec.Mode.FINAL));
+    ErasedRows erased = ErasedRows.of(table());
+
+    assertThat(erased.judge(earlier, (_, _) -> true).keptOf(earlier).rows()).isZero();
+    assertThat(erased.judge(earlier, (_, _) -> false).keptOf(earlier).rows()).isOne();
+    RowBatch others = append(new Random(2), 50).getLast();
+    assertThat(erased.judge(others, (_, _) -> true).erased().stream())
+        .allMatch(row -> others.get(1, row) == 0);
+  }
+
+  @Test
+  void aFinalUpdateThatOnlyRewritesFilesKeepsNoRecordOut() {
+    append(new Random(1), 5);
+    runFor(1_000);
+
+    assertThat(rig.await(submit("UPDATE t SET v = v", JobSpec.Mode.FINAL)).error()).isNull();
+    assertThat(table().tombstones()).isEmpty();
+  }
+
   @Test
   void aDerivedColumnCannotReadATime() {
     var hour = new Transform.Derived("v", "HOUR(__time)");
@@ -185,7 +212,7 @@ final class DimensionSealTest {
             new JobRequest(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0), false, true)
                 .toJson(),
             null,
-            sql.equals(UPDATE) ? JobSpec.Kind.UPDATE : JobSpec.Kind.DELETE,
+            sql.startsWith("UPDATE") ? JobSpec.Kind.UPDATE : JobSpec.Kind.DELETE,
             mode,
             null,
             null,
