@@ -149,6 +149,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Fetching without threads](fetching-without-threads.md)
 - [Pages in frames that are reused](page-frames.md)
 - [What a cache owes to queries, long scans and its disk](cache-under-floods.md)
+- [Old weeks are read from rows that are kept by key](old-weeks.md)
 - [Which store holds which rows](placement.md)
 - [A table on only the stores that it needs](table-widths.md)
 - [Widths that stay put](steady-widths.md)

@@ -62,4 +62,3 @@ It has no network faults. `YearOfRollupsTest` does the same as a user, with a re
 - A query cannot take a measure and a sketch from archives at once. See [the trial](trying-archives-and-the-standby.md).
 - An erasure whose filter uses only an archive's dimensions could rewrite it. Today it is refused, and the day can only be given up whole.
 - A month repeats its days' layers, apart from those finer than 15 minutes, so it doubles their space.
-- A day that cannot be rolled up shows only in the worker's log, and as rows that stay.
