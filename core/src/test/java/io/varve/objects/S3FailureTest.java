@@ -294,20 +294,27 @@ final class S3FailureTest {
   void aDownloadThatIsFarSlowerThanThoseBeforeIsSentAgain(@TempDir Path dir) {
     String body = "x".repeat(300_000);
     script.add(reply(206, body));
-    script.add(exchange -> {
-      exchange.sendResponseHeaders(206, body.length());
-      while (true) {
-        exchange.getResponseBody().write('y');
-        exchange.getResponseBody().flush();
-        LockSupport.parkNanos(SHORT.toNanos());
-      }
-    });
-    script.add(reply(206, body));
     var location =
         S3Location.parse("s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort());
     var patient = new S3ObjectStore(location, SeaweedFs.CREDENTIALS, new S3Deadlines(SHORT, 1));
 
     patient.download("key", 0, body.length(), dir.resolve("first"));
+    // A first try may end before it reaches the server, and a second always begins after this.
+    long recoversAt = System.nanoTime() + SHORT.toNanos();
+    HttpHandler stalling =
+        exchange -> {
+          if (System.nanoTime() - recoversAt >= 0) {
+            reply(206, body).handle(exchange);
+            return;
+          }
+          exchange.sendResponseHeaders(206, body.length());
+          while (true) {
+            exchange.getResponseBody().write('y');
+            exchange.getResponseBody().flush();
+            LockSupport.parkNanos(SHORT.toNanos());
+          }
+        };
+    script.addAll(List.of(stalling, stalling));
     patient.download("key", 0, body.length(), dir.resolve("second"));
 
     assertThat(dir.resolve("second")).hasContent(body);
