@@ -6,3 +6,6 @@ A final job now waits for its streams by default, as a `REPLACE` from another ta
 Dropping unread records by the statement instead would need the erased values in the clear.
 
 **Test.** `StalledStreamJobsTest`.
+
+**Not built: tombstones for rows that an ordinary `DELETE` took earlier.** The final job could search the undo history too. But that holds earlier versions of rows that the statement now spares, and a unique table's tombstone
+would then drop such a row from the next replace. Telling the two apart needs a join with the live rows, and helps only within `undoFor`. Undoing that `DELETE` first has the same effect.
