@@ -142,6 +142,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [One gate in each store](gate.md)
 - [A scan is admitted once, and short ones stay on their I/O thread](admit-once.md)
 - [Credit from answers, in place of the brake](credit.md)
+- [Riding out a cold start](riding-out-a-cold-start.md)
 - [One ledger of memory in each node](memory-ledger.md)
 - [A store's cache, when the data does not fit](store-cache.md)
 - [Reading segments by the page](range-reads.md)

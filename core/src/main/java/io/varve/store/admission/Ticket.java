@@ -93,14 +93,11 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
   }
 
   /**
-   * Whether other cores are free, while its I/O thread is behind or would fall behind for it. Few
-   * connections bring most of the scans. Once those cores are taken too, changing threads would
-   * only add to the work.
+   * Whether its I/O thread is behind while other cores are free, as when few connections bring most
+   * of the scans. Once those cores are taken too, changing threads would only add to the work.
    */
   private boolean isQuickerElsewhere() {
-    return home.hasLoop()
-        && (claim.isFollowed() || home.expectsLong(flow.shape()))
-        && gate.hasSpareCores();
+    return home.hasLoop() && claim.isFollowed() && gate.hasSpareCores();
   }
 
   /** Runs a step once the scan has a place for fetching so many files, which it then keeps. */
@@ -185,7 +182,6 @@ public final class Ticket implements RunQueue.Client, AutoCloseable {
     synchronized (this) {
       closed = true;
     }
-    home.noteEnded(flow.shape(), spentNanos.get());
     claim.leave();
     gate.noteClosed();
   }

@@ -23,13 +23,6 @@ public final class IoThread implements Executor {
   private static final long LONGEST_NANOS = 5 * RunQueue.SLICE.toNanos();
   private static final long REST_NANOS = 50 * LONGEST_NANOS;
 
-  /**
-   * A scan that takes longer holds up those behind it for far longer than changing threads takes.
-   */
-  private static final long SHORT_NANOS = RunQueue.SLICE.toNanos() / 2;
-
-  private static final int MOST_LEAD = 4;
-
   /** Ends a scan from within. */
   private static final class Overrun extends RuntimeException {
     Overrun() {
@@ -68,10 +61,6 @@ public final class IoThread implements Executor {
   private final @Nullable EventLoop loop;
   private final Queue<Runnable> ready = new ArrayDeque<>();
   private final long[] restsUntilNanos = new long[64];
-
-  /** For each shape, by how many its recent long scans outnumber the others. It is only a hint. */
-  private final int[] longLeads = new int[restsUntilNanos.length];
-
   private long workedNanos;
   private boolean working;
 
@@ -85,18 +74,6 @@ public final class IoThread implements Executor {
   /** If not, it can run a task only at once, on its caller's thread. */
   public boolean hasLoop() {
     return loop != null;
-  }
-
-  /** Notes how long a scan that came in here has run in all. Any thread may call it. */
-  public void noteEnded(long shape, long ranNanos) {
-    int slot = Math.floorMod(shape, longLeads.length);
-    longLeads[slot] =
-        Math.clamp(longLeads[slot] + (ranNanos > SHORT_NANOS ? 1L : -1L), -MOST_LEAD, MOST_LEAD);
-  }
-
-  /** Whether most of a shape's recent scans were long. */
-  public boolean expectsLong(long shape) {
-    return longLeads[Math.floorMod(shape, longLeads.length)] > 0;
   }
 
   @Override

@@ -60,17 +60,6 @@ final class ShortScansTest implements Clock {
   }
 
   @Test
-  void andSoDoesAShapeWhileItsScansAreLong() {
-    gate = gateWith(16);
-    assertThat(onLoop(() -> scan(1, 1, 3)).join()).isTrue();
-
-    assertThat(onLoop(() -> scan(1, 1, 3)).join()).isFalse();
-    assertThat(onLoop(() -> scan(2, 1, 1)).join()).isTrue();
-    assertThat(IntStream.range(0, 100).mapToObj(_ -> onLoop(() -> scan(1, 1, 0)).join()))
-        .contains(true);
-  }
-
-  @Test
   void aScanThatCannotBeSlicedMovesOnAndSoDoOnlyThoseOfItsShape() {
     assertThat(onLoop(() -> scan(1, 1, 100)).join()).isFalse();
     assertThat(onLoop(() -> scan(1, 2, 100)).join()).isFalse();
