@@ -8,7 +8,7 @@ That number is about 3 s of queries, which suggested that one queue had been dro
 | Id | Cause | Change | In a test, refused before and after |
 | --- | --- | --- | --- |
 | N3081 | Credit takes any wait over 20 ms for a queue. On a cold machine each hop waits for a core, however few legs are sent. So credit fell to one or two legs, for any shape whose scans ran for over 5 ms. | A shape may always have a leg for each of the store's cores. Its status gives their number. | 3,631 of 4,000, and 0 |
-| N3082 | A router's queue stood once it was 2.5 s old and not shrinking. All that was over 400 ms old was then dropped, with up to 9 s left to run. | It must also be bound to outlast a cold start: the time that it has lasted, and the time to work it off at the present rate, must pass 16 s. | 5,297 of 11,250, and 0 |
+| N3082 | A router's queue stood once it was 2.5 s old and not shrinking. All that was over 400 ms old was then dropped, with up to 9 s left to run. | It must also be bound to outlast a cold start: the time that it has lasted, and the time to work it off at the present rate, must pass 16 s. | 5,297 of 11,250 in a first form of the test, and 0 |
 | | Keys take turns, so a busy key waited for as long as the whole queue lasted. | Until a queue stands, every other turn is the oldest leg's. | 115, and 0 |
 | | A store's gate dropped, at 2.5 s, the burst that routers send before the first late answer. | It has the same rule, unless it is crowded or its scans wait for storage. | Some of 1,000, and 0 |
 
