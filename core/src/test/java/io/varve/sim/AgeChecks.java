@@ -37,6 +37,9 @@ record AgeChecks(
       checkTruth(arrivedAt - age.millis() * World.MILLI);
     }
     if (stream() == null) {
+      if (age.lagging() && cluster.weather == Weather.CALM) {
+        audit.fail(Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "is marked lagging without a stream");
+      }
       return;
     }
     if (!cluster.meta.wasFinalizedAt(answer.commit())) {
@@ -68,7 +71,7 @@ record AgeChecks(
     }
     Question question = asked.question();
     boolean marked = answer.stale() || answer.partial() || answer.lagging();
-    if (marked || unique || !question.live() || question.kind() == Question.Kind.TOP_KEYS) {
+    if (marked || !question.live() || question.kind() == Question.Kind.TOP_KEYS) {
       return;
     }
     uncommittedFor(Duration.ofSeconds(5))
@@ -114,7 +117,8 @@ record AgeChecks(
    */
   private boolean lacksRecordsOlderThan(long millis) {
     long now = answer.age().known() ? arrivedAt : cluster.world.now();
-    long before = surelySighted(now - millis * World.MILLI, now);
+    long due = now - millis * World.MILLI;
+    long before = Setbacks.areIn(cluster.world) ? surelySighted(due, now) : due;
     Map<Integer, Long> sealed =
         cluster.meta.imageAt(answer.commit()).progress(Table.NAME, Table.STREAM).committed();
     return IntStream.range(0, cluster.broker.partitions())

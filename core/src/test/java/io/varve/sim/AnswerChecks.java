@@ -113,6 +113,8 @@ final class AnswerChecks {
     boolean past = asked.options.snapshot() != null || asked.options.replace() != null;
     if (!past) {
       new AgeChecks(cluster, asked, arrivedAt, answer, audit).check();
+    } else if (answer.lagging()) {
+      audit.fail(Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "reads the past, and is marked lagging");
     }
   }
 

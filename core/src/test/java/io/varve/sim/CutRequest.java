@@ -33,6 +33,10 @@ final class CutRequest {
   private Map<Integer, Long> endsBefore = Map.of();
   private @Nullable Map<Integer, Long> endsAfterFirstStep;
   private long filledAt;
+
+  /** Null unless they were sent to the catalog. No record below them may count as late. */
+  private @Nullable Map<Integer, Long> notedEnds;
+
   private Positions positions = new Positions(Map.of(), Map.of());
   private long deadline;
   private boolean waiting;
@@ -71,9 +75,10 @@ final class CutRequest {
   }
 
   private void catchUp(Runnable then) {
-    Map<Integer, Long> goal = kafkasEnds();
+    Command.NoteEnds note = noteEnds();
+    Map<Integer, Long> goal = requireNonNull(notedEnds);
     send(
-        new Command.NoteEnds(Table.NAME, arrival, "topic", goal),
+        note,
         _ -> {
           watchFirstStep();
           await(() -> isCommitted(goal), then);
@@ -144,7 +149,12 @@ final class CutRequest {
     return world.random.nextLong();
   }
 
-  Map<Integer, Long> kafkasEnds() {
+  Command.NoteEnds noteEnds() {
+    notedEnds = kafkasEnds();
+    return new Command.NoteEnds(Table.NAME, arrival, "topic", notedEnds);
+  }
+
+  private Map<Integer, Long> kafkasEnds() {
     Map<Integer, Long> ends = new TreeMap<>();
     for (int partition = 0; partition < cluster.broker.partitions(); partition++) {
       ends.put(partition, (long) cluster.broker.end(partition));
@@ -178,6 +188,11 @@ final class CutRequest {
     return isLate(row.source, row.position, row.committedAt);
   }
 
+  /** The request of a cut that does not wait for streams notes no ends. */
+  private boolean isPastTheEnds(int source, long position) {
+    return notedEnds == null ? !awaitsStreams : position >= notedEnds.getOrDefault(source, 0L);
+  }
+
   private long positionOf(int source) {
     return Backfill.nextPosition(positions, source);
   }
@@ -198,6 +213,8 @@ final class CutRequest {
       broken = "has positions that misplace ";
     } else if (late && position < endsBefore.getOrDefault(source, 0L)) {
       broken = "keeps what Kafka had before its request: ";
+    } else if (late && streamed && committedAt <= filledAt && !isPastTheEnds(source, position)) {
+      broken = "keeps what was committed before its job, and not past the noted ends: ";
     } else if (late && streamed && row.firstShownAt < arrival && areIn(world)) {
       broken = "keeps what queries had shown before its request: ";
     } else if (!late

@@ -83,7 +83,7 @@ final class LaggingTest {
     assertThat(script.ask(1, Script.COMMITTED).age().millis()).isGreaterThan(5_000);
 
     end.run();
-    world.run(3_000);
+    world.run(cause == Cause.ALLOCATIONS_WAIT ? 1_000 : 3_000);
     Answer answer = script.ask(1, Question.EVERYTHING);
     Script.assertWhole(answer, 115);
     assertThat(answer.age().millis()).isLessThan(1_000);

@@ -30,6 +30,13 @@ final class OlderMarksTest {
   }
 
   @Test
+  void andInUniqueTables() {
+    Seeds.Report report = Seeds.run(Simulation.UNFINALIZED + Simulation.FIRST_UNIQUE_SEED, 40);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+  }
+
+  @Test
   void onlyLiveAnswersAreMarkedAndOnlyWhileEventsWait() {
     Network.Gate allocations = keepEventsWaiting();
     world.run(3_000);

@@ -72,8 +72,7 @@ final class Overwrites {
         outcome -> {
           cut.arrival = outcome.expect(Outcome.Done.class).commit();
           if ((Math.abs(target.world.seed) & Simulation.NOTING_ENDS) != 0) {
-            target.clientMetadata.settle(
-                new Command.NoteEnds(Table.NAME, cut.arrival, "topic", cut.kafkasEnds()), _ -> {});
+            target.clientMetadata.settle(cut.noteEnds(), _ -> {});
           }
           Command submit = new Command.SubmitJob(request, spec, 0, List.of(), 0, cut.arrival);
           target.world.afterMillis(

@@ -418,16 +418,19 @@ class CreditTest {
   }
 
   /** N3082. The queue gets 3.6 s old while it still grows, as after the first load of a table. */
-  @Test
-  void aColdStartThatCanBeWorkedOffInTimeIsNotRefused() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aColdStartThatCanBeWorkedOffInTimeIsNotRefused(boolean even) {
     timeout = Duration.ofSeconds(10);
     credits.shareWith(1);
-    Supplier<Flow> uneven =
-        () -> new Flow(30 + random.nextInt(8), (int) Math.pow(10_000, random.nextDouble()));
-    run(2, 1_500, 100, uneven);
-    run(2, 1_500, 600, uneven);
-    run(1.5, 1_500, 1_000, uneven);
-    run(2, 1_500, 10_000, uneven);
+    Supplier<Flow> flows =
+        even
+            ? this::anyKey
+            : () -> new Flow(30 + random.nextInt(8), (int) Math.pow(10_000, random.nextDouble()));
+    run(2, 1_500, 100, flows);
+    run(2, 1_500, 600, flows);
+    run(1.5, 1_500, 1_000, flows);
+    run(2, 1_500, 10_000, flows);
 
     assertThat(refused + dropped).isZero();
     assertThat(delayMillis.longStream().max().orElseThrow()).isGreaterThan(3_000);
