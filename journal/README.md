@@ -190,6 +190,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [An audit that shares nothing with the product](the-audit.md)
 - [Review of changed tests](review-of-changed-tests.md)
 - [Review of the tests that changed with admission, warm-up and backlogs](review-of-tests-for-serving.md)
+- [Review of the tests of ages, cuts and credits](review-of-tests-for-ages.md)
 - [Checking every answer of a benchmark](checker.md)
 - [Benchmarks for large clusters, backlogs and cold data](benchmarks-at-scale.md)
 - [The large variants at full size](large-runs.md)

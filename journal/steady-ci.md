@@ -85,7 +85,7 @@ One run beside six builds took 1,179 s, and had four causes of failure. Each cam
 | Six simulation tests | A tick asked the archive rule about a task that the same tick had ended. | The rule looks at the table as the tick left it. |
 | `RestoreUnderLoadTest` | The rig's S3 sent no `Content-Range`, from which a restore now takes an object's size. We first blamed `HEAD`, which Varve never sends. | The rig sends it. |
 | `RegistrySweepTest` | Two new functions on text had no case. | Each has one. |
-| One seed, with a mark "in fair weather" | Resets and lost files replaced the stream's task every 40 to 350 ms, so one router had no sighting for 2.8 s. Its age was a true bound. | **The check is looser:** in unique tables with setbacks, it expects no sighting from a task that lived under 1.5 s. A first version excused any change of task, and a reviewer refused it. The seed is 2181482609115187. |
+| One seed, with a mark "in fair weather" | Resets and lost files replaced the stream's task every 40 to 350 ms, so one router had no sighting for 2.8 s. Its age was a true bound. | **The check is looser:** in unique tables with setbacks, it expects no sighting from a task that lived under 1.5 s. A first version excused any change of task, and a reviewer refused it. The seed is 2181482609115187. [A second review](review-of-tests-for-ages.md) narrowed it again. |
 
 The script that merged work read the status of the last command in a pipe, and so let one branch in unchecked. That branch then failed everyone else's checks for 24 minutes.
 A change to `VALUES` also broke `INSERT … SELECT` for a while. The guard tests that run before a merge hold neither the simulation's variants nor the sweep, which is why these were found so late.
