@@ -11,3 +11,14 @@ A model that had written none of them read these tests' changes since 72c6eb43. 
 | `Overwrites` | **Weaker, and restored.** A record that was committed before its job could be kept only if it lay past Kafka's noted ends. `CutRequest` took the product's own positions instead, and bounded them only in the seeds that fill a cut. The old bound now holds in all. Those seeds are otherwise stricter. |
 | `RestoreModelTest` | As strict. It only gained cases. An erasure now waits for a snapshot by design, and stored catalogs must still forget the segment within 20 minutes. |
 | `CreditTest` | As strict as after [its last review](review-of-tests-for-serving.md), or stricter. The new case for N3082 had its even keys replaced by uneven ones a commit later. It now runs with both. |
+
+## Changes since c756ea27
+
+These were read, and not run.
+
+| Test | Verdict |
+| --- | --- |
+| Three cases of `TombstonesTest` | As strict for loads: each still demands that exactly the erased row is dropped and its look-alike is stored. **They no longer demand that of a backfill,** since the product gave that up. A backfill with such a look-alike now fails, which the case for N3002 demands. Two of them still send the erased rows themselves by backfill. |
+| `BenchTest.sendersShareOneTable` | The same limit, on a count of committed rows in place of the report's figure. A failed count is 0, and so fails. **One loss, not restored:** no test now reads the report's count of stored rows. |
+| `ManySegmentsTest` | Stricter. It has the same parts and the same heap, and also demands the refusal. |
+| `BacklogFilesTest`, `DimensionSealTest`, `S3DeadlinesTest`, `MonitoringTest` | As strict. They gained cases, or followed a rename. |
