@@ -43,6 +43,11 @@ public final class Pools {
     return Executors.newCachedThreadPool(named(name));
   }
 
+  /** Like {@link #growing}, but it gives way as {@link #yielding} does. */
+  public static ExecutorService growingYielding(String name) {
+    return Executors.newCachedThreadPool(TimeSlices.nice(YIELDING_NICENESS, named(name)));
+  }
+
   /** Like {@link #growing}, for work that a query is waiting for. */
   public static ExecutorService growingPrompt(String name) {
     return Executors.newCachedThreadPool(TimeSlices.of(PROMPT_SLICE, named(name)));

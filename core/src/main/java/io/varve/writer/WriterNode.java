@@ -48,6 +48,7 @@ public final class WriterNode implements RoleNode {
    * have two.
    */
   private final ExecutorService uploaders = Pools.growing("upload");
+  private final ExecutorService backlogs = Pools.growingYielding("backlog");
 
   /** In a flood they would starve the threads that refuse it, and those that commit. */
   private final ExecutorService decoders = Pools.yielding("decode", Math.max(2, Pools.CORES));
@@ -70,6 +71,7 @@ public final class WriterNode implements RoleNode {
     WriterEnv env =
         new WriterEnv(
             uploaders,
+            backlogs,
             node.objects(),
             meta,
             meta.session()::nextObjectKey,
@@ -186,5 +188,6 @@ public final class WriterNode implements RoleNode {
     appendLoop.close();
     decoders.shutdownNow();
     uploaders.shutdownNow();
+    backlogs.shutdownNow();
   }
 }

@@ -50,6 +50,7 @@ final class WriterMember extends Member {
     env =
         new WriterEnv(
             host.blockingPool(),
+            Runnable::run,
             cluster.objects,
             metadata,
             session::nextObjectKey,

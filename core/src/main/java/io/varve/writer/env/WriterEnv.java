@@ -17,10 +17,13 @@ import java.util.function.Supplier;
  * The world outside a task or the appender.
  *
  * @param background runs what takes long: decoding a batch, encoding segments and uploading
+ * @param backlogs runs that work for a backlog, which would take every core from heartbeats, live
+ *     rows and other nodes. The caller waits for it.
  * @param objectKeys gives a fresh name for each upload, on any thread
  */
 public record WriterEnv(
     Executor background,
+    Executor backlogs,
     ObjectStore objects,
     CommandSink metadata,
     Supplier<String> objectKeys,
@@ -36,6 +39,7 @@ public record WriterEnv(
       MeterRegistry metrics) {
     this(
         background,
+        Runnable::run,
         objects,
         metadata,
         objectKeys,

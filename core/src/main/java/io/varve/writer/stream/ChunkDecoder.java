@@ -68,6 +68,7 @@ final class ChunkDecoder {
   private ErasedRows erased = ErasedRows.NONE;
   private @Nullable String topicId;
   private boolean hurried = true;
+  private @Nullable Executor elsewhere;
 
   ChunkDecoder(
       TableSchema schema, Executor helpers, int threads, SuspectRecords suspects, Clock clock) {
@@ -94,6 +95,11 @@ final class ChunkDecoder {
     hurried = moreWait;
   }
 
+  /** With an executor, all slices are parsed there, and none on the caller's thread. */
+  void parseOn(@Nullable Executor executor) {
+    elsewhere = executor;
+  }
+
   /**
    * It parses one slice itself, and waits for the others.
    *
@@ -118,9 +124,10 @@ final class ChunkDecoder {
           TimeWindow.retained(schema, nowMillis).upToMaxFuture(schema, clock.wallMillis()));
       int first = records.size() * nth / count;
       PackedRecords own = packed.subList(first, records.size() * (nth + 1) / count);
+      Executor usual = nth == count - 1 ? Runnable::run : helpers;
       parsing.add(
           CompletableFuture.supplyAsync(
-              () -> parse(own, first, reader), nth == count - 1 ? Runnable::run : helpers));
+              () -> parse(own, first, reader), elsewhere != null ? elsewhere : usual));
     }
     List<Slice> slices =
         parsing.stream().map(CompletableFuture::join).flatMap(Optional::stream).toList();

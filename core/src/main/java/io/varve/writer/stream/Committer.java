@@ -45,11 +45,7 @@ final class Committer {
 
   private void upload(Plan plan, Consumer<Outcome.Allocated> then) {
     channel.await(
-        CompletableFuture.supplyAsync(
-            () ->
-                plan.generation()
-                    .upload(env, plan.schema(), plan.origins().filled(), plan.groups()),
-            env.background()),
+        CompletableFuture.supplyAsync(() -> store(plan), env.background()),
         uploaded -> {
           channel.report(STORAGE, null);
           submit(plan, uploaded, then);
@@ -61,6 +57,14 @@ final class Committer {
           }
           channel.schedule(UPLOAD_RETRY_DELAY, () -> upload(plan, then));
         });
+  }
+
+  private Generation.Uploaded store(Plan plan) {
+    Generation rows = plan.generation();
+    return CompletableFuture.supplyAsync(
+            () -> rows.upload(env, plan.schema(), plan.origins().filled(), plan.groups()),
+            rows.hasBacklog() ? env.backlogs() : Runnable::run)
+        .join();
   }
 
   private void submit(Plan plan, Generation.Uploaded uploaded, Consumer<Outcome.Allocated> then) {

@@ -56,6 +56,7 @@ public final class StreamTask {
   private final List<Integer> partitions;
   private final TaskLimits limits;
   private final Executor helpers;
+  private final Executor backlogs;
   private final SuspectRecords suspects;
   private final TaskChannel channel;
   private final PartitionReader reader;
@@ -107,6 +108,7 @@ public final class StreamTask {
     groups = table.width().stored();
     schema = table.schema();
     helpers = env.background();
+    backlogs = env.backlogs();
     suspects = new SuspectRecords(env.suspects(), table.id(), stream);
 
     decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
@@ -295,6 +297,7 @@ public final class StreamTask {
     lag.noteLatestRecord(records.records().getLast().timestamp());
     checkAge();
     decoder.hurry(records.leaveSome());
+    decoder.parseOn(skipsLiveStage() ? backlogs : null);
     long cells = (long) records.records().size() * schema.columns().size();
     DecodedRecords chunk = cells > MAX_CHUNK_CELLS ? null : rowsOf(records.records());
     if (chunk != null && holdsBack(records)) {

@@ -44,6 +44,21 @@ final class BacklogFilesTest {
   }
 
   @Test
+  void onlyABacklogsWorkGivesWay() {
+    rig.produce(0, 0, BACKLOG);
+    rig.withStream().loop.run(10_000);
+    rig.assertAllCommittedOnce();
+    int fetches = BACKLOG / FakeTopic.MAX_RECORDS;
+    int done = rig.backlogWork();
+    assertThat(done).as("each fetch's parsing, and the files").isGreaterThan(fetches);
+
+    rig.produce(0, 0, 5);
+    rig.loop.run(10_000);
+    rig.assertAllCommittedOnce();
+    assertThat(rig.backlogWork()).isEqualTo(done);
+  }
+
+  @Test
   void aBusyHourIsDividedByTheTablesGroupsAndALateOneIsNot() {
     rig.meta.done(
         new Command.SetWidth(WriterRig.TABLE, rig.table().width(), new Width(4, 4, 4, 0)));

@@ -78,6 +78,7 @@ public final class WriterRig {
   private final Map<FileRef, RowBatch> decoded = new HashMap<>();
   private long requests;
   private long uploads;
+  private int backlogWork;
   private long nextId;
   private long session;
 
@@ -139,12 +140,21 @@ public final class WriterRig {
     long own = session;
     return new WriterEnv(
         work -> loop.schedule(Duration.ofMillis(5), work),
+        work -> {
+          backlogWork++;
+          work.run();
+        },
         objects,
         meta,
         () -> ObjectKeys.of(own, ++uploads),
         new SimpleMeterRegistry(),
         suspects,
         () -> protocol);
+  }
+
+  /** How many pieces of work have run on the threads for backlogs. */
+  int backlogWork() {
+    return backlogWork;
   }
 
   private void followTimeline() {
