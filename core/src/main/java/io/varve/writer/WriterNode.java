@@ -48,6 +48,7 @@ public final class WriterNode implements RoleNode {
    * have two.
    */
   private final ExecutorService uploaders = Pools.growing("upload");
+
   private final ExecutorService backlogs = Pools.growingYielding("backlog");
 
   /** In a flood they would starve the threads that refuse it, and those that commit. */
