@@ -49,6 +49,8 @@ public final class WriterNode implements RoleNode {
    */
   private final ExecutorService uploaders = Pools.growing("upload");
 
+  private final ExecutorService backlogs = Pools.growingYielding("backlog");
+
   /** In a flood they would starve the threads that refuse it, and those that commit. */
   private final ExecutorService decoders = Pools.yielding("decode", Math.max(2, Pools.CORES));
 
@@ -70,6 +72,7 @@ public final class WriterNode implements RoleNode {
     WriterEnv env =
         new WriterEnv(
             uploaders,
+            backlogs,
             node.objects(),
             meta,
             meta.session()::nextObjectKey,
@@ -186,5 +189,6 @@ public final class WriterNode implements RoleNode {
     appendLoop.close();
     decoders.shutdownNow();
     uploaders.shutdownNow();
+    backlogs.shutdownNow();
   }
 }
