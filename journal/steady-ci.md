@@ -89,3 +89,21 @@ One run beside six builds took 1,179 s, and had four causes of failure. Each cam
 
 The script that merged work read the status of the last command in a pipe, and so let one branch in unchecked. That branch then failed everyone else's checks for 24 minutes.
 A change to `VALUES` also broke `INSERT … SELECT` for a while. The guard tests that run before a merge hold neither the simulation's variants nor the sweep, which is why these were found so late.
+
+## A session for each part
+
+CI refused `c756ea27`, whose code had passed three times. `BenchTest.sendersShareOneTable` found 20 of about 16,000 streamed rows committed after 8 s. All were there at the end, with no wrong answer.
+
+**We did not find the cause.** Fourteen runs with that seed on busy cores had 14,000 or more. The test's Kafka broker and senders are its children, and so shared one session's share of the cores with the simulation and all of `core`'s tests,
+while each cluster had a share of its own. We take that for the likeliest cause.
+
+- Each part now has a session, and those without deadlines lower their whole session's weight. With equal weights, the simulation ended long before `core` and `bench`.
+- The test counts the rows after the run has settled, against the same limit. It is about what senders deliver, and had been asserting a speed. A reviewer [checked it](review-of-tests-for-ages.md).
+
+Two runs beside eight other builds then passed, in 1,096 and 1,233 s. In the second, these parts used so many CPU seconds, without their detached clusters. `target/test` has a `.cpu` file for each.
+
+| `core` | `bench` | `simulation` | `mutants` | `faults` | `lint` | Building |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,300 | 3,030 | 2,850 | 2,550 | 1,600 | 600 | 290 |
+
+That is over 440 s of 32 cores before the clusters' own work and the last phase. **So no schedule reaches ten minutes.** Tests must become cheaper.
