@@ -14,7 +14,7 @@ We inferred this from the logs and the code, and took no profile. The bench's `c
 
 **Figures.** Each is one whole run of `audit/run --seed 1`, on 32 cores that ran nothing else.
 
-| The episode `quorum-loss` | `d312d5f7` | `6e131354` |
+| The episode `quorum-loss` | `d312d5f7` | `ca76128b` |
 | --- | --- | --- |
 | Queries that failed after quorum returned | 4,546 | 0 |
 | The episode's p99, ms | 3,942 | 195 |
