@@ -52,6 +52,10 @@ final class JobRules {
     }
     Memory.Memo failedFlush = state.failedFlushes.find(command.flush());
     if (failedFlush != null) {
+      if (state.rules.since(Rules.V6) && failedFlush.outcome() instanceof Outcome.Refused no) {
+        // Only a thrown refusal takes back the memos of the requestId.
+        throw new Refusal(no.reason(), no.message());
+      }
       return failedFlush.outcome();
     }
     JobSpec spec = command.spec();

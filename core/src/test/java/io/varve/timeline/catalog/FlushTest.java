@@ -79,6 +79,23 @@ final class FlushTest extends RaceSetting {
     assertThat(world.refuses(job, Reason.NOT_READY)).contains("can't be stored");
   }
 
+  @Test
+  void aJobThatWasRefusedForItsFlushIsNewWhenItComesAgain() {
+    world.done(new Command.ReportTask(writer.task.id(), "Rows can't be stored"));
+    long flush = world.done(new Command.RequestFlush(world.request(), TABLE, THE_HOUR));
+    world.pass(LONG);
+    var spec = new JobSpec(TABLE, THE_HOUR, "sql", "once");
+    long contents = 7;
+    world.refuses(
+        new Command.SubmitJob(world.request(), spec, contents, List.of(), flush, 0),
+        Reason.NOT_READY);
+
+    world.refuses(new Command.RecallJob(contents), Reason.NOT_FOUND);
+    long job = world.done(new Command.SubmitJob(world.request(), spec, contents, List.of(), 0, 0));
+    assertThat(world.done(new Command.RecallJob(contents))).isEqualTo(job);
+    world.done(new Command.CancelJob(job));
+  }
+
   private long submit(Interval interval) {
     return world.done(
         new Command.SubmitJob(world.request(), new JobSpec(TABLE, interval, "sql", null)));
