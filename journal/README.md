@@ -190,6 +190,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [A simulation of the real classes](simulation.md)
 - [Chaos on real processes](chaos.md)
 - [An audit that shares nothing with the product](the-audit.md)
+- [The release check of 0.6.0](release-check-0.6.md)
 - [Review of changed tests](review-of-changed-tests.md)
 - [Review of the tests that changed with admission, warm-up and backlogs](review-of-tests-for-serving.md)
 - [Checking every answer of a benchmark](checker.md)
