@@ -69,6 +69,7 @@ That is one run each, and the second was quicker in most other episodes too.
 
 A lake backfill got 503 while all writers were down. Its retry got 200 and the number of a job that did not exist, and nothing was replaced.
 `JobRules.submit` remembered the `requestId`, and then returned the failed flush's refusal. Only a refusal that is thrown takes a command's changes back. Release 0.5.0 has the same lines.
+It was fixed after these runs, in `b116b66c`. A retry asks for a new flush, so it does not meet the failed one again; that was read from the code.
 
 ## The scripts of earlier testers
 
