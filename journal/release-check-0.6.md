@@ -52,11 +52,12 @@ Runs marked *shared* had 8 cores that other work used too, at loads of 100 to 25
 | `audit/run` | `d312d5f7` | Every check of rows held. It **failed** `SERVED_WITHOUT_QUORUM`, by [N3040](#refusals-after-quorum-returns). |
 | `audit/run --wide` | `d312d5f7` | Passed |
 | `audit/run` | `ca76128b` | Passed |
+| `audit/run --zones` | `ca76128b` | Every check held through the kill of a zone. It then **failed**, since the audit gave 6,000 routing rules to a command as one argument. They now go in a file. |
 | The tests on the folders of all five releases, within `bin/test` | `f98baf9b` | Passed |
 | `bin/varve demo` in a fresh clone | `6e131354` | Passed, with 570 answers. It does not say whether any was marked. |
 | `bin/release`, and the laptop's `bench` from its archive in another folder | `6e131354` | Passed. Of 6,359 answers, none was wrong, refused or marked. |
 
-[The manual](../docs/operations/audit.md#the-latest-runs) has the audit with `--zones`.
+[The manual](../docs/operations/audit.md#the-latest-runs) has any later audit.
 
 ### Refusals after quorum returns
 

@@ -3,6 +3,10 @@ package io.varve.audit;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -66,11 +70,21 @@ final class Network {
     return flows;
   }
 
-  /** A zone has hundreds of connections, so one process changes all their rules. */
+  /** A zone has thousands of connections, so one process reads all their rules from a file. */
   private static void rules(Stream<String> changes) {
     String batch = changes.map("rule %s\n"::formatted).collect(joining());
-    if (!batch.isEmpty()) {
-      Tasks.run("sh", "-c", "printf %s \"$1\" | ip -batch -", "-", batch);
+    if (batch.isEmpty()) {
+      return;
+    }
+    try {
+      Path file = Files.writeString(Files.createTempFile("varve-rules", null), batch);
+      try {
+        Tasks.run("ip", "-batch", file.toString());
+      } finally {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
