@@ -219,6 +219,8 @@ and B another broken promise. K was known at the release, and N was found while 
 ## Past figures
 
 - [The figures of the first release](release-figures.md)
+- [Figures of the releases up to 0.5.0](earlier-figures.md)
+- [The figures of 0.6.0](figures-of-0.6.md)
 - [The first release on several machines](release-on-machines.md)
 - [The metadata service, measured](metadata-figures.md)
 - [Single parts, measured](part-figures.md)

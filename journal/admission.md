@@ -155,4 +155,4 @@ bin/varve bench --history-rows 60000 --warmup 25 --duration 20 --ladder 15000,30
 
 One run of the first release was ended before its answers were checked.
 
-At f7ab70e, with thinner history, two runs of three held 30,000 a second, as did the release. [The manual](../docs/performance.md#thin-history) has them.
+At f7ab70e, with thinner history, two runs of three held 30,000 a second, as did the release. [Another entry](earlier-figures.md#thin-history) has them.

@@ -74,8 +74,21 @@ The first drill killed at a time drawn from the seconds after a replace's start.
 | The second | 12.7 | 5.6 | 43.0 | 52.2 | No verdict |
 | The third | | | | | No verdict |
 
-**The third failover had not reported when our limit of 800 s ended the run.** It had had 168 s since its first copy, where the others took 114 to 122. We have no logs, and do not know whether the drill, the disk or a promotion was slow.
-So the goal is not shown to hold each time. Run it again with more time, and keep the logs.
+The third failover had not reported when our limit of 800 s ended the run. It had had 168 s since its first copy, where the others took 114 to 122. We kept no logs, so we ran it again, and watched the disk.
+
+| Run | Worst lag, s | `promote` done, s | Answering, s | Current, s | Totals |
+| --- | --- | --- | --- | --- | --- |
+| `c756ea27`, `--kills 3 --seed 561`, the first | 8.5 | 5.8 | 44.7 | 52.7 | No verdict |
+| The second | 15.6 | 5.5 | 44.8 | 56.8 | No verdict |
+| The third | | | | | The disk was full from 700 s. |
+| `102536b3`, `--kills 2 --seed 563` | | | | | The disk was full from 520 s, in the second failover. |
+| `c756ea27`, `--kills 1 --seed 562` | 9.1 | 5.5 | 42.7 | 52.2 | Exact |
+| `d312d5f7`, `--kills 1 --seed 564` | 12.7 | 5.8 | 41.4 | 54.1 | Exact |
+
+**The third failover was overdue again, because the drill had filled the machine's 79 GB.** Both sites and Kafka share that disk, and the old site is cleared away only after the failover.
+At `102536b3`, SeaweedFS then refused puts, and `up` said so until it gave up after 120 s. So no run with several kills has a verdict under this load. Those need a larger disk.
+
+At `102536b3` and `d312d5f7`, the free room fell by 16 GB within 20 s of each new cluster's start. At `c756ea27` it fell by 2 to 6 GB. We did not find what wrote the difference.
 
 ## Not done
 
