@@ -45,10 +45,24 @@ bin/varve bench --variant cold --stores 1 --writers 2 --meta 1 --partitions 4 --
 | `b356de1d`, with the fault | 1,200 | 998, 344, 0 | 386, 1,736, 101 | None |
 | `2edde279` | 1,200 | 1,017, **0, 0** | 1,039, 180, 14 | None |
 
-So once its days were rolled up, no old week was refused. That took 20 s on two cores. **It is not shown that this beats the projection at the full rate,** since the old build has no sound run there.
+So once its days were rolled up, no old week was refused. That took 20 s on two cores. The old build has no sound run at that rate on these cores.
 The last day's p99 still misses 50 ms in the first two bursts.
 
-On 32 cores only `b356de1d` has run, with the fault, and `--calm 20`. It refused 2,207, 1,856 and 1,973 old weeks, and the last day's p99 was 744, 162 and 157 ms. We take the fault for the cause, and have not shown it.
+On 32 cores, `b356de1d` ran with the fault, and `--calm 20`. It refused 2,207, 1,856 and 1,973 old weeks, and the last day's p99 was 744, 162 and 157 ms. We take the fault for the cause, and have not shown it.
+
+## The two builds on 32 cores
+
+Each ran once with `--calm 40`, and no answer was wrong. [The manual](../docs/performance.md#larger-data-and-failures) has the command.
+
+| | `c756ea27`, with a projection | `d312d5f7`, with kept rows |
+| --- | --- | --- |
+| The p99 of queries that fetched, in bursts 2 and 3, ms | 2,778 and 3,131 | 292 and 198 |
+| The last day's p99 in the three bursts | 86, 354, 202 | 1,534, 144, 120 |
+| Refused in the first burst | Only old weeks | Old weeks, and over 100 others |
+| Refused in the later two | None | None |
+| Bytes a row in object storage | 44.5 | 54.1 |
+
+We kept the rows. They win every burst after the first, which comes only once. We did not find why the first was worse, and the later build also has other changes to admission.
 
 ## What lost
 

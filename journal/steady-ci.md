@@ -100,7 +100,7 @@ while each cluster had a share of its own. We take that for the likeliest cause.
 - Each part now has a session, and those without deadlines lower their whole session's weight. With equal weights, the simulation ended long before `core` and `bench`.
 - The test counts the rows after the run has settled, against the same limit. It is about what senders deliver, and had been asserting a speed. A reviewer [checked it](review-of-tests-for-ages.md).
 
-Two runs beside eight other builds then passed, in 1,096 and 1,233 s. In the second, these parts used so many CPU seconds, without their detached clusters. `target/test` has a `.cpu` file for each.
+Two runs beside eight other builds then passed, in 1,096 and 1,233 s, and one on the idle machine in 871 s. In the second, these parts used so many CPU seconds, without their detached clusters. `target/test` has a `.cpu` file for each.
 
 | `core` | `bench` | `simulation` | `mutants` | `faults` | `lint` | Building |
 | --- | --- | --- | --- | --- | --- | --- |
