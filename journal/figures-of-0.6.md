@@ -35,6 +35,7 @@ With `--calm 20`, `b356de1d` refused 2,207, 1,856 and 1,973 old weeks.
 | Run | Result |
 | --- | --- |
 | `full` at `af4bfd80` | A p99 of 7.7 ms at 1,500 queries a second, and of 56 at 20,000. It served 29,726 of 30,000 at 461 ms, and 32,059 of 36,000. The first 6 s lost 590 queries. |
+| `full` at `d312d5f7` | The manual has it. Its p99 was 16.9, 7.2 and 18.2 ms on the ladder. Our limit ended the run 5 s after its whole report. |
 | `bench hour --files --rows 30000000` at `af4bfd80` | 15.6 and 11.1 s as CSV, and 10.6 and 10.3 s as Parquet |
 | The same on the trial `99aee8ac`, which reads a file while it is hashed | With 16 batches at once, 12.4 and 8.2 s, and 7.6 and 6.8 s. With 32, 10.0 and 7.1 s, and 6.6 and 9.5 s. The goal is 6 s. |
 | One of three writers killed at 750,000 events a second, with slow storage and a slow log | Answers were marked for 13.9 s at `803847f2`, and for 16.1 s at `6d341688`. That shows no gain. |

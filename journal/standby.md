@@ -84,11 +84,12 @@ The third failover had not reported when our limit of 800 s ended the run. It ha
 | `102536b3`, `--kills 2 --seed 563` | | | | | The disk was full from 520 s, in the second failover. |
 | `c756ea27`, `--kills 1 --seed 562` | 9.1 | 5.5 | 42.7 | 52.2 | Exact |
 | `d312d5f7`, `--kills 1 --seed 564` | 12.7 | 5.8 | 41.4 | 54.1 | Exact |
+| `d312d5f7`, `--kills 1 --seed 565` | 11.9 | 6.5 | 48.7 | 57.4 | Exact. Our limit ended the run 6 s later, as it cleared its files away. |
 
 **The third failover was overdue again, because the drill had filled the machine's 79 GB.** Both sites and Kafka share that disk, and the old site is cleared away only after the failover.
 At `102536b3`, SeaweedFS then refused puts, and `up` said so until it gave up after 120 s. So no run with several kills has a verdict under this load. Those need a larger disk.
 
-At `102536b3` and `d312d5f7`, the free room fell by 16 GB within 20 s of each new cluster's start. At `c756ea27` it fell by 2 to 6 GB. We did not find what wrote the difference.
+At `102536b3` and `d312d5f7`, the free room fell by 11 to 16 GB within 20 s of each new cluster's start. At `c756ea27` it fell by 2 to 6 GB. We did not find what wrote the difference.
 
 ## Not done
 
