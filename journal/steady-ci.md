@@ -85,7 +85,25 @@ One run beside six builds took 1,179 s, and had four causes of failure. Each cam
 | Six simulation tests | A tick asked the archive rule about a task that the same tick had ended. | The rule looks at the table as the tick left it. |
 | `RestoreUnderLoadTest` | The rig's S3 sent no `Content-Range`, from which a restore now takes an object's size. We first blamed `HEAD`, which Varve never sends. | The rig sends it. |
 | `RegistrySweepTest` | Two new functions on text had no case. | Each has one. |
-| One seed, with a mark "in fair weather" | Resets and lost files replaced the stream's task every 40 to 350 ms, so one router had no sighting for 2.8 s. Its age was a true bound. | **The check is looser:** in unique tables with setbacks, it expects no sighting from a task that lived under 1.5 s. A first version excused any change of task, and a reviewer refused it. The seed is 2181482609115187. |
+| One seed, with a mark "in fair weather" | Resets and lost files replaced the stream's task every 40 to 350 ms, so one router had no sighting for 2.8 s. Its age was a true bound. | **The check is looser:** in unique tables with setbacks, it expects no sighting from a task that lived under 1.5 s. A first version excused any change of task, and a reviewer refused it. The seed is 2181482609115187. [A second review](review-of-tests-for-ages.md) narrowed it again. |
 
 The script that merged work read the status of the last command in a pipe, and so let one branch in unchecked. That branch then failed everyone else's checks for 24 minutes.
 A change to `VALUES` also broke `INSERT … SELECT` for a while. The guard tests that run before a merge hold neither the simulation's variants nor the sweep, which is why these were found so late.
+
+## A session for each part
+
+CI refused `c756ea27`, whose code had passed three times. `BenchTest.sendersShareOneTable` found 20 of about 16,000 streamed rows committed after 8 s. All were there at the end, with no wrong answer.
+
+**We did not find the cause.** Fourteen runs with that seed on busy cores had 14,000 or more. The test's Kafka broker and senders are its children, and so shared one session's share of the cores with the simulation and all of `core`'s tests,
+while each cluster had a share of its own. We take that for the likeliest cause.
+
+- Each part now has a session, and those without deadlines lower their whole session's weight. With equal weights, the simulation ended long before `core` and `bench`.
+- The test counts the rows after the run has settled, against the same limit. It is about what senders deliver, and had been asserting a speed. A reviewer [checked it](review-of-tests-for-ages.md).
+
+Two runs beside eight other builds then passed, in 1,096 and 1,233 s. In the second, these parts used so many CPU seconds, without their detached clusters. `target/test` has a `.cpu` file for each.
+
+| `core` | `bench` | `simulation` | `mutants` | `faults` | `lint` | Building |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,300 | 3,030 | 2,850 | 2,550 | 1,600 | 600 | 290 |
+
+That is over 440 s of 32 cores before the clusters' own work and the last phase. **So no schedule reaches ten minutes.** Tests must become cheaper.
