@@ -49,6 +49,8 @@ Runs marked *shared* had 8 cores that other work used too, at loads of 100 to 25
 | `audit/run`, beside other work at a load of 300 | `c756ea27` | Stopped, since the cluster recovered from none of its first three episodes in a minute |
 | `audit/run --scale 0.03`, shared | `3e3514ad` | Every check of rows held. It **failed** on 137 stale answers in an election of 4 s, and had no time for 11 episodes. |
 | The same with `--wide` | `3e3514ad` | Every check of rows held. It **failed** nine checks of delays, refusals, marks and coverage. |
+| These clients, with 32 faults and a promotion | `a4462d65`, the last change of code | Passed, with 26,280 answers |
+| The upgrade from `72c6eb43`, with 25 faults and restarts | `a4462d65` | Passed, with 25,140 answers |
 | `audit/run` | `d312d5f7` | Every check of rows held. It **failed** `SERVED_WITHOUT_QUORUM`, by [N3040](#refusals-after-quorum-returns). |
 | `audit/run --wide` | `d312d5f7` | Passed |
 | `audit/run` | `ca76128b` | Passed |
