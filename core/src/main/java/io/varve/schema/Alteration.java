@@ -106,6 +106,18 @@ public final class Alteration {
         .readFrom(new InputField(InputField.of(schema, id).path(), false, old.field()));
   }
 
+  /** The column as the long or the json that it can be widened to, or else as it is. */
+  public static Column widest(Column column) {
+    Decimal digits = column.decimal();
+    return new Column(
+        column.name(),
+        column.type(),
+        digits == null || digits.scale() == 0 ? null : digits,
+        column.input(),
+        column.nested() == null ? null : Nested.JSON,
+        column.past());
+  }
+
   /** Stored bits must mean the same values afterwards. */
   private static Column widened(Column old, Column to) {
     Decimal was = old.decimal();

@@ -54,6 +54,11 @@ public record Column(
         : Objects.toString(decimal, type.name().toLowerCase(Locale.ROOT));
   }
 
+  /** Its type, but for a decimal's digits before the point, which change no value made of it. */
+  public String kind() {
+    return decimal == null ? spelledType() : "decimal(*," + decimal.scale() + ")";
+  }
+
   public Column readFrom(InputField other) {
     return new Column(
         name, type, decimal, other.equals(InputField.PLAIN) ? null : other, nested, past);

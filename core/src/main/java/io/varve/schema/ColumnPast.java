@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param dropped whether only its id is left
  * @param olderRowsEnd if it was added to its table, a time beyond all the rows from before that
  * @param restated whether a row may hold another value in it than its event would give today
+ * @param filterNames null unless a swap has changed those
  */
 @Since(6)
 public record ColumnPast(
@@ -21,8 +22,18 @@ public record ColumnPast(
     int generation,
     boolean dropped,
     @Nullable Long olderRowsEnd,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restated) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restated,
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilterNames filterNames) {
   public static final ColumnPast NONE = new ColumnPast(List.of(), 0, false, null, false);
+
+  public ColumnPast(
+      List<Name> former,
+      int generation,
+      boolean dropped,
+      @Nullable Long olderRowsEnd,
+      boolean restated) {
+    this(former, generation, dropped, olderRowsEnd, restated, null);
+  }
 
   /**
    * A name, for as long as one column had it.
@@ -44,11 +55,20 @@ public record ColumnPast(
   }
 
   ColumnPast with(List<Name> otherFormer, int otherGeneration, boolean isDropped) {
-    return new ColumnPast(otherFormer, otherGeneration, isDropped, olderRowsEnd, restated);
+    return new ColumnPast(otherFormer, otherGeneration, isDropped, olderRowsEnd, restated, filterNames);
+  }
+
+  ColumnPast with(FilterNames names) {
+    return new ColumnPast(
+        former, generation, dropped, olderRowsEnd, restated, names.equals(FilterNames.NONE) ? null : names);
+  }
+
+  public FilterNames inFilters() {
+    return filterNames == null ? FilterNames.NONE : filterNames;
   }
 
   ColumnPast asRestated() {
-    return new ColumnPast(former, generation, dropped, olderRowsEnd, true);
+    return new ColumnPast(former, generation, dropped, olderRowsEnd, true, filterNames);
   }
 
   /** Whether a row of that time may have been stored before the column was added. */

@@ -75,6 +75,12 @@ public record Timeline(
     return new Timeline(commit, nextOrigin, all, nodes, jobs, locks, placement, defined);
   }
 
+  /** With today's views, each of which hides a table that had its name. */
+  public Timeline through(Index<String, View> today) {
+    List<TableView> shown = tables.stream().filter(table -> !today.has(table.name())).toList();
+    return new Timeline(commit, nextOrigin, shown, nodes, jobs, locks, placement, today);
+  }
+
   /** Its tables alone, under other names. One that gets none is left out. */
   public Timeline renamed(Function<String, @Nullable String> names) {
     List<TableView> all =

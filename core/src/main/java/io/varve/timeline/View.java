@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.varve.base.Since;
 import io.varve.schema.Column;
@@ -32,8 +33,18 @@ public record View(
    *
    * @param table its id, or 0 for a view
    * @param laterNames those that renames have given the table since, with today's last
+   * @param swappedOut the tables that it stood for before swaps, and that snapshots hold
    */
-  public record Input(String name, long table, List<Field> fields, List<String> laterNames) {
+  public record Input(
+      String name,
+      long table,
+      List<Field> fields,
+      List<String> laterNames,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Holder> swappedOut) {
+    public Input(String name, long table, List<Field> fields, List<String> laterNames) {
+      this(name, table, fields, laterNames, null);
+    }
+
     public Input(String name, long table, List<Field> fields) {
       this(name, table, fields, List.of());
     }
@@ -41,6 +52,14 @@ public record View(
     /** All that it has had for this view, latest first. */
     public List<String> names() {
       return Stream.concat(laterNames.reversed().stream(), Stream.of(name)).distinct().toList();
+    }
+
+    /** The tables that it has stood for, with today's last. */
+    public List<Holder> tablesSoFar() {
+      return Stream.concat(
+              Stream.ofNullable(swappedOut).flatMap(List::stream),
+              Stream.of(new Holder(table, fields)))
+          .toList();
     }
 
     @JsonIgnore
@@ -54,8 +73,38 @@ public record View(
    *
    * @param id in its table, or -1 if that has no such column or is a view
    * @param needed whether the view's rows depend on it
+   * @param kind its {@link Column#kind}, unless the view is older than version 7 or reads a view
    */
-  public record Field(String name, int id, boolean needed) {}
+  public record Field(
+      String name,
+      int id,
+      boolean needed,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String kind) {
+    public Field(String name, int id, boolean needed) {
+      this(name, id, needed, null);
+    }
+
+    public boolean isOfTheKindOf(Column column) {
+      return kind == null || kind.equals(column.kind());
+    }
+  }
+
+  /** A table, and where it has an input's fields. */
+  @Since(7)
+  public record Holder(long table, List<Field> fields) {}
+
+  /** As version 6 knows it. */
+  public View withoutKinds() {
+    return withInputs(
+        inputs.stream()
+            .map(input ->
+                new Input(
+                    input.name,
+                    input.table,
+                    input.fields.stream().map(it -> new Field(it.name, it.id, it.needed)).toList(),
+                    input.laterNames))
+            .toList());
+  }
 
   public @Nullable Input input(String written) {
     return inputs.stream().filter(input -> input.name().equals(written)).findAny().orElse(null);

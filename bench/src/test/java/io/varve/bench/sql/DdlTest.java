@@ -1,5 +1,6 @@
 package io.varve.bench.sql;
 
+import io.varve.known.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -387,11 +388,66 @@ class DdlTest {
 
     run("ALTER TABLE charged SWAP WITH draft");
 
+    assertThat(values(admin, "SELECT n FROM dues")).isEqualTo("[]");
+    assertThat(values(admin, past)).isEqualTo("[[100]]");
+    assertThat(values(admin.sql("SELECT n FROM dues", Map.of("snapshot", "billing"))))
+        .isEqualTo("[[100]]");
+    run("ALTER TABLE charged SWAP WITH draft");
+    assertThat(values(admin, past)).isEqualTo("[[100]]");
+
+    run("CREATE TABLE owed (__time TIMESTAMP, n BIGINT)", "CREATE OR REPLACE VIEW dues AS SELECT n FROM owed");
     assertThat(admin.sql(past, Map.of()).body()).contains("was another table");
     assertThat(admin.sql("SELECT n FROM dues", Map.of("snapshot", "billing")).body())
         .contains("was another table");
-    run("ALTER TABLE charged SWAP WITH draft");
-    assertThat(values(admin, past)).isEqualTo("[[100]]");
+  }
+
+  /** N4107. */
+  @Test
+  void aSnapshotListsNoTableThatAViewHidesToday() {
+    run("CREATE TABLE masked (__time TIMESTAMP, margin BIGINT)");
+    admin.send("PUT", "/v1/snapshots/masked", "{\"tables\": [\"masked\"]}").orThrow();
+    run("ALTER TABLE masked RENAME TO bare", "CREATE VIEW masked AS SELECT __time FROM bare");
+    String columns = "SELECT COLUMN_NAME FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = 'masked'";
+
+    assertThat(values(admin.sql(columns, Map.of("snapshot", "masked")))).isEqualTo("[[__time]]");
+    assertThat(admin.send("GET", "/v1/tables/masked?snapshot=masked", "").status()).isEqualTo(404);
+  }
+
+  /** N4108. */
+  @Test
+  void jobsReadASnapshotsTableAfterItsRenameOrItsDrop() {
+    String query = snapshotOfANewTable("kept");
+
+    run("ALTER TABLE kept RENAME TO kept_on");
+    assertThat(finished(export("kept", query)).path("state").asString()).isEqualTo("succeeded");
+    run("DROP TABLE kept_on", "CREATE TABLE kept AS " + query);
+
+    assertThat(values(admin, "SELECT n FROM kept")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  @KnownBug(id = "N4111", failsWith = "needs one of its tables to exist")
+  void soDoesAnExportAfterTheDrop() {
+    String query = snapshotOfANewTable("gone");
+
+    run("DROP TABLE gone");
+
+    assertThat(finished(export("gone", query)).path("state").asString()).isEqualTo("succeeded");
+  }
+
+  /** Gives the query that reads it. */
+  private static String snapshotOfANewTable(String name) {
+    run(
+        "CREATE TABLE " + name + " (__time TIMESTAMP, n BIGINT)",
+        "INSERT INTO " + name + " VALUES (" + DAY + ", 1)");
+    admin.send("PUT", "/v1/snapshots/" + name, "{\"tables\": [\"" + name + "\"]}").orThrow();
+    return "SELECT * FROM %1$s AT SNAPSHOT '%1$s'".formatted(name);
+  }
+
+  private static String export(String name, String query) {
+    String body =
+        "{\"query\": \"%s\", \"uri\": \"%s\"}".formatted(query, folder.resolve("lake/" + name).toUri());
+    return admin.send("POST", "/v1/exports", body).orThrow().json().path("job").asString();
   }
 
   @Test

@@ -63,9 +63,7 @@ final class RestatedTransform {
     for (int id : Exprs.columnsOf(step.expr()).get(0, old.columns().size()).stream().toArray()) {
       Column was = old.columns().get(id);
       Column now = altered.columns().get(id);
-      if (now.dropped()
-          || now.nested() != was.nested()
-          || (now.decimal() == null) != (was.decimal() == null)) {
+      if (now.dropped() || !now.kind().equals(was.kind())) {
         throw new VarveException(
             ErrorCode.CONFLICT,
             "Column %s cannot %s, since %s needs it"

@@ -63,7 +63,12 @@ record TableRoutes(CatalogLink catalog) {
     String snapshot = request.query("snapshot");
     return snapshot == null
         ? catalog.show(view)
-        : catalog.queries().named(snapshot).thenApply(view).thenApply(HttpResponse::json);
+        : catalog
+            .queries()
+            .named(snapshot)
+            .thenCombine(catalog.latest(), (past, today) -> past.through(today.views()))
+            .thenApply(view)
+            .thenApply(HttpResponse::json);
   }
 
   private static boolean mayRead(HttpRequest request, String table) {

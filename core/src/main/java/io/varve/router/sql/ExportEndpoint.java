@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import io.varve.query.sql.relation.Source;
+import java.util.stream.Stream;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
@@ -69,12 +71,30 @@ record ExportEndpoint(
   static final Pattern STATEMENT = Pattern.compile("To (.*?): ");
 
   private record Planned(Plan plan, Timeline timeline) {
+    /** Today's. A snapshot's may have been renamed or dropped since. */
     List<TableView> tables() {
-      return plan.tables().stream().map(timeline::requireTable).toList();
+      List<TableView> present =
+          plan.scans().stream()
+              .flatMap(scan ->
+                  scan.source() instanceof Source.Table table
+                      ? Stream.ofNullable(today(table))
+                      : Stream.empty())
+              .toList();
+      if (present.isEmpty()) {
+        throw new VarveException(
+            ErrorCode.NOT_FOUND,
+            "An export needs one of its tables to exist still. Copy the snapshot's rows with CREATE TABLE AS, and export that");
+      }
+      return present;
     }
 
-    @Nullable JobNames names() {
-      return JobNames.of(plan, timeline);
+    private @Nullable TableView today(Source.Table read) {
+      TableView named = timeline.table(read.table());
+      return named != null ? named : timeline.tableWithId(timeline.requireTable(read.name()).id());
+    }
+
+    @Nullable JobNames names(int protocol) {
+      return JobNames.of(plan, null, timeline, protocol);
     }
   }
 
@@ -112,10 +132,8 @@ record ExportEndpoint(
                     .thenApplyAsync(
                         planned ->
                             commandOf(
-                                    protocols.finalized() >= 6
-                                        ? request.with(planned.names())
-                                        : request,
-                                    planned.plan.tables(),
+                                    request.with(planned.names(protocols.finalized())),
+                                    planned,
                                     requestId,
                                     contents,
                                     http)
@@ -142,8 +160,8 @@ record ExportEndpoint(
     }
     if (!strays.isEmpty()) {
       throw VarveException.badInput(
-          "An export does not honour %s. Its context takes %s"
-              .formatted(strays, new TreeSet<>(CONTEXT_KEYS)));
+          "An export does not honour %s. Its context takes %s%s"
+              .formatted(strays, new TreeSet<>(CONTEXT_KEYS), strays.contains("snapshot") ? ". Write AT SNAPSHOT 'name' after each table instead" : ""));
     }
     if (!(body.others().get("uri") instanceof String uri)) {
       throw VarveException.badInput("'uri' is required");
@@ -203,10 +221,11 @@ record ExportEndpoint(
 
   private Command commandOf(
       ExportRequest request,
-      List<String> tables,
+      Planned planned,
       @Nullable String requestId,
       long contents,
       HttpRequest http) {
+    List<String> tables = planned.tables().stream().map(TableView::name).toList();
     LakeFolder folder = lake.open(request.uri());
     String granted = readers.requireGranted(folder, http.grant());
     if (!mayWrite(http)) {
@@ -231,7 +250,7 @@ record ExportEndpoint(
                     "To " + request.uri() + ": " + request.query().sql(),
                     JobSpec.MAX_STATEMENT_CHARS),
                 http.askedBy(),
-                tables)
+                planned.plan.tables())
             .reading(snapshotsOf(request));
     JobSpec marked = mayWrite(http) ? spec : readers.mark(spec, http.grant(), granted);
     return new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), marked, contents, tables);

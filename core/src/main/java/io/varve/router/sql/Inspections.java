@@ -68,7 +68,7 @@ public final class Inspections {
         .thenCompose(present ->
             options.snapshot() == null
                 ? CompletableFuture.completedFuture(present)
-                : runner.named(options.snapshot()))
+                : runner.named(options.snapshot()).thenApply(past -> past.through(present.views())))
         .thenApplyAsync(
             timeline -> {
               try (QueryMemory account = memory.open()) {

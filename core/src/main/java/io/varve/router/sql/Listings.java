@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Answers SHOW and DESCRIBE. To a tenant, what it was not granted does not exist. */
-record Listings(Timeline timeline, Index<String, View> views, Grant grant) {
+record Listings(Timeline timeline, Grant grant) {
 
   static List<Column> columnsOf(Ddl.Show statement) {
     List<String> names =
@@ -52,7 +52,7 @@ record Listings(Timeline timeline, Index<String, View> views, Grant grant) {
                   timeline.tables().stream()
                       .filter(_ -> !onlyViews)
                       .map(table -> List.of(table.name(), "TABLE")),
-                  views.stream().map(view -> List.of(view.name(), "VIEW")))
+                  timeline.views().stream().map(view -> List.of(view.name(), "VIEW")))
               .filter(row -> isShown(row.getFirst()))
               .sorted(Comparator.comparing(List::getFirst));
       case Ddl.ShowView(String name) -> Stream.of(definitionOf(name));
@@ -65,7 +65,7 @@ record Listings(Timeline timeline, Index<String, View> views, Grant grant) {
   }
 
   private Stream<List<String>> describe(String name) {
-    View view = views.find(name);
+    View view = timeline.views().find(name);
     TableView table = timeline.table(name);
     List<Column> columns =
         view != null ? view.columns() : table != null ? table.schema().listedColumns() : null;
@@ -95,7 +95,7 @@ record Listings(Timeline timeline, Index<String, View> views, Grant grant) {
     if (grant.tenant() != null) {
       throw new VarveException(ErrorCode.FORBIDDEN, "A tenant is not shown the query of a view");
     }
-    View view = views.find(name);
+    View view = timeline.views().find(name);
     if (view == null) {
       throw SqlErrors.invalid("View " + name + " not found");
     }

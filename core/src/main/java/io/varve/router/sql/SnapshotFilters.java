@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import java.util.stream.Stream;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.Renaming;
@@ -29,9 +30,12 @@ final class SnapshotFilters {
   private static String checked(String filter, List<Column> columns) {
     List<String> passed =
         columns.stream()
-            .flatMap(column -> column.names().stream())
-            .filter(name -> name.generation() > 0)
-            .map(name -> name.text())
+            .flatMap(column ->
+                Stream.concat(
+                    column.names().stream()
+                        .filter(name -> name.generation() > 0)
+                        .map(name -> name.text()),
+                    column.history().inFilters().withheld().stream()))
             .toList();
     try {
       return passed.isEmpty()

@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import io.varve.timeline.index.Index;
+import io.varve.timeline.View;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
@@ -97,8 +99,7 @@ final class SqlService {
     QueryLog.Entry entry = log.start(caller, options.tenant(), query);
     QueryMemory account = memory.open();
     return CompletableFuture.completedFuture(options.chargedTo(account))
-        .thenCompose(
-            charged -> execute(entry.shaped(lexed(query, tenant, options)), charged, entry))
+        .thenCompose(charged -> execute(texts.of(query).limitedTo(tenant), charged, entry))
         .exceptionallyCompose(failure ->
             CompletableFuture.failedFuture(
                 entry.hidesValues()
@@ -116,22 +117,24 @@ final class SqlService {
         });
   }
 
-  private Lexed lexed(SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
-    Lexed plain = texts.of(query).limitedTo(tenant);
-    boolean past = options.readsThePast() || !plain.snapshots.isEmpty();
-    Timeline present = tenant == null || !past ? null : runner.serving();
-    return tenant == null || present == null
-        ? plain
-        : Lexed.of(query, SnapshotFilters.checked(tenant, present));
-  }
-
   private CompletableFuture<SqlResult> execute(
       Lexed query, QueryOptions options, QueryLog.Entry entry) {
-    Execution first = Execution.of(query, options, entry);
+    Execution first = Execution.of(entry.shaped(query), options, entry);
+    return first.readsThePast()
+        ? knowingToday(first).thenCompose(this::widenedIfNeedBe)
+        : widenedIfNeedBe(first);
+  }
+
+  /** The past has no views, and does not know what has become of its columns' names. */
+  private CompletableFuture<Execution> knowingToday(Execution execution) {
+    return runner.served(execution.options).thenApply(execution::knowing);
+  }
+
+  private CompletableFuture<SqlResult> widenedIfNeedBe(Execution first) {
     return CompletableFuture.completedFuture(first)
         .thenCompose(this::execute)
         .exceptionallyCompose(failure ->
-            query.gainsFromWidening(VarveException.of(failure))
+            first.query.gainsFromWidening(VarveException.of(failure))
                 ? execute(first.afterWaiting().widened())
                 : CompletableFuture.failedFuture(failure));
   }
@@ -185,7 +188,9 @@ final class SqlService {
   CompletableFuture<PlannedQuery> plan(
       SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
     return CompletableFuture.completedFuture(query)
-        .thenCompose(text -> plan(Execution.of(Lexed.of(text, tenant), options)))
+        .thenApply(text -> Execution.of(Lexed.of(text, tenant), options))
+        .thenCompose(
+            first -> first.readsThePast() ? knowingToday(first).thenCompose(this::plan) : plan(first))
         .thenApply(Planned::plan);
   }
 
@@ -248,7 +253,7 @@ final class SqlService {
 
   /** Waits for the tables that a query would be planned on. */
   Schemas schemasOf(SqlQuery query, QueryOptions options, Timeline latest) {
-    Execution execution = Execution.of(Lexed.of(query), options);
+    Execution execution = Execution.of(Lexed.of(query), options).knowing(latest);
     Timeline own = options.snapshot() == null ? latest : runner.named(options.snapshot()).join();
     return schemasOf(withSnapshots(own, execution.query).join(), execution);
   }
@@ -341,7 +346,8 @@ final class SqlService {
     }
     return table.equals(RouterTables.QUERIES.name())
         ? QueriesTable.rows(log, tenant)
-        : SystemTables.rows(table, timeline, execution.query.tenant());
+        : SystemTables.rows(
+            table, timeline.through(execution.viewsFor(timeline)), execution.query.tenant());
   }
 
   /** Hears of each part of a compound query. */
@@ -352,13 +358,11 @@ final class SqlService {
     }
   }
 
-  /** The past is read through today's views, so that none shows what has since been hidden. */
-  private Schemas schemasOf(Timeline timeline, Execution execution) {
-    Timeline present = execution.options.readsThePast() ? runner.serving() : null;
+  private static Schemas schemasOf(Timeline timeline, Execution execution) {
     return new TimelineTables(
         timeline,
         table -> SystemTables.columns(table, execution.query.tenant()),
-        (present == null ? timeline : present).views());
+        execution.viewsFor(timeline));
   }
 
   /** Every scan of a table that a query makes is made here. */
@@ -369,12 +373,14 @@ final class SqlService {
         plan.params());
   }
 
+  /** {@code today} is set before a query that reads the past is planned. */
   private record Execution(
       Lexed query,
       QueryOptions options,
       long startNanos,
       long deadlineNanos,
-      QueryLog.@Nullable Entry entry) {
+      QueryLog.@Nullable Entry entry,
+      @Nullable Timeline today) {
     static Execution of(Lexed query, QueryOptions options) {
       return of(query, options, null);
     }
@@ -382,8 +388,28 @@ final class SqlService {
     static Execution of(Lexed query, QueryOptions options, QueryLog.@Nullable Entry entry) {
       long now = System.nanoTime();
       Execution plain =
-          new Execution(query, options, now, now + options.timeout().toNanos(), entry);
-      return new Execution(query.within(plain.limits()), options, now, plain.deadlineNanos, entry);
+          new Execution(query, options, now, now + options.timeout().toNanos(), entry, null);
+      return new Execution(query.within(plain.limits()), options, now, plain.deadlineNanos, entry, null);
+    }
+
+    boolean readsThePast() {
+      return options.readsThePast() || !query.snapshots.isEmpty();
+    }
+
+    Execution knowing(Timeline present) {
+      Tenant tenant = query.tenant();
+      Lexed checked =
+          tenant == null
+              ? query
+              : Lexed.of(query.query, SnapshotFilters.checked(tenant, present))
+                  .within(query.limits());
+      return new Execution(
+          checked, options.withTimeout(left()), startNanos, deadlineNanos, entry, present);
+    }
+
+    /** The past is read through today's views, so that none shows what has since been hidden. */
+    Index<String, View> viewsFor(Timeline read) {
+      return (options.readsThePast() ? Objects.requireNonNull(today) : read).views();
     }
 
     void reads(ViewsRead views) {
@@ -402,11 +428,11 @@ final class SqlService {
 
     /** With a timeout of what is left. */
     Execution afterWaiting() {
-      return new Execution(query, options.withTimeout(left()), startNanos, deadlineNanos, entry);
+      return new Execution(query, options.withTimeout(left()), startNanos, deadlineNanos, entry, today);
     }
 
     Execution widened() {
-      return new Execution(query.widened(), options, startNanos, deadlineNanos, entry);
+      return new Execution(query.widened(), options, startNanos, deadlineNanos, entry, today);
     }
 
     Limits limits() {

@@ -66,10 +66,9 @@ record TaskEndpoint(
       return read.all();
     }
 
+    /** Only a snapshot may have one of the sources. */
     List<TableView> tables() {
-      return Stream.concat(Stream.of(plan.target()), sources.stream())
-          .map(timeline()::requireTable)
-          .toList();
+      return sources.stream().flatMap(name -> Stream.ofNullable(timeline().table(name))).toList();
     }
   }
 
@@ -140,7 +139,7 @@ record TaskEndpoint(
             List.of(),
             timeline.views());
     Planned planned = checked(replace, context, tables).join();
-    if (planned.plan().rows().plan().tables().contains(created.name())) {
+    if (planned.plan().rows().plan().presentTables().contains(created.name())) {
       throw SqlErrors.invalid("Table " + created.name() + " not found");
     }
     return new Command.SubmitJob(
@@ -182,10 +181,8 @@ record TaskEndpoint(
     if (!awaitsStreams(planned, context)) {
       return CompletableFuture.completedFuture(true);
     }
-    List<TableView> tables =
-        planned.sources().stream().map(planned.timeline()::requireTable).toList();
     return unread
-        .awaitAll(tables)
+        .awaitAll(planned.tables())
         .thenAccept(found ->
             found.ifPresent(behind -> {
               throw new VarveException(
@@ -258,9 +255,7 @@ record TaskEndpoint(
                     query,
                     context.isOn("acceptLoss"),
                     protocols.finalized() >= 6,
-                    protocols.finalized() >= 6
-                        ? JobNames.of(plan.rows().plan(), planned.timeline())
-                        : null)),
+                    JobNames.of(plan.rows().plan(), plan.target(), planned.timeline(), protocols.finalized()))),
             Texts.abbreviate(
                 erases ? Lexed.withoutValues(query) : query.sql(), JobSpec.MAX_STATEMENT_CHARS),
             askedBy,
@@ -296,7 +291,9 @@ record TaskEndpoint(
     }
     List<String> streamed =
         sources.stream()
-            .filter(name -> !timeline.requireTable(name).streams().isEmpty())
+            .flatMap(name -> Stream.ofNullable(timeline.table(name)))
+            .filter(table -> !table.streams().isEmpty())
+            .map(TableView::name)
             .filter(name -> !name.equals(plan.target()) || plan.readsTargetElsewhere())
             .toList();
     return new Planned(tables, plan, sources, streamed);

@@ -79,7 +79,8 @@ final class Sizes {
   static long of(View view) {
     long fields =
         view.inputs().stream()
-            .flatMap(input -> input.fields().stream())
+            .flatMap(input -> input.tablesSoFar().stream())
+            .flatMap(holder -> holder.fields().stream())
             .mapToLong(field -> 64 + of(field.name()))
             .sum();
     return of(view.name())

@@ -53,7 +53,9 @@ record ViewRules(State state) {
             ? inner != null
                 && input.fields().stream()
                     .allMatch(each -> inner.columnNames().contains(each.name()))
-            : table != null && table.id() == input.table() && lost(input, table.schema()).isEmpty();
+            : table != null && table.id() == input.table() && lost(input, table.schema()).isEmpty()
+                && input.fields().stream()
+                    .allMatch(each -> each.kind() == null || each.isOfTheKindOf(table.schema().columns().get(each.id())));
     if (!current) {
       throw new Refusal(Outcome.Reason.FENCED, input.name() + " was changed meanwhile: try again");
     }
@@ -108,6 +110,25 @@ record ViewRules(State state) {
                 .ifPresent(field -> {
                   throw needed("Column " + table.schema().columns().get(field.id()).name(), view);
                 }));
+    if (state.rules.since(Rules.V7)) {
+      forEachInput(table, (view, input) -> requireKindsKept(view, input, table.schema(), altered));
+    }
+  }
+
+  /** The same text may compute other values from another kind of column, or none at all. */
+  private static void requireKindsKept(
+      View view, View.Input input, TableSchema old, TableSchema altered) {
+    for (View.Field field : input.fields()) {
+      if (field.needed()) {
+        Column was = old.columns().get(field.id());
+        Column now = altered.columns().get(field.id());
+        if (!now.kind().equals(was.kind())) {
+          throw Refusal.conflict(
+              "Column %s cannot become %s, since view %s needs it: replace or drop that first"
+                  .formatted(was.name(), now.spelledType(), view.name()));
+        }
+      }
+    }
   }
 
   /** Notes the name under which tenants may have filters on a table from now on. */
@@ -125,7 +146,7 @@ record ViewRules(State state) {
                       Stream.concat(
                               input.laterNames().stream().filter(name -> !name.equals(to)),
                               Stream.of(to))
-                          .toList()));
+                          .toList(), input.swappedOut()));
     }
   }
 
@@ -148,20 +169,34 @@ record ViewRules(State state) {
     }
   }
 
-  private static View.Input moved(View view, View.Input input, TableView from, TableView to) {
+  private View.Input moved(View view, View.Input input, TableView from, TableView to) {
     List<View.Field> fields = new ArrayList<>();
     for (View.Field field : input.fields()) {
       Column old = field.id() < 0 ? null : from.schema().columns().get(field.id());
       int id = old == null || old.dropped() ? -1 : to.schema().indexOf(old.name());
-      boolean fits = old != null && id >= 0 && readAlike(old, to.schema().columns().get(id));
+      Column now = id < 0 ? null : to.schema().columns().get(id);
+      boolean fits =
+          old != null
+              && now != null
+              && (state.rules.since(Rules.V7) ? old.kind().equals(now.kind()) : readAlike(old, now));
       if (old != null && field.needed() && !fits) {
         throw Refusal.conflict(
             "View %s needs a column %s of the type %s, which table %s lacks"
                 .formatted(view.name(), old.name(), old.spelledType(), to.name()));
       }
-      fields.add(new View.Field(field.name(), fits ? id : -1, field.needed()));
+      fields.add(new View.Field(field.name(), fits ? id : -1, field.needed(), field.kind()));
     }
-    return new View.Input(input.name(), to.id(), List.copyOf(fields), input.laterNames());
+    List<View.Holder> swappedOut =
+        input.tablesSoFar().stream()
+            .filter(former -> state.rules.since(Rules.V7) && former.table() != to.id())
+            .filter(former -> state.named.stream().anyMatch(then -> then.tableWithId(former.table()) != null))
+            .toList();
+    return new View.Input(
+        input.name(),
+        to.id(),
+        List.copyOf(fields),
+        input.laterNames(),
+        swappedOut.isEmpty() ? null : swappedOut);
   }
 
   /** As a column is before and after it is widened. */

@@ -63,11 +63,14 @@ final class ExportQuery {
       JobScans runner,
       SnapshotTables tables) {
     JobPlan plan =
-        SqlPlanner.planExport(
-            request.query(),
-            request.tenant(),
-            JobNames.tablesOf(request.names(), runner.tables()),
-            QueryMemory.UNCOUNTED);
+        JobNames.rebind(
+            request.names(),
+            null,
+            runner.tables(),
+            named ->
+                SqlPlanner.planExport(
+                    request.query(), request.tenant(), named, QueryMemory.UNCOUNTED),
+            JobPlan::plan);
     Supplier<ExportQuery> resolved =
         () -> {
           PlannedQuery last = plan.resolve(runner.schemas(), runner);

@@ -371,10 +371,12 @@ final class JobWork {
         tables -> {
           JobRequest request = JobRequest.fromJson(requestText());
           ReplacePlan plan =
-              SqlPlanner.planReplace(
-                  request.query(),
-                  JobNames.tablesOf(request.names(), tables),
-                  QueryMemory.UNCOUNTED);
+              JobNames.rebind(
+                  request.names(),
+                  spec.table(),
+                  tables,
+                  named -> SqlPlanner.planReplace(request.query(), named, QueryMemory.UNCOUNTED),
+                  bound -> bound.rows().plan());
           if (request.usesTombstones()) {
             leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
             restated =

@@ -16,6 +16,7 @@ class NotNullTest {
           .requiring("t", "v")
           .with("older", "k long, v cents", "1 null; 2 0.20")
           .requiring("older", "v")
+          .with("t@earlier", "k long, v long", "1 null")
           .with("s", "k long, v long", "1 null; 3 null; 4 40");
 
   @ParameterizedTest
@@ -31,6 +32,7 @@ class NotNullTest {
         "MERGE INTO t USING s ON s.k = t.k WHEN NOT MATCHED THEN INSERT VALUES (s.__time, s.k, s.v)",
         "MERGE INTO t USING s ON s.k = t.k WHEN NOT MATCHED THEN INSERT (__time) VALUES (s.__time)",
         "REPLACE INTO t OVERWRITE ALL SELECT * FROM s",
+        "REPLACE INTO t OVERWRITE ALL SELECT * FROM t AT SNAPSHOT 'earlier'",
         "REPLACE INTO t OVERWRITE ALL SELECT __time, k FROM t",
         "REPLACE INTO t OVERWRITE ALL SELECT * FROM t UNION ALL SELECT * FROM s",
         "REPLACE INTO t OVERWRITE ALL SELECT s.__time, s.k, t.v FROM s LEFT JOIN t ON s.k = t.k",

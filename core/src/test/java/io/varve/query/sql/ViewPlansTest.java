@@ -1,5 +1,6 @@
 package io.varve.query.sql;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.query.exec.QueryMemory;
@@ -90,6 +91,23 @@ class ViewPlansTest {
     }
     assertThat(planner.plan(query, afterRename(with(view, "old", "t"))).source())
         .hasToString("old");
+  }
+
+  /** N4104. The snapshot's table has not changed, and neither has any view that was read. */
+  @ParameterizedTest
+  @ValueSource(strings = {"v", "v AT SNAPSHOT 's'"})
+  void noPlanOfASnapshotReadsPastAViewThatHasTakenItsTablesName(String from) {
+    Timeline past = Timeline.ofTables(1, 1, List.of(new TableView(1, "v", SCHEMA, List.of())));
+    Timeline tables = past.withTablesAt("s", past);
+    Lexed query = lexed("SELECT * FROM " + from);
+    PlannedQuery plan = planner.plan(query, new TimelineTables(tables, _ -> null));
+    var today = (TimelineTables) with("SELECT k FROM t", "t");
+
+    Schemas later = new TimelineTables(tables, _ -> null, today.views());
+
+    assertThat(plan.fits(later)).isFalse();
+    assertThat(planner.plan(query, later).columns()).extracting(Column::name).containsExactly("k");
+    assertThat(planner.cached(query, later)).isNotNull();
   }
 
   /** The catalog notes in a view that its table is now named "old". */

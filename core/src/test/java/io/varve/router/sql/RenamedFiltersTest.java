@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import io.varve.schema.ColumnPast;
+import io.varve.schema.FilterNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,6 +71,39 @@ final class RenamedFiltersTest {
     assertForbidden(SnapshotFilters.checked(tenant("\"a#1\" = 1"), timelineOf(SWAPPED)), FIRST);
     assertThat(columnOf(SnapshotFilters.checked(tenant("\"a#0\" = 1"), timelineOf(SWAPPED)), FIRST))
         .isEqualTo(1);
+  }
+
+  /** N4105. A rebuilt table has the same names as its original, and none of their past. */
+  @Test
+  void noSwapPointsAFilterAtAnotherColumn() {
+    TableSchema passed = after(new Rename("a", "old"), new Rename("b", "a"));
+    TableSchema once = FilterNames.inPlaceOf(passed, rebuilt(passed));
+
+    for (TableSchema swapped : List.of(once, FilterNames.inPlaceOf(once, rebuilt(once)))) {
+      assertForbidden(tenant("a = 1"), swapped);
+      assertForbidden(tenant("\"a#0\" = 1"), swapped);
+      assertForbidden(SnapshotFilters.checked(tenant("a = 1"), timelineOf(swapped)), FIRST);
+      assertThat(columnOf(tenant("old = 1"), swapped)).isEqualTo(1);
+      assertThat(columnOf(tenant("\"a#1\" = 1"), swapped)).isEqualTo(2);
+      assertThat(columnOf(tenant("b = 1"), swapped)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void norDoesOneWithATableThatHasAPastOfItsOwn() {
+    assertThat(FilterNames.inPlaceOf(FIRST, FIRST)).isEqualTo(FIRST);
+    assertThat(columnOf(tenant("a = 1"), FilterNames.inPlaceOf(FIRST, after(new Rename("a", "c")))))
+        .isEqualTo(1);
+    assertForbidden(tenant("\"a#0\" = 1"), FilterNames.inPlaceOf(FIRST, SWAPPED));
+
+    TableSchema revived = FilterNames.inPlaceOf(after(new Drop("a")), FIRST);
+    assertForbidden(tenant("a = 1"), revived);
+    assertThat(columnOf(tenant("\"a#1\" = 1"), revived)).isEqualTo(1);
+  }
+
+  private static TableSchema rebuilt(TableSchema schema) {
+    return schema.withColumns(
+        schema.columns().stream().map(each -> each.named(each.name(), ColumnPast.NONE)).toList());
   }
 
   private static TableSchema after(ColumnChange... changes) {

@@ -1,5 +1,11 @@
 package io.varve.router.sql;
 
+import io.varve.segment.SampleRows;
+import io.varve.schema.ColumnType;
+import io.varve.timeline.index.Index;
+import io.varve.timeline.View;
+import java.util.Map;
+import io.varve.base.Tenant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +95,31 @@ final class SqlServiceTest implements QueryRunner {
     assertThatThrownBy(answer::join).hasMessageContaining("Catching up");
   }
 
+  /** N4103. In the snapshot, the name is that of the table that the view now hides. */
+  @Test
+  void aSnapshotIsNotPlannedOnBeforeTodaysViewsAreKnown() {
+    var tenant = new Tenant("acme", Map.of("clicks", "TRUE"));
+    var view =
+        new View(
+            "clicks", "SELECT 1 AS n", List.of(new Column("n", ColumnType.LONG)), List.of(), null, false);
+    QueryOptions past = OPTIONS.withSnapshot("s");
+
+    var planned = service.plan(query("SELECT * FROM clicks"), tenant, past);
+    var answer =
+        service.execute(
+            query("SELECT COLUMN_NAME FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = 'clicks'"),
+            tenant,
+            past,
+            new QueryLog.Caller("id", "acme"),
+            (result, _) -> CompletableFuture.completedFuture(result.rows()));
+    assertThat(planned).isNotDone();
+    assertThat(answer).isNotDone();
+    caughtUp.complete(Timeline.EMPTY.through(Index.of(View.ORDER, List.of(view))));
+
+    assertThat(planned.join().columns()).isEqualTo(view.columns());
+    assertThat(SampleRows.cells(answer.join())).containsExactly(List.of("n"));
+  }
+
   @Test
   void systemTablesDoNotWaitForStores() {
     beforePause = Timeline.ofTables(35, 1, List.of());
@@ -174,7 +205,7 @@ final class SqlServiceTest implements QueryRunner {
 
   @Override
   public CompletableFuture<Timeline> named(String snapshot) {
-    throw new UnsupportedOperationException();
+    return CompletableFuture.completedFuture(withClicks());
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.varve.timeline.catalog;
 
+import io.varve.query.sql.operator.Signature;
+import io.varve.timeline.Timeline;
+import io.varve.schema.Decimal;
 import static io.varve.timeline.catalog.World.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +75,57 @@ class ViewRulesTest {
     world.done(dropColumn());
 
     world.refuses(late, Reason.FENCED);
+  }
+
+  private Command halves() {
+    var text = new SqlQuery("SELECT c / 2 AS half FROM t", List.of(), "UTC", 0);
+    var tables = new TimelineTables(world.follower, _ -> null);
+    return new Command.PutView(
+        world.request(), SqlPlanner.planView("v", List.of(), text, tables, QueryMemory.UNCOUNTED));
+  }
+
+  private void create(String table, Decimal digits) {
+    var schema = World.schema(null, new Column("c", ColumnType.LONG, digits));
+    world.done(new Command.PutTable(world.request(), table, schema));
+  }
+
+  private Command widen(Decimal digits) {
+    var change = new ColumnChange.Widen("c", new Column("c", ColumnType.LONG, digits));
+    return new Command.AlterColumns(world.request(), "t", List.of(change), null, null, 0);
+  }
+
+  /** N4102. Half of 5 is 2.5 for a decimal, and 2 for a long. */
+  @Test
+  void aColumnThatAViewNeedsGainsDigitsAndKeepsItsKind() {
+    create("t", new Decimal(9, 0));
+    create("longs", null);
+    create("wider", new Decimal(18, 0));
+    world.done(halves());
+
+    world.refuses(widen(null), Reason.CONFLICT);
+    world.refuses(new Command.RenameTable(world.request(), "t", "longs", true), Reason.CONFLICT);
+    world.done(widen(new Decimal(12, 0)));
+    world.done(new Command.RenameTable(world.request(), "t", "wider", true));
+
+    Command late = halves();
+    world.done(new Command.DropView(world.request(), "v"));
+    world.done(widen(null));
+    world.refuses(late, Reason.FENCED);
+  }
+
+  @Test
+  void aViewComputesTheSameAtASnapshotFromBeforeAWidening() {
+    create("t", new Decimal(9, 0));
+    Timeline past = world.follower;
+    world.done(widen(null));
+    world.done(halves());
+    Lexed query = Lexed.of(new SqlQuery("SELECT * FROM v", List.of(), "UTC", 0));
+
+    var then = new TimelineTables(past, _ -> null, world.follower.views());
+    var now = new TimelineTables(world.follower, _ -> null);
+
+    assertThat(Signature.of(new SqlPlanner().operators(query, then)))
+        .isEqualTo(Signature.of(new SqlPlanner().operators(query, now)));
   }
 
   @Test

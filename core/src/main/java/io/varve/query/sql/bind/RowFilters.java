@@ -1,5 +1,7 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.expr.Typed;
+import io.varve.schema.FilterNames;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.ErrorCode;
@@ -92,27 +94,13 @@ record RowFilters(Binding query) {
     }
   }
 
-  /**
-   * Nothing says when a filter was written. So a name means the only column that ever had it, and
-   * one that several have had needs its generation.
-   */
   private static Scope scopeOf(List<Column> columns) {
-    Iterator<Expr> live = Scope.of(List.of(), columns).exprs().iterator();
-    Map<String, Expr> meanings = new LinkedHashMap<>();
-    Set<String> unusable = new HashSet<>();
-    for (Column column : columns) {
-      Expr reference = column.dropped() ? Exprs.NULL : live.next();
-      for (ColumnPast.Name name : column.names()) {
-        for (String spelling : List.of(name.text(), name.numbered())) {
-          Expr other = meanings.put(spelling, reference);
-          if (column.dropped() || (other != null && !other.equals(reference))) {
-            unusable.add(spelling);
-          }
-        }
-      }
-    }
-    meanings.keySet().removeAll(unusable);
-    return new Scope(List.of(), List.copyOf(meanings.keySet()), List.copyOf(meanings.values()));
+    Map<String, Integer> meanings = FilterNames.meaningsIn(columns);
+    meanings.values().removeIf(id -> id == FilterNames.UNUSABLE);
+    return new Scope(
+        List.of(),
+        List.copyOf(meanings.keySet()),
+        meanings.values().stream().map(id -> Typed.reference(id, columns.get(id))).toList());
   }
 
   /** The caller chooses a query's zone and its current time, so neither may bear on a filter. */

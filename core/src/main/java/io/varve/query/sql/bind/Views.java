@@ -1,5 +1,7 @@
 package io.varve.query.sql.bind;
 
+import io.varve.schema.Alteration;
+import java.util.HashSet;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
@@ -34,6 +36,7 @@ public final class Views {
   private final Map<Reading, NamedQuery> bound = new LinkedHashMap<>();
   private final Map<String, Long> tables = new HashMap<>();
   private final Set<Source> named = new LinkedHashSet<>();
+  private final Set<String> scannedByName = new HashSet<>();
 
   /** The view whose text is being bound. */
   private @Nullable Reading within;
@@ -44,10 +47,15 @@ public final class Views {
   Views() {}
 
   ViewsRead read() {
-    return bound.isEmpty()
-        ? ViewsRead.NONE
-        : new ViewsRead(
-            bound.keySet().stream().map(Reading::view).distinct().toList(), Map.copyOf(tables));
+    if (bound.isEmpty()) {
+      return ViewsRead.NONE;
+    }
+    Set<String> onlyThroughViews = new HashSet<>(tables.keySet());
+    onlyThroughViews.removeAll(scannedByName);
+    return new ViewsRead(
+        bound.keySet().stream().map(Reading::view).distinct().toList(),
+        Map.copyOf(tables),
+        onlyThroughViews);
   }
 
   /** The tables and the views that the statement's own text names. */
@@ -77,6 +85,7 @@ public final class Views {
       if (view != null) {
         return expanded(new Reading(view, table.snapshot()), binding, schemas, qualifier);
       }
+      scannedByName.add(table.name());
     }
     List<Column> columns = schemas.columns(source);
     if (columns == null) {
@@ -102,15 +111,15 @@ public final class Views {
       Scope known = new Scope(qualifier, names, names.stream().map(all.scope()::require).toList());
       return new Relation(all.rows(), all.filter(), known, all.order());
     }
-    requireSameTable(input, outer.snapshot, schemas);
-    String name = schemas.nameOf(input.table(), outer.snapshot);
+    View.Holder holder = holderOf(input, outer.snapshot, schemas);
+    String name = schemas.nameOf(holder.table(), outer.snapshot);
     if (name == null) {
       throw SqlErrors.invalid("The table that it calls " + written + " is not among those read");
     }
-    tables.put(name, input.table());
+    tables.put(name, holder.table());
     Source.Table table = new Source.Table(name);
     List<Column> columns = Objects.requireNonNull(schemas.columns(table));
-    List<Expr> values = input.fields().stream().map(field -> valueOf(field, columns)).toList();
+    List<Expr> values = holder.fields().stream().map(field -> valueOf(field, columns)).toList();
     Scan scan = new Scan(table, columns);
     // The plan adds a tenant's filter under the scan's own name. No rename may lift another.
     List<Expr> filters =
@@ -125,25 +134,32 @@ public final class Views {
     return Relation.of(rows, new Scope(qualifier, names, values));
   }
 
-  /** A snapshot from before a swap has the view's table only as the draft that it was then. */
-  private static void requireSameTable(
-      View.Input input, @Nullable String snapshot, Schemas schemas) {
+  /** A snapshot from before a swap has today's table only as the draft that it was then. */
+  private static View.Holder holderOf(View.Input input, @Nullable String snapshot, Schemas schemas) {
+    List<View.Holder> holders = input.tablesSoFar();
     for (String name : input.names()) {
-      long holder = schemas.idOf(snapshot == null ? name : name + NamedSnapshot.AT + snapshot);
-      if (holder == input.table()) {
-        return;
-      }
-      if (holder != 0) {
-        throw SqlErrors.invalid(
-            name + " was another table at that time: query that table, and not the view");
+      long id = schemas.idOf(snapshot == null ? name : name + NamedSnapshot.AT + snapshot);
+      if (id != 0) {
+        return holders.stream()
+            .filter(holder -> holder.table() == id)
+            .findAny()
+            .orElseThrow(() ->
+                SqlErrors.invalid(
+                    name + " was another table at that time: query that table, and not the view"));
       }
     }
+    return holders.getLast();
   }
 
+  /** A snapshot from before a widening has the same values as a narrower type. */
   private static Expr valueOf(View.Field field, List<Column> columns) {
     int id = field.id();
     if (id >= 0 && id < columns.size() && !columns.get(id).dropped()) {
-      return Typed.reference(id, columns.get(id));
+      Column column = columns.get(id);
+      Column read = field.isOfTheKindOf(column) ? column : Alteration.widest(column);
+      if (field.isOfTheKindOf(read)) {
+        return Typed.reference(id, read);
+      }
     }
     if (field.needed()) {
       throw SqlErrors.invalid("Its table lacks the column that it calls " + field.name());

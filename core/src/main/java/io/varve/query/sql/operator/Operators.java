@@ -156,7 +156,7 @@ public final class Operators {
       case Operator _ when column < 0 -> IntStream.of(-1);
       case Scan it ->
           IntStream.of(
-              it.source() instanceof Source.Table own && own.table().equals(table) ? column : -1);
+              it.source() instanceof Source.Table own && own.name().equals(table) ? column : -1);
       case Stage it -> copiedFrom(table, it.input(), inputOf(it, column), inputOf(it, time));
       case Join it ->
           column < it.split()

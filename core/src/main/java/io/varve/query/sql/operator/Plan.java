@@ -123,10 +123,20 @@ public record Plan(
         .toList();
   }
 
-  /** Whether each table still has the columns that it was planned for. */
+  /** Those of its {@link #tables} that it reads as they are, and not {@code AT SNAPSHOT}. */
+  public List<String> presentTables() {
+    return scans.stream()
+        .flatMap(scan ->
+            scan.source() instanceof Source.Table table && table.snapshot() == null
+                ? Stream.of(table.name())
+                : Stream.empty())
+        .toList();
+  }
+
+  /** Whether each of its names still means what it did, so that binding would give it again. */
   public boolean fits(Schemas schemas) {
     for (Scan scan : scans) {
-      if (!scan.definition().equals(schemas.columns(scan.source()))) {
+      if (!views.leadsTo(scan.source(), scan.definition(), schemas)) {
         return false;
       }
     }

@@ -54,7 +54,7 @@ public record PlannedQuery(
 
   /** Whether its source and its views are still what it was planned for. */
   public boolean fits(Schemas schemas) {
-    return input.equals(schemas.columns(source)) && views.fit(schemas);
+    return views.leadsTo(source, input, schemas) && views.fit(schemas);
   }
 
   /** The first stage, compiled for the source. */

@@ -1,5 +1,7 @@
 package io.varve.query.sql.relation;
 
+import io.varve.schema.Column;
+import java.util.Set;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.Lexed;
@@ -12,12 +14,24 @@ import java.util.Map;
  *
  * @param views the first is one that the statement itself names
  * @param tables the ids of the tables that they read, by the names under which the plan scans those
+ * @param onlyThroughViews those of them that the statement does not name itself
  */
-public record ViewsRead(List<View> views, Map<String, Long> tables) {
-  public static final ViewsRead NONE = new ViewsRead(List.of(), Map.of());
+public record ViewsRead(List<View> views, Map<String, Long> tables, Set<String> onlyThroughViews) {
+  public static final ViewsRead NONE = new ViewsRead(List.of(), Map.of(), Set.of());
 
   public boolean isEmpty() {
     return views.isEmpty();
+  }
+
+  /**
+   * Whether binding again would come to a scan of the same columns. A snapshot may have a table
+   * under a name that is a view's today.
+   */
+  public boolean leadsTo(Source scanned, List<Column> columns, Schemas schemas) {
+    return columns.equals(schemas.columns(scanned))
+        && !(scanned instanceof Source.Table table
+            && schemas.view(table.table()) != null
+            && !onlyThroughViews.contains(table.name()));
   }
 
   /** Whether none was replaced, and each name of a table is still that table's. */
