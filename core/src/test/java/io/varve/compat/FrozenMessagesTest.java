@@ -37,9 +37,10 @@ final class FrozenMessagesTest {
           RejectedRecord.class,
           ErrorCode.class);
 
-  /** Their bytes are for clients, or never leave a process. */
+  /** Their bytes are for clients, or never leave a node. */
   private static final Pattern NOT_BETWEEN_NODES =
-      Pattern.compile("io\\.varve\\.(http|client|cli|output|router\\.sql)\\..*|.*\\.DryRun.*");
+      Pattern.compile(
+          "io\\.varve\\.(http|client|cli|output|router\\.sql)\\..*|.*\\.(DryRun|SavedScans).*");
 
   private static final List<Fact> FACTS = new ArrayList<>();
 
