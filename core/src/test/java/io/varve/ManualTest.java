@@ -69,7 +69,7 @@ final class ManualTest {
 
   @Test
   void theKnownIssuesAreThoseThatTestsMark() throws IOException {
-    String page = Files.readString(Path.of("../docs/operations/known-issues.md"));
+    String page = Files.readString(Path.of("../README.md"));
     List<String> listed =
         ISSUE
             .matcher(page)

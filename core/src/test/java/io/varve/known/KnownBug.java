@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that shows an open bug of the manual's known issues. It is reported as skipped while
+ * Marks a test that shows an open bug of the README's known issues. It is reported as skipped while
  * it fails for the bug's own reason. It fails if it passes, or fails for another reason.
  */
 @Target(ElementType.METHOD)

@@ -22,8 +22,11 @@ public enum Rules {
   /** Release 0.5.0. */
   @Since(5)
   V5,
+  /** Release 0.6.0. */
   @Since(6)
-  V6;
+  V6,
+  @Since(7)
+  V7;
 
   /** The rules of the entries that this release writes, once its upgrade is finalized. */
   public static final Rules CURRENT = values()[Version.PROTOCOL - 1];
