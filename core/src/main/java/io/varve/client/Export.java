@@ -110,11 +110,26 @@ public final class Export {
                 throw takenAgain();
               }
             });
-    long rows = new Copy(queries, file).of(asked == null ? span(queries) : asked, true);
+    long rows = new Copy(queries, file).of(asked == null ? spanOf(name, queries) : asked, true);
     if (!api.schema(table, name).equals(schema)) {
       throw takenAgain();
     }
     return rows;
+  }
+
+  /** A snapshot with an interval answers no query that reaches beyond that. */
+  private static Interval spanOf(String snapshot, TableQueries queries) {
+    try {
+      return span(queries);
+    } catch (VarveException failure) {
+      throw failure.code() != ErrorCode.BAD_INPUT
+          ? failure
+          : new VarveException(
+              ErrorCode.BAD_INPUT,
+              "Snapshot %s keeps only an interval: give that, or a part of it, as --interval"
+                  .formatted(snapshot),
+              failure);
+    }
   }
 
   private static VarveException takenAgain() {

@@ -55,12 +55,18 @@ public record ColumnPast(
   }
 
   ColumnPast with(List<Name> otherFormer, int otherGeneration, boolean isDropped) {
-    return new ColumnPast(otherFormer, otherGeneration, isDropped, olderRowsEnd, restated, filterNames);
+    return new ColumnPast(
+        otherFormer, otherGeneration, isDropped, olderRowsEnd, restated, filterNames);
   }
 
   ColumnPast with(FilterNames names) {
     return new ColumnPast(
-        former, generation, dropped, olderRowsEnd, restated, names.equals(FilterNames.NONE) ? null : names);
+        former,
+        generation,
+        dropped,
+        olderRowsEnd,
+        restated,
+        names.equals(FilterNames.NONE) ? null : names);
   }
 
   public FilterNames inFilters() {

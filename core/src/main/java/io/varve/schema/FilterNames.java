@@ -46,7 +46,8 @@ public record FilterNames(List<String> inherited, List<String> withheld) {
     List<Column> columns = new ArrayList<>(table.columns());
     for (int id = 1; id < columns.size(); id++) {
       Column column = columns.get(id);
-      FilterNames names = column.dropped() ? NONE : of(column, namesakeOf(column, table, former), meant);
+      FilterNames names =
+          column.dropped() ? NONE : of(column, namesakeOf(column, table, former), meant);
       columns.set(id, column.named(column.name(), column.history().with(names)));
     }
     return table.withColumns(columns);
@@ -56,11 +57,13 @@ public record FilterNames(List<String> inherited, List<String> withheld) {
     List<String> own = own(column);
     List<String> withheld =
         own.stream()
-            .filter(name -> meant.containsKey(name) && (namesake < 0 || meant.get(name) != namesake))
+            .filter(
+                name -> meant.containsKey(name) && (namesake < 0 || meant.get(name) != namesake))
             .toList();
     Stream<String> inherited =
         namesake >= 0
-            ? meant.keySet().stream().filter(name -> meant.get(name) == namesake && !own.contains(name))
+            ? meant.keySet().stream()
+                .filter(name -> meant.get(name) == namesake && !own.contains(name))
             : withheld.isEmpty() ? Stream.empty() : Stream.of(nextGeneration(column, meant));
     return new FilterNames(inherited.toList(), withheld);
   }

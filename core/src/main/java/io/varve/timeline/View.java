@@ -1,7 +1,7 @@
 package io.varve.timeline;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Since;
 import io.varve.schema.Column;
 import io.varve.timeline.index.Order;

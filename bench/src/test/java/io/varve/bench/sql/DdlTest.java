@@ -1,6 +1,5 @@
 package io.varve.bench.sql;
 
-import io.varve.known.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
 import io.varve.cli.admin.SecretsCommand;
+import io.varve.known.KnownBug;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -395,7 +395,9 @@ class DdlTest {
     run("ALTER TABLE charged SWAP WITH draft");
     assertThat(values(admin, past)).isEqualTo("[[100]]");
 
-    run("CREATE TABLE owed (__time TIMESTAMP, n BIGINT)", "CREATE OR REPLACE VIEW dues AS SELECT n FROM owed");
+    run(
+        "CREATE TABLE owed (__time TIMESTAMP, n BIGINT)",
+        "CREATE OR REPLACE VIEW dues AS SELECT n FROM owed");
     assertThat(admin.sql(past, Map.of()).body()).contains("was another table");
     assertThat(admin.sql("SELECT n FROM dues", Map.of("snapshot", "billing")).body())
         .contains("was another table");
@@ -407,7 +409,8 @@ class DdlTest {
     run("CREATE TABLE masked (__time TIMESTAMP, margin BIGINT)");
     admin.send("PUT", "/v1/snapshots/masked", "{\"tables\": [\"masked\"]}").orThrow();
     run("ALTER TABLE masked RENAME TO bare", "CREATE VIEW masked AS SELECT __time FROM bare");
-    String columns = "SELECT COLUMN_NAME FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = 'masked'";
+    String columns =
+        "SELECT COLUMN_NAME FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = 'masked'";
 
     assertThat(values(admin.sql(columns, Map.of("snapshot", "masked")))).isEqualTo("[[__time]]");
     assertThat(admin.send("GET", "/v1/tables/masked?snapshot=masked", "").status()).isEqualTo(404);
@@ -446,7 +449,8 @@ class DdlTest {
 
   private static String export(String name, String query) {
     String body =
-        "{\"query\": \"%s\", \"uri\": \"%s\"}".formatted(query, folder.resolve("lake/" + name).toUri());
+        "{\"query\": \"%s\", \"uri\": \"%s\"}"
+            .formatted(query, folder.resolve("lake/" + name).toUri());
     return admin.send("POST", "/v1/exports", body).orThrow().json().path("job").asString();
   }
 

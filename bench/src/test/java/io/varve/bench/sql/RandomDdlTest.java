@@ -117,9 +117,9 @@ class RandomDdlTest {
 
   private static String tokens() {
     return """
-        {"admin": ["token-of-the-admin"],
-         "named": [{"name": "acme", "tokens": ["token-of-the-tenant"], "tables": {%s}}]}
-        """
+    {"admin": ["token-of-the-admin"],
+     "named": [{"name": "acme", "tokens": ["token-of-the-tenant"], "tables": {%s}}]}
+    """
         .formatted(
             IntStream.range(0, CASES)
                 .mapToObj(i -> "\"t%d_orders\": \"account = 1\"".formatted(i))
@@ -233,7 +233,12 @@ class RandomDdlTest {
       String fresh = any(NAMES, random);
       switch (random.nextInt(9)) {
         case 0 -> alter(table, "ADD COLUMN " + fresh + " BIGINT");
-        case 1 -> alter(table, table == orders ? "ADD fee BIGINT" : "ADD account BIGINT, ADD k BIGINT, ADD v VARCHAR");
+        case 1 ->
+            alter(
+                table,
+                table == orders
+                    ? "ADD fee BIGINT"
+                    : "ADD account BIGINT, ADD k BIGINT, ADD v VARCHAR");
         case 2, 3 -> {
           if (alter(table, "DROP COLUMN " + column)) {
             table.columns.values().remove(column);
@@ -267,8 +272,10 @@ class RandomDdlTest {
     private void exchange(Table table, String one, String other) {
       if (alter(
           table,
-          "RENAME %1$s TO spare, RENAME %2$s TO %1$s, RENAME spare TO %2$s".formatted(one, other))) {
-        table.columns.replaceAll((_, now) -> now.equals(one) ? other : now.equals(other) ? one : now);
+          "RENAME %1$s TO spare, RENAME %2$s TO %1$s, RENAME spare TO %2$s"
+              .formatted(one, other))) {
+        table.columns.replaceAll(
+            (_, now) -> now.equals(one) ? other : now.equals(other) ? one : now);
       }
     }
 

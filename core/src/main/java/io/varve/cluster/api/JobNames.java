@@ -1,14 +1,12 @@
 package io.varve.cluster.api;
 
-import io.varve.query.sql.expr.Stages;
-import io.varve.query.sql.operator.Operators;
-import io.varve.query.sql.operator.Operator;
-import java.util.stream.Collectors;
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.Since;
 import io.varve.base.VarveException;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.operator.Operator;
+import io.varve.query.sql.operator.Operators;
 import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.operator.Signature;
 import io.varve.query.sql.relation.TimelineTables;
@@ -23,8 +21,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,8 @@ public record JobNames(
         change = now.kind().equals(was.kind()) ? null : "became " + now.spelledType();
       }
       return Optional.ofNullable(change)
-          .map(what -> "Column %s of %s %s".formatted((was == null ? now : was).name(), name, what));
+          .map(
+              what -> "Column %s of %s %s".formatted((was == null ? now : was).name(), name, what));
     }
   }
 
@@ -166,10 +167,12 @@ public record JobNames(
     return now;
   }
 
-  /** Whether a column is dropped, and the statement would only have handed it on. */
+  /** Whether a column is dropped, and no value that was meant for it can go to a later one. */
   private static boolean isLeftBehind(Plan then, int id, TableView target) {
-    return target.schema().isDropped(id)
-        && (then.names().get(id).equals(target.schema().columns().get(id).name())
+    List<Column> columns = target.schema().columns();
+    return columns.get(id).dropped()
+        && (columns.size() == then.names().size()
+            || then.names().get(id).equals(columns.get(id).name())
             || Operators.copiedFrom(target.name(), then.root(), id, -1).allMatch(at -> at == id));
   }
 

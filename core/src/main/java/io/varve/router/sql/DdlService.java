@@ -78,14 +78,14 @@ record DdlService(
     Timeline present = runner.served(options).join();
     if (options.snapshot() == null) {
       SqlResult result =
-          new Listings(present, call.grant())
-              .of(statement, runner.stale(), runner.age());
+          new Listings(present, call.grant()).of(statement, runner.stale(), runner.age());
       if (call.context().refusesMarked(call.grant())) {
         result.requireUnmarked();
       }
       return result;
     }
-    return new Listings(runner.named(options.snapshot()).join().through(present.views()), call.grant())
+    return new Listings(
+            runner.named(options.snapshot()).join().through(present.views()), call.grant())
         .of(statement, false, Age.UNKNOWN);
   }
 
@@ -137,8 +137,9 @@ record DdlService(
   private View bound(Ddl.CreateView view, DdlCall call, Timeline timeline) {
     try (QueryMemory account = memory.open()) {
       Schemas schemas = new TimelineTables(timeline, table -> SystemTables.columns(table, null));
-      View bound = SqlPlanner.planView(
-          view.name(), view.columns(), call.query().withSql(view.query()), schemas, account);
+      View bound =
+          SqlPlanner.planView(
+              view.name(), view.columns(), call.query().withSql(view.query()), schemas, account);
       return tasks.protocols().finalized() >= 7 ? bound : bound.withoutKinds();
     }
   }

@@ -1,7 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.query.sql.relation.Source;
-import java.util.stream.Stream;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
@@ -31,6 +29,7 @@ import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.relation.Schemas;
+import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.relation.TimelineTables;
 import io.varve.query.sql.run.JobPlan;
 import io.varve.schema.Column;
@@ -51,6 +50,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a query and a folder of the lake, and queues the job that writes the one to the other. */
@@ -161,7 +161,12 @@ record ExportEndpoint(
     if (!strays.isEmpty()) {
       throw VarveException.badInput(
           "An export does not honour %s. Its context takes %s%s"
-              .formatted(strays, new TreeSet<>(CONTEXT_KEYS), strays.contains("snapshot") ? ". Write AT SNAPSHOT 'name' after each table instead" : ""));
+              .formatted(
+                  strays,
+                  new TreeSet<>(CONTEXT_KEYS),
+                  strays.contains("snapshot")
+                      ? ". Write AT SNAPSHOT 'name' after each table instead"
+                      : ""));
     }
     if (!(body.others().get("uri") instanceof String uri)) {
       throw VarveException.badInput("'uri' is required");

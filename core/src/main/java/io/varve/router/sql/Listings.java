@@ -13,7 +13,6 @@ import io.varve.segment.column.RowBatchBuilder;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.View;
-import io.varve.timeline.index.Index;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;

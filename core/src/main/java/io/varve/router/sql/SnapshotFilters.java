@@ -1,6 +1,5 @@
 package io.varve.router.sql;
 
-import java.util.stream.Stream;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.Renaming;
@@ -10,6 +9,7 @@ import io.varve.timeline.Timeline;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A named snapshot does not know that a column's name has since passed to another, for which a

@@ -1,7 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.timeline.index.Index;
-import io.varve.timeline.View;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
@@ -31,6 +29,8 @@ import io.varve.router.scatter.TableScan;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
+import io.varve.timeline.index.Index;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -189,8 +189,8 @@ final class SqlService {
       SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
     return CompletableFuture.completedFuture(query)
         .thenApply(text -> Execution.of(Lexed.of(text, tenant), options))
-        .thenCompose(
-            first -> first.readsThePast() ? knowingToday(first).thenCompose(this::plan) : plan(first))
+        .thenCompose(first ->
+            first.readsThePast() ? knowingToday(first).thenCompose(this::plan) : plan(first))
         .thenApply(Planned::plan);
   }
 
@@ -389,7 +389,8 @@ final class SqlService {
       long now = System.nanoTime();
       Execution plain =
           new Execution(query, options, now, now + options.timeout().toNanos(), entry, null);
-      return new Execution(query.within(plain.limits()), options, now, plain.deadlineNanos, entry, null);
+      return new Execution(
+          query.within(plain.limits()), options, now, plain.deadlineNanos, entry, null);
     }
 
     boolean readsThePast() {
@@ -428,7 +429,8 @@ final class SqlService {
 
     /** With a timeout of what is left. */
     Execution afterWaiting() {
-      return new Execution(query, options.withTimeout(left()), startNanos, deadlineNanos, entry, today);
+      return new Execution(
+          query, options.withTimeout(left()), startNanos, deadlineNanos, entry, today);
     }
 
     Execution widened() {

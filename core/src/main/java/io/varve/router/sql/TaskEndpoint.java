@@ -255,7 +255,11 @@ record TaskEndpoint(
                     query,
                     context.isOn("acceptLoss"),
                     protocols.finalized() >= 6,
-                    JobNames.of(plan.rows().plan(), plan.target(), planned.timeline(), protocols.finalized()))),
+                    JobNames.of(
+                        plan.rows().plan(),
+                        plan.target(),
+                        planned.timeline(),
+                        protocols.finalized()))),
             Texts.abbreviate(
                 erases ? Lexed.withoutValues(query) : query.sql(), JobSpec.MAX_STATEMENT_CHARS),
             askedBy,

@@ -53,6 +53,7 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
     moved.forEach(name -> quiet(state.table(name)));
     if (command.swap()) {
       leaveToNames(state.table(from), state.table(to));
+      new ViewRules(state).swapFilterNames(state.table(from), state.table(to));
     } else {
       new ViewRules(state).renamed(state.table(from), to);
     }

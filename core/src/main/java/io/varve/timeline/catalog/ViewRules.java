@@ -1,6 +1,7 @@
 package io.varve.timeline.catalog;
 
 import io.varve.schema.Column;
+import io.varve.schema.FilterNames;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.TableView;
 import io.varve.timeline.View;
@@ -53,9 +54,13 @@ record ViewRules(State state) {
             ? inner != null
                 && input.fields().stream()
                     .allMatch(each -> inner.columnNames().contains(each.name()))
-            : table != null && table.id() == input.table() && lost(input, table.schema()).isEmpty()
+            : table != null
+                && table.id() == input.table()
+                && lost(input, table.schema()).isEmpty()
                 && input.fields().stream()
-                    .allMatch(each -> each.kind() == null || each.isOfTheKindOf(table.schema().columns().get(each.id())));
+                    .allMatch(each ->
+                        each.kind() == null
+                            || each.isOfTheKindOf(table.schema().columns().get(each.id())));
     if (!current) {
       throw new Refusal(Outcome.Reason.FENCED, input.name() + " was changed meanwhile: try again");
     }
@@ -146,7 +151,8 @@ record ViewRules(State state) {
                       Stream.concat(
                               input.laterNames().stream().filter(name -> !name.equals(to)),
                               Stream.of(to))
-                          .toList(), input.swappedOut()));
+                          .toList(),
+                      input.swappedOut()));
     }
   }
 
@@ -169,6 +175,14 @@ record ViewRules(State state) {
     }
   }
 
+  /** Tenants' filters go by a table's name as well. */
+  void swapFilterNames(TableView one, TableView other) {
+    if (state.rules.since(Rules.V7)) {
+      state.put(one.withSchema(FilterNames.inPlaceOf(other.schema(), one.schema())));
+      state.put(other.withSchema(FilterNames.inPlaceOf(one.schema(), other.schema())));
+    }
+  }
+
   private View.Input moved(View view, View.Input input, TableView from, TableView to) {
     List<View.Field> fields = new ArrayList<>();
     for (View.Field field : input.fields()) {
@@ -178,7 +192,9 @@ record ViewRules(State state) {
       boolean fits =
           old != null
               && now != null
-              && (state.rules.since(Rules.V7) ? old.kind().equals(now.kind()) : readAlike(old, now));
+              && (state.rules.since(Rules.V7)
+                  ? old.kind().equals(now.kind())
+                  : readAlike(old, now));
       if (old != null && field.needed() && !fits) {
         throw Refusal.conflict(
             "View %s needs a column %s of the type %s, which table %s lacks"
@@ -189,7 +205,8 @@ record ViewRules(State state) {
     List<View.Holder> swappedOut =
         input.tablesSoFar().stream()
             .filter(former -> state.rules.since(Rules.V7) && former.table() != to.id())
-            .filter(former -> state.named.stream().anyMatch(then -> then.tableWithId(former.table()) != null))
+            .filter(former ->
+                state.named.stream().anyMatch(then -> then.tableWithId(former.table()) != null))
             .toList();
     return new View.Input(
         input.name(),

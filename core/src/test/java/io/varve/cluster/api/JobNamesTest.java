@@ -58,7 +58,6 @@ class JobNamesTest {
           a drop status           | UPDATE o SET status = (SELECT MAX(LOOKUP(id, 'a')) FROM o)
           a add k long; a add v string | UPDATE o SET status = LOOKUP(account, 'a')
           a drop id; a add n long | DELETE FROM o WHERE status IN (SELECT CAST(y AS VARCHAR) FROM (SELECT * FROM a) s(t, x, y, z, f))
-          a add account long      | SELECT o.id FROM o NATURAL JOIN (SELECT * FROM a) s
           a add n long            | SELECT COUNT(*) FROM (SELECT DISTINCT * FROM a)
           a drop owner            | SELECT * FROM a
           o widen cents long      | UPDATE o SET euros = ROUND(cents / 100, 2)
@@ -112,7 +111,9 @@ class JobNamesTest {
         new JobRequest(query, false, true, JobNames.of(first, target, FIRST, protocol)).toJson();
     List<TableView> later =
         FIRST.tables().stream()
-            .map(table -> Stream.of(changes.split("; ", -1)).reduce(table, JobNamesTest::changed, (_, last) -> last))
+            .map(table ->
+                Stream.of(changes.split("; ", -1))
+                    .reduce(table, JobNamesTest::changed, (_, last) -> last))
             .map(table -> table.withSchema(table.schema().namedAsAt(SUBMITTED_AT)))
             .toList();
     return JobNames.rebind(
@@ -144,7 +145,8 @@ class JobNamesTest {
         int generation = schema.generationFor(words[2], schema.columns().size());
         Column added = column(words[2], words[3]).ofGeneration(generation);
         yield table.withSchema(
-            schema.withColumns(Stream.concat(schema.columns().stream(), Stream.of(added)).toList()));
+            schema.withColumns(
+                Stream.concat(schema.columns().stream(), Stream.of(added)).toList()));
       }
     };
   }

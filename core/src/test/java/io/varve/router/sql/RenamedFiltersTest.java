@@ -1,7 +1,5 @@
 package io.varve.router.sql;
 
-import io.varve.schema.ColumnPast;
-import io.varve.schema.FilterNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +16,9 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnChange.Drop;
 import io.varve.schema.ColumnChange.Rename;
+import io.varve.schema.ColumnPast;
 import io.varve.schema.ColumnType;
+import io.varve.schema.FilterNames;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
@@ -76,14 +76,14 @@ final class RenamedFiltersTest {
   /** N4105. A rebuilt table has the same names as its original, and none of their past. */
   @Test
   void noSwapPointsAFilterAtAnotherColumn() {
-    TableSchema passed = after(new Rename("a", "old"), new Rename("b", "a"));
+    TableSchema passed = after(new Rename("a", "was"), new Rename("b", "a"));
     TableSchema once = FilterNames.inPlaceOf(passed, rebuilt(passed));
 
     for (TableSchema swapped : List.of(once, FilterNames.inPlaceOf(once, rebuilt(once)))) {
       assertForbidden(tenant("a = 1"), swapped);
       assertForbidden(tenant("\"a#0\" = 1"), swapped);
       assertForbidden(SnapshotFilters.checked(tenant("a = 1"), timelineOf(swapped)), FIRST);
-      assertThat(columnOf(tenant("old = 1"), swapped)).isEqualTo(1);
+      assertThat(columnOf(tenant("was = 1"), swapped)).isEqualTo(1);
       assertThat(columnOf(tenant("\"a#1\" = 1"), swapped)).isEqualTo(2);
       assertThat(columnOf(tenant("b = 1"), swapped)).isEqualTo(2);
     }

@@ -1,17 +1,12 @@
 package io.varve.router.sql;
 
-import io.varve.segment.SampleRows;
-import io.varve.schema.ColumnType;
-import io.varve.timeline.index.Index;
-import io.varve.timeline.View;
-import java.util.Map;
-import io.varve.base.Tenant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
+import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.link.MemoryMetadata;
@@ -26,14 +21,19 @@ import io.varve.router.scatter.TableScan;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
 import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.segment.SampleRows;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.index.Index;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +101,12 @@ final class SqlServiceTest implements QueryRunner {
     var tenant = new Tenant("acme", Map.of("clicks", "TRUE"));
     var view =
         new View(
-            "clicks", "SELECT 1 AS n", List.of(new Column("n", ColumnType.LONG)), List.of(), null, false);
+            "clicks",
+            "SELECT 1 AS n",
+            List.of(new Column("n", ColumnType.LONG)),
+            List.of(),
+            null,
+            false);
     QueryOptions past = OPTIONS.withSnapshot("s");
 
     var planned = service.plan(query("SELECT * FROM clicks"), tenant, past);

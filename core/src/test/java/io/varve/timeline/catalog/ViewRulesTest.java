@@ -1,8 +1,5 @@
 package io.varve.timeline.catalog;
 
-import io.varve.query.sql.operator.Signature;
-import io.varve.timeline.Timeline;
-import io.varve.schema.Decimal;
 import static io.varve.timeline.catalog.World.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,7 @@ import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.operator.Signature;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.PlannedQuery;
@@ -18,6 +16,8 @@ import io.varve.query.sql.relation.TimelineTables;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.View;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome.Reason;

@@ -118,7 +118,8 @@ public record ViewBinder(Schemas schemas, Limits limits) {
         schemas.idOf(name),
         IntStream.range(0, columns.size())
             .filter(id -> !columns.get(id).dropped())
-            .mapToObj(id -> new View.Field(columns.get(id).name(), id, read.get(id), columns.get(id).kind()))
+            .mapToObj(id ->
+                new View.Field(columns.get(id).name(), id, read.get(id), columns.get(id).kind()))
             .toList());
   }
 }

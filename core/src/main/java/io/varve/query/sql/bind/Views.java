@@ -1,7 +1,5 @@
 package io.varve.query.sql.bind;
 
-import io.varve.schema.Alteration;
-import java.util.HashSet;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
@@ -17,11 +15,13 @@ import io.varve.query.sql.parse.Statement;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.relation.ViewsRead;
+import io.varve.schema.Alteration;
 import io.varve.schema.Column;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.View;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -135,7 +135,8 @@ public final class Views {
   }
 
   /** A snapshot from before a swap has today's table only as the draft that it was then. */
-  private static View.Holder holderOf(View.Input input, @Nullable String snapshot, Schemas schemas) {
+  private static View.Holder holderOf(
+      View.Input input, @Nullable String snapshot, Schemas schemas) {
     List<View.Holder> holders = input.tablesSoFar();
     for (String name : input.names()) {
       long id = schemas.idOf(snapshot == null ? name : name + NamedSnapshot.AT + snapshot);

@@ -55,7 +55,8 @@ final class Derivations {
   private static Derived scan(Scan scan) {
     long rows = digest("scan", scan.source());
     return new Derived(
-        rows, IntStream.range(0, scan.definition().size()).mapToObj(id -> digest(rows, id)).toList());
+        rows,
+        IntStream.range(0, scan.definition().size()).mapToObj(id -> digest(rows, id)).toList());
   }
 
   private Derived stage(Select select, Derived input) {
@@ -133,7 +134,9 @@ final class Derivations {
 
   private static long window(Window window, Derived input) {
     return digest(
-        input.rows, window.renumbered(_ -> 0), window.columns().mapToObj(input.columns::get).toList());
+        input.rows,
+        window.renumbered(_ -> 0),
+        window.columns().mapToObj(input.columns::get).toList());
   }
 
   private static Derived sets(Sets sets, Derived groups) {
@@ -160,7 +163,9 @@ final class Derivations {
     };
   }
 
-  /** What is made of a value may depend on its type, also where that is decided as the plan runs. */
+  /**
+   * What is made of a value may depend on its type, also where that is decided as the plan runs.
+   */
   private long operand(Expr expr, List<Long> row) {
     long value = value(expr, row);
     return expr instanceof Typed ? digest(value, Typed.column("", expr).kind()) : value;

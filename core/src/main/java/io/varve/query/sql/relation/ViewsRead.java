@@ -1,13 +1,13 @@
 package io.varve.query.sql.relation;
 
-import io.varve.schema.Column;
-import java.util.Set;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.Lexed;
+import io.varve.schema.Column;
 import io.varve.timeline.View;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The views that a plan holds the queries of.
