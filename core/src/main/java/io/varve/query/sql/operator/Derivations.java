@@ -159,13 +159,13 @@ final class Derivations {
               expr.getClass().getSimpleName(),
               expr.type(),
               detailOf(expr),
-              expr.children().stream().map(child -> operand(child, row)).toList());
+              expr instanceof Expr.Planned
+                  ? expr.children().stream().map(child -> operand(child, row)).toList()
+                  : values(expr.children(), row));
     };
   }
 
-  /**
-   * What is made of a value may depend on its type, also where that is decided as the plan runs.
-   */
+  /** For a join or a pending comparison, whose operations are chosen by types as the plan runs. */
   private long operand(Expr expr, List<Long> row) {
     long value = value(expr, row);
     return expr instanceof Typed ? digest(value, Typed.column("", expr).kind()) : value;
