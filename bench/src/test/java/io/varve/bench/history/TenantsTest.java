@@ -298,6 +298,20 @@ class TenantsTest {
             "4,name-4,table:names");
     assertThatThrownBy(() -> new Export(api, "names", null, 2, output).unlocked(null, file))
         .hasMessageContaining("--snapshot");
+
+    // N4110.
+    admin
+        .send(
+            "PUT",
+            "/v1/snapshots/month",
+            "{\"tables\": [\"names\"], \"interval\": \"2020-01-01/P1M\"}")
+        .orThrow();
+    assertThatThrownBy(() -> new Export(api, "names", "month", 2, output).unlocked(null, file))
+        .hasMessageContaining("--interval");
+    String export =
+        "{\"query\": \"SELECT * FROM names\", \"uri\": \"x\", \"context\": {\"snapshot\": \"month\"}}";
+    assertThat(admin.send("POST", "/v1/exports", export).body()).contains("AT SNAPSHOT");
+    admin.send("DELETE", "/v1/snapshots/month", "").orThrow();
   }
 
   @Test

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -88,18 +90,20 @@ class RandomDdlTest {
             _ -> {})) {
       admin = cluster.client().withToken("token-of-the-admin");
       tenant = cluster.client().withToken("token-of-the-tenant");
-      List<Tables> undisturbed =
-          IntStream.range(0, EDITS.size()).mapToObj(i -> new Tables("plain" + i, i)).toList();
-      Tables unedited = new Tables("unedited", 0);
       cluster.stop("worker-1");
-      undisturbed.forEach(Tables::submit);
-
       var softly = new SoftAssertions();
-      List<Tables> cases = new ArrayList<>();
-      for (int i = 0; i < CASES; i++) {
-        cases.add(new Tables("t" + i, i % EDITS.size()));
-        cases.getLast().disturb(random, softly);
-      }
+      Tables unedited = new Tables("unedited", 0);
+      List<Tables> undisturbed = together(EDITS.size(), i -> new Tables("plain" + i, i));
+      undisturbed.forEach(Tables::submit);
+      long[] seeds = random.longs(CASES).toArray();
+      List<Tables> cases =
+          together(
+              CASES,
+              i -> {
+                Tables tables = new Tables("t" + i, i % EDITS.size());
+                tables.disturb(new Random(seeds[i]), softly);
+                return tables;
+              });
       cluster.start("worker-1");
 
       undisturbed.forEach(each -> assertThat(each.succeeds()).as(each.sql()).isTrue());
@@ -113,6 +117,13 @@ class RandomDdlTest {
       softly.assertAll();
       assertThat(cases).as("jobs that the DDL has left alone").anyMatch(Tables::succeeds);
     }
+  }
+
+  private static <T> List<T> together(int count, IntFunction<T> step) {
+    return IntStream.range(0, count)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(8, step::apply))
+        .toList();
   }
 
   private static String tokens() {
