@@ -57,13 +57,14 @@ public record FilterNames(List<String> inherited, List<String> withheld) {
     List<String> own = own(column);
     List<String> withheld =
         own.stream()
-            .filter(
-                name -> meant.containsKey(name) && (namesake < 0 || meant.get(name) != namesake))
+            .filter(name ->
+                meant.containsKey(name) && (namesake < 0 || !meant.get(name).equals(namesake)))
             .toList();
     Stream<String> inherited =
         namesake >= 0
             ? meant.keySet().stream()
-                .filter(name -> meant.get(name) == namesake && !own.contains(name))
+                .filter(
+                    name -> meant.getOrDefault(name, UNUSABLE) == namesake && !own.contains(name))
             : withheld.isEmpty() ? Stream.empty() : Stream.of(nextGeneration(column, meant));
     return new FilterNames(inherited.toList(), withheld);
   }
