@@ -2,21 +2,40 @@ package io.varve.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.node.Identity;
+import io.varve.known.KnownBug;
+import io.varve.meta.log.Mark;
+import io.varve.meta.log.Witness;
+import io.varve.meta.recovery.Failover;
 import io.varve.meta.recovery.Follower;
 import io.varve.meta.recovery.History;
 import io.varve.meta.recovery.Promotion;
+import io.varve.meta.recovery.PromotionReport;
 import io.varve.meta.recovery.Restore;
 import io.varve.objects.InterruptedStore;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.ObjectStore;
+import io.varve.timeline.Node;
+import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.NeededFile;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a standby refuses and reports. {@link StandbyModelTest} has its races. */
 class StandbyTest {
@@ -145,6 +164,238 @@ class StandbyTest {
 
     assertThatThrownBy(followerOf(old, standby)::round).hasMessageContaining("rolled back");
     StorageLife.assertHolds(standby, promotion.run().state(), original.now());
+  }
+
+  @Test
+  void itStaysAtAForkAfterTheOriginalsNumbersHavePassedItsOwn() {
+    MemoryObjectStore old = copyOf(original.storage());
+    byte[] oldDisk = original.disk();
+    original.push();
+    follower.round();
+
+    time.run(original.wallMillis() - time.wallMillis() + 10_000);
+    StoredLeader again = new StoredLeader(old, time, oldDisk, dir, 2);
+    time.run(60_000);
+    assertThat(again.image().timeline().commit()).isGreaterThan(original.commit());
+
+    assertStaysWithTheOriginal(old);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itDoesNotFollowARestoreOfAnOldCopy(boolean replays) throws Restore.WouldLose {
+    MemoryObjectStore old = copyOf(original.storage());
+    original.push();
+    follower.round();
+
+    var _ = new Restore(old, null, replays, false).run(null);
+
+    assertStaysWithTheOriginal(old);
+  }
+
+  private void assertStaysWithTheOriginal(ObjectStore fork) {
+    assertThatThrownBy(followerOf(fork, standby)::round)
+        .hasMessageContaining("rolled back")
+        .extracting("code")
+        .isEqualTo(ErrorCode.CONFLICT);
+    assertThatThrownBy(failover(fork, promotion)::run).hasMessageContaining("rolled back");
+    StorageLife.assertHolds(standby, promotion.run().state(), original.now());
+  }
+
+  @Test
+  void itFollowsGoingBackPastCommitsThatCameDuringTheRestore() throws Restore.WouldLose {
+    original.backUp();
+    StorageLife.Contents backedUp = original.now();
+    original.push();
+    Runnable overtake =
+        () -> {
+          original.push();
+          follower.round();
+        };
+
+    var _ =
+        new Restore(new InterruptedStore(original.storage(), 0, overtake), null, false, false)
+            .run(null);
+    follower.round();
+
+    StorageLife.assertHolds(standby, promotion.run().state(), backedUp);
+  }
+
+  @Test
+  void aPromotedClusterKnowsTheOriginalsStoresButNotTheirAddresses() {
+    original.startAStore("store-9");
+    follower.round();
+    var _ = promotion.run();
+
+    assertThat(History.read(standby).latest().gone())
+        .extracting(Node::name, Node::rpc)
+        .containsExactly(tuple("store-9", ""));
+  }
+
+  @Test
+  void theReportOfGoingBackNamesAProducerThatBeganAfterTheBackup() {
+    original.backUp();
+    original.pushAs("web-2");
+
+    assertThat(new Restore(original.storage(), null, false, false).preview().lines())
+        .contains("  producer web-2 must send again from seq 0");
+  }
+
+  @Test
+  void aBadCopyStaysKnownUntilItIsMended() {
+    String key = damageANewFile();
+    Follower lenient = new Follower(original.storage(), standby, true, time);
+    assertThatThrownBy(lenient::round).hasMessageContaining(key);
+    lenient.round();
+    assertThatThrownBy(promotion::run).hasMessageContaining(key);
+
+    original.storage().put(key, StorageLife.SEGMENT.bytes());
+    follower.round();
+
+    assertThat(standby.get(key)).isEqualTo(StorageLife.SEGMENT.bytes());
+    assertThat(promotion.run().faults()).isEmpty();
+  }
+
+  @Test
+  void aLostFileThatOnlyAnUndoWantsDoesNotHoldItBack() {
+    String key = damageANewFile();
+    assertThatThrownBy(follower::round).hasMessageContaining(key);
+
+    original.correct();
+    follower.round();
+
+    assertThat(follower.commit()).isEqualTo(original.commit());
+    assertThat(promotion.preview().faults()).singleElement().asString().contains("undo", key);
+  }
+
+  @Test
+  void aFailoverLosesOnlyTheBadFileAndOnlyIfThatIsAccepted() {
+    follower.round();
+    String key = damageANewFile();
+    original.push();
+
+    assertThatThrownBy(failover(original.storage(), promotion)::run)
+        .hasMessageContainingAll("was not promoted", key, "--accept-loss");
+    original.push(); // It is not sealed.
+    PromotionReport report = failover(original.storage(), new Promotion(standby, true)).run();
+
+    assertThat(report.faults()).singleElement().asString().contains(key);
+    StorageLife.assertHolds(standby, report.state(), original.now());
+  }
+
+  @Test
+  void theOriginalAcknowledgesNothingAfterAFailoverUntilItIsRestored() throws Restore.WouldLose {
+    follower.round();
+    // The standby's first write is the note of the first round.
+    var busy = new Promotion(new InterruptedStore(standby, 1, original::push), false);
+
+    StorageLife.assertHolds(
+        standby, failover(original.storage(), busy).run().state(), original.now());
+
+    StorageLife.Contents last = original.now();
+    assertThatThrownBy(original::push).hasMessageContaining("does not lead");
+    CatalogImage restored = new Restore(original.storage(), null, true, false).run(null).state();
+    StorageLife.assertHolds(original.storage(), restored, last);
+  }
+
+  @Test
+  void anOriginalThatCannotBeSealedIsLeftOnlyIfThatIsAccepted() {
+    follower.round();
+    original.push();
+    ObjectStore readOnly =
+        intercepted(
+            original.storage(),
+            request -> {
+              if (request.startsWith("put")) {
+                throw new VarveException(ErrorCode.UNAVAILABLE, "Access denied");
+              }
+            });
+
+    assertThatThrownBy(failover(readOnly, promotion)::run).hasMessageContaining("not be sealed");
+    PromotionReport report = failover(readOnly, new Promotion(standby, true)).run();
+
+    StorageLife.assertHolds(standby, report.state(), original.now());
+  }
+
+  /** A fault is a kill, one failed request, or an outage that lasts. */
+  @ParameterizedTest
+  @ValueSource(strings = {"kill", "error", "outage"})
+  void aFailoverThatIsStoppedAtAnyRequestLosesNothing(String fault) {
+    follower.round();
+    original.mergeAllPushedAndWait();
+    original.push();
+
+    for (int stop = 0, made = 1; stop < made; stop++) {
+      MemoryObjectStore source = copyOf(original.storage());
+      MemoryObjectStore target = copyOf(standby);
+      AtomicInteger requests = new AtomicInteger();
+      int first = stop;
+      Consumer<String> faulty =
+          _ -> {
+            int number = requests.getAndIncrement();
+            if (number == first || (number > first && !fault.equals("error"))) {
+              throw fault.equals("kill")
+                  ? new InterruptedStore.Killed()
+                  : new VarveException(ErrorCode.UNAVAILABLE, "It timed out");
+            }
+          };
+      var _ =
+          catchThrowable(
+              failover(
+                      intercepted(source, faulty),
+                      new Promotion(intercepted(target, faulty), false))
+                  ::run);
+      made = requests.get() > stop ? stop + 2 : 0;
+      if (new Witness(target, time).isBlank()) {
+        var _ = failover(source, new Promotion(target, false)).run();
+      }
+
+      StorageLife.assertHolds(target, History.read(target).latest(), original.now());
+      assertThat(new Witness(source, time).read().kind()).isEqualTo(Mark.Kind.SEAL);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N4318", failsWith = "the erased file")
+  void aCompletedErasureDoesNotComeBackWithAPromotion() {
+    follower.round();
+    String erased = original.eraseTheLastPush();
+
+    assertThat(NeededFile.in(promotion.run().state()))
+        .as("the erased file")
+        .noneMatch(each -> each.file().key().equals(erased));
+  }
+
+  private String damageANewFile() {
+    original.push();
+    String key = original.now().table().getLast();
+    original.storage().put(key, new byte[StorageLife.SEGMENT.bytes().length]);
+    return key;
+  }
+
+  private Failover failover(ObjectStore source, Promotion promotion) {
+    return new Failover(source, promotion, time, _ -> {});
+  }
+
+  private MemoryObjectStore copyOf(ObjectStore storage) {
+    MemoryObjectStore copy = new MemoryObjectStore(time);
+    storage.list("").forEach(object -> copy.put(object.key(), storage.get(object.key())));
+    return copy;
+  }
+
+  /** Gives each request's name to something that may fail it. */
+  private static ObjectStore intercepted(ObjectStore storage, Consumer<String> before) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          before.accept(method.getName());
+          try {
+            return method.invoke(storage, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    Class<?>[] types = {ObjectStore.class};
+    return (ObjectStore) Proxy.newProxyInstance(StandbyTest.class.getClassLoader(), types, handler);
   }
 
   private StorageLife newCluster() {

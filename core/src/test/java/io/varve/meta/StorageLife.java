@@ -107,6 +107,15 @@ final class StorageLife {
     return objects;
   }
 
+  /** What the replica's disk holds now. */
+  byte[] disk() {
+    return leader.disk();
+  }
+
+  long wallMillis() {
+    return time.wallMillis();
+  }
+
   void step() {
     switch (random.nextInt(16)) {
       case 0, 1 -> push();
@@ -192,7 +201,18 @@ final class StorageLife {
     return new Command.Push(random.nextLong(), "t", table, List.of(batch));
   }
 
-  private void correct() {
+  /** A batch without rows that makes a producer known. */
+  void pushAs(String producer) {
+    long table = leader.image().timeline().requireTable("t").id();
+    var batch = new Command.Batch(producer, 0, 0, List.of());
+    leader.submit(new Command.Push(random.nextLong(), "t", table, List.of(batch)));
+  }
+
+  void startAStore(String name) {
+    done(new Command.OpenSession(random.nextLong(), name, Node.STORE, "s:1", "s:2"));
+  }
+
+  void correct() {
     long lock =
         done(new Command.LockReplace(random.nextLong(), "t", BUCKET, null, Duration.ofMinutes(1)));
     StoredSegment output = upload();

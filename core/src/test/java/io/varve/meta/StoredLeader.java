@@ -160,6 +160,10 @@ final class StoredLeader implements Log {
   /** Ends the run, and returns its disk. */
   byte[] kill() {
     reign = null;
+    return disk();
+  }
+
+  byte[] disk() {
     var out = new ByteArrayOutputStream();
     try {
       machine.image().writeTo(out);

@@ -18,6 +18,7 @@ import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup;
+import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import io.varve.worker.Rig;
 import io.varve.worker.env.Run;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -461,6 +463,25 @@ final class StoredRollupsTest {
     assertThat(fetchedBy("SELECT * FROM t WHERE text = 'ab'"))
         .hasSize(1)
         .isSubsetOf(rollupObjects());
+  }
+
+  @Test
+  void goingBackPastAnAddedColumnForgetsWhatWasSpentOnIt() {
+    fill(List.of("key"), 100);
+    CatalogImage backup = rig.image();
+    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
+    rig.define(
+        schema.withColumns(
+            Stream.concat(
+                    schema.columns().stream(), Stream.of(new Column("device", ColumnType.STRING)))
+                .toList()));
+    store.publish(WHOLE, true);
+    store.ask("SELECT device, COUNT(*) FROM t GROUP BY 1", WHOLE);
+
+    rig.restore(backup);
+    rig.loop.run(5_000);
+
+    assertThat(rig.logged(Command.ChooseRollup.class)).isEmpty();
   }
 
   private void askOften(FollowingStore asked, String sql, int times) {

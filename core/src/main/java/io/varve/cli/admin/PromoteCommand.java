@@ -5,7 +5,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cli.node.NodeFile;
 import io.varve.meta.UnfinishedCopy;
-import io.varve.meta.recovery.Follower;
+import io.varve.meta.recovery.Failover;
 import io.varve.meta.recovery.History;
 import io.varve.meta.recovery.Promotion;
 import io.varve.meta.recovery.PromotionReport;
@@ -27,8 +27,8 @@ import picocli.CommandLine.Parameters;
     name = "promote",
     description = "Makes a standby a cluster of its own, and reports which commits it lacks.")
 public final class PromoteCommand implements Callable<Integer> {
-  /** The original may be what is down, and a promotion must not wait for that. */
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  /** The original may be what is down, and the operator must soon learn of that. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   @Parameters(paramLabel = "LOCATION", description = "The standby's object storage.")
   String location = "";
@@ -37,13 +37,15 @@ public final class PromoteCommand implements Callable<Integer> {
       names = "--from",
       paramLabel = "LOCATION",
       description =
-          "The original's object storage. If it answers, the standby first catches up with it.")
+          "The original's object storage. The standby takes all its commits, and it is sealed.")
   @Nullable String from;
 
   @Option(names = "--dry-run", description = "Only report, after reading every file.")
   boolean dryRun;
 
-  @Option(names = "--accept-loss", description = "Go on although the standby lacks files.")
+  @Option(
+      names = "--accept-loss",
+      description = "Go on although files are lost, or the original cannot be sealed.")
   boolean acceptLoss;
 
   @Override
@@ -54,10 +56,12 @@ public final class PromoteCommand implements Callable<Integer> {
     }
     Promotion promotion = new Promotion(standby, acceptLoss);
     ObjectStore original = from == null ? null : reach(from, promotion);
-    if (original != null && !dryRun) {
-      catchUp(new Follower(original, standby, false, Clock.SYSTEM));
-    }
-    PromotionReport report = dryRun ? promotion.preview() : promotion.run();
+    PromotionReport report =
+        dryRun
+            ? promotion.preview()
+            : original == null
+                ? promotion.run()
+                : new Failover(original, promotion, Clock.SYSTEM, System.out::println).run();
     report.lines(original == null ? null : historyOf(original)).forEach(System.out::println);
     System.out.println(
         dryRun
@@ -67,26 +71,21 @@ public final class PromoteCommand implements Callable<Integer> {
     return dryRun && !report.faults().isEmpty() ? 1 : 0;
   }
 
-  private static @Nullable ObjectStore reach(String location, Promotion promotion) {
-    ObjectStore original = ObjectStores.openExisting(NodeFile.absolute(location));
+  private static ObjectStore reach(String location, Promotion promotion) {
     try {
-      soon(() -> promotion.requireStandbyOf(original));
-      return original;
+      return resultOf(() -> {
+        ObjectStore original = ObjectStores.openExisting(NodeFile.absolute(location));
+        promotion.requireStandbyOf(original);
+        return MetaTarget.adopted(original);
+      });
     } catch (VarveException e) {
-      if (e.code() == ErrorCode.CONFLICT) {
-        throw e;
-      }
-      System.out.println("The original cannot be read: " + e.getMessage());
-      return null;
-    }
-  }
-
-  /** A round that is given up goes on until the promotion stops it, as any follower's does. */
-  private static void catchUp(Follower follower) {
-    try {
-      soon(follower::round);
-    } catch (VarveException e) {
-      System.out.println("The standby could not catch up: " + e.getMessage());
+      throw e.code() == ErrorCode.CONFLICT
+          ? e
+          : new VarveException(
+              e.code(),
+              "The original cannot be read, so nothing was changed: %s%nTo promote without its last commits, leave out --from."
+                  .formatted(e.getMessage()),
+              e);
     }
   }
 
@@ -97,14 +96,6 @@ public final class PromoteCommand implements Callable<Integer> {
       System.out.println("The original cannot be read: " + e.getMessage());
       return null;
     }
-  }
-
-  private static void soon(Runnable work) {
-    var _ =
-        resultOf(() -> {
-          work.run();
-          return true;
-        });
   }
 
   private static <T> T resultOf(Supplier<T> work) {

@@ -33,7 +33,10 @@ public record Mark(
     CLAIM,
     /** The leader's log has grown. */
     PROGRESS,
-    /** A restore of a release up to 0.2.0 ended the incarnation. Nobody may lead it again. */
+    /**
+     * A standby's promotion, or a restore of a release up to 0.2.0, ended the incarnation. Nobody
+     * may lead it again.
+     */
     SEAL,
     /**
      * The last mark is damaged, and this is the last that can be read. A claim that follows is
@@ -86,6 +89,10 @@ public record Mark(
 
   Mark advancedTo(Position later, long laterCommit) {
     return new Mark(Kind.PROGRESS, incarnation, beginning, leaderTerm, later, laterCommit, writer);
+  }
+
+  Mark sealed() {
+    return new Mark(Kind.SEAL, incarnation, beginning, leaderTerm, position, commit, "");
   }
 
   Mark beforeDamage() {

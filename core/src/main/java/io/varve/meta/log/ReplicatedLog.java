@@ -340,7 +340,7 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     }
     open.catchUpTo(mark.position());
     if (mark.kind() == Mark.Kind.SEAL) {
-      return "A restore has begun. If it is no longer running, run `bin/varve restore` again.";
+      return "Object storage is sealed, since its standby is being promoted or has been, or a restore was cut short. To go on here all the same, run `bin/varve restore`.";
     }
     if (!mark.isHeldBy(open.incarnation(), open.logEnd())) {
       return whatToDoBehind(mark);

@@ -165,12 +165,33 @@ public final class Witness {
    * @return the last mark of the old incarnation, or null if the new one did not begin
    */
   public @Nullable Mark open(Mark open, Predicate<Mark> allowed) {
+    return takeOver(open::sharesHistoryWith, last -> allowed.test(last) ? open : null);
+  }
+
+  /** Ends the current incarnation. Nothing is acknowledged any more, until a restore begins one. */
+  public void seal() {
+    var _ =
+        takeOver(
+            last -> last.kind() == Kind.SEAL,
+            last -> {
+              if (last.kind() == Kind.UNREADABLE) {
+                throw new VarveException(
+                    ErrorCode.DAMAGED, "The last object in " + Chain.PREFIX + " is damaged");
+              }
+              return last.sealed();
+            });
+    endGivingWay();
+  }
+
+  /** Adds a mark although a leader may be adding its own, and returns the one before it. */
+  private @Nullable Mark takeOver(Predicate<Mark> done, Function<Mark, @Nullable Mark> successor) {
     long deadline = clock.nanos() + OPEN_WITHIN.toNanos();
     Mark before = null;
     // Only a later reading tells whether a slow put made the last mark, or filled a deleted one's
     // place.
-    for (Chain.End end = chain.end(); !end.mark().sharesHistoryWith(open); end = chain.end()) {
-      if (!allowed.test(end.mark())) {
+    for (Chain.End end = chain.end(); !done.test(end.mark()); end = chain.end()) {
+      Mark next = successor.apply(end.mark());
+      if (next == null) {
         return null;
       }
       if (before != null) {
@@ -182,7 +203,7 @@ public final class Witness {
         objects.put(GIVE_WAY, new byte[] {1});
       }
       before = end.mark();
-      extend(end, open);
+      extend(end, next);
     }
     return before;
   }

@@ -40,11 +40,18 @@ final class CopiedFiles {
         .forEach(object -> sizes.put(object.key(), object.size()));
   }
 
-  /** Takes those of a state's files that are there in full as read already. */
-  void trust(CatalogImage state) {
+  /** Takes a state's files as read already, unless they are cut short or noted as bad. */
+  void trust(CatalogImage state, Set<String> bad) {
     List<NeededFile> needed = irreplaceable(NeededFile.in(state));
-    needed.forEach(each -> sound.add(each.file()));
+    needed.stream()
+        .filter(each -> !bad.contains(each.file().key()))
+        .forEach(each -> sound.add(each.file()));
     faultsOf(needed, false).forEach(fault -> sound.remove(fault.file()));
+  }
+
+  /** How many objects it has. */
+  int count() {
+    return sizes.size();
   }
 
   /**

@@ -1,20 +1,21 @@
 package io.varve.meta.recovery;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 
-import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.node.Identity;
 import io.varve.meta.Verify;
 import io.varve.meta.log.Mark;
-import io.varve.meta.log.Witness;
 import io.varve.meta.recovery.Standby.Whole;
 import io.varve.objects.ObjectStore;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.KnownStores;
 import io.varve.timeline.catalog.NeededFile;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 
@@ -30,19 +31,30 @@ public record Promotion(ObjectStore objects, boolean acceptsLoss) {
     return inspect(true).report();
   }
 
-  /** Refuses a standby that lacks files while its followers can still mend it. */
-  public PromotionReport run() {
+  /** Refuses a standby that lacks files, and changes nothing. */
+  void requireWhole() {
     requireAskedFor(inspect(false).report());
+  }
+
+  /** Checks first, while its followers can still mend the standby. */
+  public PromotionReport run() {
+    requireWhole();
     Standby standby = new Standby(objects);
     standby.fence();
     Inspected last = inspect(false);
     PromotionReport report = last.report();
     requireAskedFor(report);
     CatalogImage state = report.state();
-    Copy.found(objects, state, Mark.opening(0, report.seenCommit()), state.protocol());
+    // The original's stores keep their rows, so an erasure must wait until they are forgotten.
+    Copy.found(
+        objects,
+        KnownStores.carriedBack(state, state),
+        Mark.opening(0, report.seenCommit()),
+        state.protocol());
     // Only the promotion that took effect knows which state counts.
     try {
       standby.deleteStates(_ -> true, () -> {});
+      standby.badObjects().forEach(standby::forgetBad);
       last.files().deleteDead(state, NeededFile.in(state), () -> {});
     } catch (VarveException _) {
       // The new cluster finds them as orphans.
@@ -56,6 +68,7 @@ public record Promotion(ObjectStore objects, boolean acceptsLoss) {
     if (cluster == null) {
       throw new VarveException(ErrorCode.NOT_FOUND, "Its location holds no cluster");
     }
+    new Standby(objects).requireNoCluster();
     if (!Standby.originOf(cluster).equals(new Standby(objects).origin())) {
       throw new VarveException(
           ErrorCode.CONFLICT, "This is no standby of cluster " + cluster + ", which --from names");
@@ -67,7 +80,14 @@ public record Promotion(ObjectStore objects, boolean acceptsLoss) {
   private Inspected inspect(boolean readContents) {
     Whole whole = newest();
     CopiedFiles files = new CopiedFiles(objects);
-    List<Verify.Fault> faults = files.faultsOf(NeededFile.in(whole.state()), readContents);
+    Set<String> bad = new Standby(objects).badObjects();
+    Map<Boolean, List<NeededFile>> toRead =
+        NeededFile.in(whole.state()).stream()
+            .collect(partitioningBy(each -> readContents || bad.contains(each.file().key())));
+    List<Verify.Fault> faults =
+        toRead.entrySet().stream()
+            .flatMap(part -> files.faultsOf(part.getValue(), part.getKey()).stream())
+            .toList();
     if (!faults.isEmpty() && readContents) {
       // That takes so long that a follower deletes some meanwhile.
       Set<FileRef> later =
@@ -80,12 +100,10 @@ public record Promotion(ObjectStore objects, boolean acceptsLoss) {
   }
 
   private Whole newest() {
-    Whole whole = new Standby(objects).newest();
-    if (!new Witness(objects, Clock.SYSTEM).isBlank()) {
-      throw new VarveException(
-          ErrorCode.CONFLICT,
-          "This location already holds a cluster. If an earlier promotion made it, that is complete.");
-    } else if (whole == null) {
+    Standby standby = new Standby(objects);
+    Whole whole = standby.newest();
+    standby.requireNoCluster();
+    if (whole == null) {
       throw new VarveException(
           ErrorCode.NOT_FOUND,
           "This location holds no standby with a whole commit. `bin/varve restore --to LOCATION --follow` makes one.");

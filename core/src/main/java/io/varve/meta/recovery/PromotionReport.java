@@ -63,7 +63,9 @@ public record PromotionReport(
     } else {
       lines.add("Lacks: no commit that the original's object storage has a record of");
     }
-    lines.addAll(RestoreReport.linesOf(state, List.of(), faults));
+    lines.addAll(
+        RestoreReport.linesOf(
+            state, original == null ? state : original.latest(), List.of(), faults));
     return lines;
   }
 

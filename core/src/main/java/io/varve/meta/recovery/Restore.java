@@ -11,6 +11,7 @@ import io.varve.meta.log.Witness;
 import io.varve.objects.ObjectStore;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.catalog.KnownStores;
+import io.varve.timeline.catalog.Lineage;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -103,15 +104,22 @@ public record Restore(
         Identity.mendIn(objects, cluster);
       }
       Identity.establishIn(objects, cluster);
+      CatalogImage latest = plan.history().latest();
+      CatalogImage state =
+          settleIn.apply(KnownStores.carriedBack(latest, plan.withJobsCancelled()));
+      long highest = seen.applyAsLong(latest);
+      long now = Clock.SYSTEM.wallMillis();
       Mark ended =
           new Opening(
-                  objects,
-                  planned,
-                  settleIn.apply(
-                      KnownStores.carriedBack(plan.history().latest(), plan.withJobsCancelled())),
-                  seen.applyAsLong(plan.history().latest()),
-                  kept)
-              .make(planned, allowed);
+                  objects, planned, Lineage.succeeding(latest, false, state, now), highest, kept)
+              .make(planned, allowed.and(planned::equals));
+      if (ended == null && allowed.test(new Witness(objects, Clock.SYSTEM).read())) {
+        // A leader is at work here, so this is no old copy, and going back gives up its commits.
+        ended =
+            new Opening(
+                    objects, planned, Lineage.succeeding(latest, true, state, now), highest, kept)
+                .make(planned, allowed);
+      }
       if (ended == null) {
         throw overtaken(planned);
       }

@@ -32,7 +32,7 @@ public record RestoreGuard(Witness witness, ReplicaAddresses replicas, Set<Strin
   public Mark check() {
     Mark last = witness.read();
     if (last.kind() == Mark.Kind.SEAL) {
-      return last; // An earlier restore was cut short, and nobody can lead until one ends.
+      return last; // Nobody can lead until a restore ends.
     }
     new CompletableFuture<Boolean>()
         .completeOnTimeout(true, WATCH.toMillis(), TimeUnit.MILLISECONDS)

@@ -123,6 +123,14 @@ record RestorePlan(
     List<ObjectInfo> unnamed =
         source.list(ObjectKeys.PREFIX).stream().filter(o -> state.unaccounted(o.key())).toList();
     return new RestoreReport(
-        state, start, last, history.backups(), skipped, unnamed, faults, jobsToCancel());
+        state,
+        start,
+        history.latest(),
+        last,
+        history.backups(),
+        skipped,
+        unnamed,
+        faults,
+        jobsToCancel());
   }
 }

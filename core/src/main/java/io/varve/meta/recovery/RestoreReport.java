@@ -11,12 +11,14 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.CatalogImage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * What a restore loses.
  *
  * @param state the start, and what was replayed onto it
+ * @param latest as far as the history that ends could be read
  * @param last the witness's last mark before the restore
  * @param backups those that can be gone back to, oldest first
  * @param skipped why each later start could not be used
@@ -27,6 +29,7 @@ import java.util.TreeMap;
 public record RestoreReport(
     CatalogImage state,
     History.Start start,
+    CatalogImage latest,
     Mark last,
     List<Stored> backups,
     List<String> skipped,
@@ -35,7 +38,8 @@ public record RestoreReport(
     List<Long> cancelled) {
 
   RestoreReport after(Mark ended) {
-    return new RestoreReport(state, start, ended, backups, skipped, unnamed, faults, cancelled);
+    return new RestoreReport(
+        state, start, latest, ended, backups, skipped, unnamed, faults, cancelled);
   }
 
   boolean losesCommits() {
@@ -67,20 +71,25 @@ public record RestoreReport(
     lines.add(
         "Uploads that this state does not name, and that will be deleted: %d, with %d bytes"
             .formatted(unnamed.size(), unnamed.stream().mapToLong(ObjectInfo::size).sum()));
-    lines.addAll(linesOf(state, cancelled, faults));
+    lines.addAll(linesOf(state, latest, cancelled, faults));
     return lines;
   }
 
   /** What a cluster begins with, and what its streams, producers and jobs do next. */
-  static List<String> linesOf(CatalogImage state, List<Long> cancelled, List<Verify.Fault> faults) {
+  static List<String> linesOf(
+      CatalogImage state, CatalogImage latest, List<Long> cancelled, List<Verify.Fault> faults) {
     List<String> lines = new ArrayList<>();
-    state.timeline().tables().forEach(table -> describe(state, table, cancelled, lines));
+    state.timeline().tables().forEach(table -> describe(state, latest, table, cancelled, lines));
     faults.forEach(fault -> lines.add("Unreadable: " + fault));
     return lines;
   }
 
   private static void describe(
-      CatalogImage state, TableView table, List<Long> cancelled, List<String> lines) {
+      CatalogImage state,
+      CatalogImage latest,
+      TableView table,
+      List<Long> cancelled,
+      List<String> lines) {
     long rows =
         table.buckets().stream()
             .flatMap(bucket -> bucket.committed().stream())
@@ -93,9 +102,13 @@ public record RestoreReport(
             lines.add(
                 "  stream %s reads again by itself from %s"
                     .formatted(name, new TreeMap<>(offsets))));
-    new TreeMap<>(positions.producers())
-        .forEach((name, seq) ->
-            lines.add("  producer %s must send again from seq %d".formatted(name, seq)));
+    Map<String, Long> producers = new TreeMap<>(positions.producers());
+    latest.timeline().tables().stream()
+        .filter(later -> later.id() == table.id())
+        .flatMap(later -> latest.positions(later.name()).producers().keySet().stream())
+        .forEach(name -> producers.putIfAbsent(name, 0L));
+    producers.forEach(
+        (name, seq) -> lines.add("  producer %s must send again from seq %d".formatted(name, seq)));
     for (Job job : state.timeline().jobs()) {
       if (!job.finished() && job.spec().table().equals(table.name())) {
         lines.add(

@@ -2,19 +2,24 @@ package io.varve.meta.recovery;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.ImageObjects;
 import io.varve.meta.UnfinishedCopy;
+import io.varve.meta.log.Witness;
 import io.varve.objects.NumberedKey;
 import io.varve.objects.ObjectStore;
+import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.catalog.CatalogImage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 record Standby(ObjectStore objects) {
   private static final String PREFIX = UnfinishedCopy.STANDBY;
   private static final String SEEN = PREFIX + "seen";
+  private static final String BAD = PREFIX + "bad-";
   private static final String FENCE = "meta/promoted";
   private static final Pattern TIME_AND_COPY = Pattern.compile("-([0-9]{1,18})-[12]");
   private static final Pattern SIGHTING = Pattern.compile("([0-9]{1,18}) ([0-9]{1,18})\n");
@@ -44,9 +50,9 @@ record Standby(ObjectStore objects) {
   }
 
   /** It is stored twice, since all the files are of no use without it. */
-  void add(Sighting sighting, CatalogImage state) {
+  void add(Sighting sighting, CatalogImage state, Runnable beforePut) {
     for (int copy = 1; copy <= 2; copy++) {
-      requireUnfenced();
+      beforePut.run();
       var name = new NumberedKey(sighting.commit(), "-" + sighting.wallMillis() + "-" + copy);
       ImageObjects.write(objects, name.in(PREFIX), state::writeTo, Opening.scratch());
     }
@@ -106,6 +112,26 @@ record Standby(ObjectStore objects) {
         : null;
   }
 
+  /** The keys of the objects that did not read back whole, whatever their size. */
+  Set<String> badObjects() {
+    return objects.list(PREFIX).stream()
+        .filter(note -> note.key().startsWith(BAD))
+        .map(note -> ObjectKeys.PREFIX + note.key().substring(BAD.length()))
+        .collect(Collectors.toSet());
+  }
+
+  void noteBad(String key) {
+    objects.put(noteOf(key), new byte[] {1});
+  }
+
+  void forgetBad(String key) {
+    objects.delete(noteOf(key));
+  }
+
+  private static String noteOf(String key) {
+    return BAD + key.substring(ObjectKeys.PREFIX.length());
+  }
+
   /** Stops every follower, for good. */
   void fence() {
     objects.put(FENCE, new byte[] {1});
@@ -115,6 +141,15 @@ record Standby(ObjectStore objects) {
     if (objects.has(FENCE)) {
       throw new VarveException(
           ErrorCode.CONFLICT, "The standby has been promoted, so it follows no longer");
+    }
+  }
+
+  /** A fence alone does not say so, since the promotion that put it may have failed. */
+  void requireNoCluster() {
+    if (!new Witness(objects, Clock.SYSTEM).isBlank()) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "This location already holds a cluster. If an earlier promotion made it, that is complete.");
     }
   }
 

@@ -20,8 +20,12 @@ final class Candidate {
   /** Its charges are forgotten after so long without a query. It is renewed as often. */
   private static final Duration MEMORY = Duration.ofHours(1);
 
-  /** {@code need} is null for the rows themselves. */
-  record Key(long table, @Nullable RollupNeed need) {}
+  /**
+   * @param incarnation since going back to a backup takes columns away, and gives their ids to
+   *     others
+   * @param need null for the rows themselves
+   */
+  record Key(long table, long incarnation, @Nullable RollupNeed need) {}
 
   final Key key;
   final String name;

@@ -9,6 +9,7 @@ import io.varve.store.layout.LayoutQuery;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,6 +49,7 @@ public final class RollupDemand {
    */
   public record Use(
       long table,
+      long commit,
       TableImage image,
       LayoutQuery query,
       long projectedMillis,
@@ -71,6 +73,7 @@ public final class RollupDemand {
 
   private void charge(Use use, int weight, long rawRows) {
     LayoutQuery query = use.query;
+    long incarnation = CatalogImage.incarnationsUpTo(use.commit);
     RollupNeed need = query.select().rollupNeed();
     long bareMillis = Rollups.lengthOf(query.window()) - use.projectedMillis;
     // A cache with room lacks each file only once.
@@ -84,13 +87,13 @@ public final class RollupDemand {
             && (need == null || canBeKept(use.lacking.getMax(), bucketMillis))
             && query.select().keyFilter(query.params(), key).skipsSlots();
     if (toRows || use.readsRows) {
-      charge(new Candidate.Key(use.table, null), use, toRows ? fetching : 0);
+      charge(new Candidate.Key(use.table, incarnation, null), use, toRows ? fetching : 0);
     }
     if (need != null && (bareMillis >= Rollups.DAY || use.projectedMillis > 0)) {
       long buckets = use.readsRows || toRows ? 0 : bareMillis / bucketMillis;
       long reading = COST_OF_A_BUCKET * buckets + rawRows / ROWS_SCANNED_FOR_ONE_COPIED;
       charge(
-          new Candidate.Key(use.table, need),
+          new Candidate.Key(use.table, incarnation, need),
           use,
           bareMillis < Rollups.DAY ? 0 : reading + (toRows ? 0 : fetching));
     }
@@ -127,7 +130,9 @@ public final class RollupDemand {
               .filter(each -> each.id() == candidate.key.table())
               .findAny()
               .orElse(null);
-      if (table == null || candidate.isIdle(nowNanos)) {
+      if (table == null
+          || candidate.key.incarnation() != CatalogImage.incarnationsUpTo(timeline.commit())
+          || candidate.isIdle(nowNanos)) {
         candidates.remove(candidate.key);
       } else {
         candidate.review(table, nowNanos).ifPresent(each -> commands.add(each.meantFor(table)));

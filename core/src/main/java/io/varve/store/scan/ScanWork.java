@@ -197,7 +197,7 @@ final class ScanWork {
   }
 
   /** Call before anything is fetched. */
-  RollupDemand.Use use(long table, TableImage image) {
+  RollupDemand.Use use(long table, long commit, TableImage image) {
     long projected = 0;
     boolean readsRows = false;
     for (RollupRead read : rolled) {
@@ -205,7 +205,7 @@ final class ScanWork {
       projected += read.layer().keepsRows() ? 0 : Rollups.lengthOf(read.times());
     }
     return new RollupDemand.Use(
-        table, image, query, projected, readsRows, pieces.lackingSegments());
+        table, commit, image, query, projected, readsRows, pieces.lackingSegments());
   }
 
   Pieces pieces() {

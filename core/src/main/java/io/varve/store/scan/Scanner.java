@@ -134,7 +134,7 @@ final class Scanner {
     pieces.noteUses();
     lease.reads(pieces.files());
     int fetched = pieces.lacking().size();
-    RollupDemand.Use use = work.use(request.query().table(), image);
+    RollupDemand.Use use = work.use(request.query().table(), request.query().commit(), image);
     if (pieces.metParts() && request.view() == null && select.select().grouped()) {
       ahead.observe(request, stage.id(), select, image);
     }

@@ -151,6 +151,9 @@ public final class Catalog {
     if (step > MAX_CLOCK_STEP_MILLIS) {
       locks.renewAfterGap();
     }
+    if (elapsed != step) {
+      Lineage.noteBreak(state, wallMillis);
+    }
   }
 
   private Outcome once(long request, Command command) {

@@ -50,6 +50,11 @@ public record NeededFile(
     return listOf(walk -> walk.state(image));
   }
 
+  /** The same without what only an undo could read. */
+  public static List<NeededFile> withoutUndoIn(CatalogImage image) {
+    return listOf(walk -> walk.present(image));
+  }
+
   /** What running replaces read, and what they and the builds of rollups have staged. */
   public static List<NeededFile> byLocksIn(CatalogImage image) {
     return listOf(walk -> walk.locks(image));
@@ -116,22 +121,25 @@ public record NeededFile(
    */
   private record Walk(Consumer<NeededFile> each, Predicate<Object> enters) {
     void state(CatalogImage image) {
-      State state = image.thaw();
-      timeline("", image.timeline());
-      state.snapshots.forEach(snapshot ->
-          timeline(
-              "snapshot " + snapshot.name() + " of ",
-              Objects.requireNonNull(state.named.find(snapshot.commit()))));
-      state.histories.forEach(
-          history -> history.revisions().forEach(revision -> revision(history, revision)));
-      state.tables.forEach(this::inbox);
-      for (TableHistory history : state.histories) {
+      present(image);
+      for (TableHistory history : image.thaw().histories) {
+        history.revisions().forEach(revision -> revision(history, revision));
         if (history.dropped() != null) {
           TableView dropped = history.dropped().table();
           inbox(dropped);
           rollups("the dropped table ", dropped);
         }
       }
+    }
+
+    void present(CatalogImage image) {
+      State state = image.thaw();
+      timeline("", image.timeline());
+      state.snapshots.forEach(snapshot ->
+          timeline(
+              "snapshot " + snapshot.name() + " of ",
+              Objects.requireNonNull(state.named.find(snapshot.commit()))));
+      state.tables.forEach(this::inbox);
       for (RejectBook book : state.rejectBooks) {
         String what = "rejected records of stream " + book.stream() + " of " + book.table();
         book.files().forEach(kept -> each.accept(new NeededFile(what, kept.file(), null)));

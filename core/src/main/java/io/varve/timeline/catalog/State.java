@@ -132,6 +132,8 @@ final class State {
   Index<Long, ClosingRules.Permit> permits = Index.empty(Order.byLong(ClosingRules.Permit::id));
   Index<Long, Reopening> reopenings = Index.empty(Order.byLong(Reopening::commit));
 
+  Index<Long, Lineage.Break> breaks = Index.empty(Lineage.ORDER);
+
   final FileBook files = new FileBook();
 
   State copy() {
@@ -187,6 +189,7 @@ final class State {
     requestIds = other.requestIds;
     droppedInserts = other.droppedInserts;
     takenFiles = other.takenFiles;
+    breaks = other.breaks;
     files.become(other.files);
   }
 

@@ -2,6 +2,7 @@ package io.varve.writer.stream;
 
 import io.varve.base.Clock;
 import io.varve.base.Suspects;
+import io.varve.base.VarveException;
 import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
@@ -216,6 +217,18 @@ final class ChunkDecoder {
 
   NearKeyTally nearKeys() {
     return nearKeys;
+  }
+
+  /** Why this release cannot read the definition, as when a later one wrote its SQL, or null. */
+  @Nullable String incomprehension() {
+    try {
+      if (readers.isEmpty()) {
+        readers.add(new RecordReader(schema, nearKeys));
+      }
+      return null;
+    } catch (VarveException e) {
+      return "This writer cannot read the table's definition: " + e.getMessage();
+    }
   }
 
   /** Why the records so far should not be stored under this definition, or null. */

@@ -48,6 +48,7 @@ public final class StreamTask {
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
   private static final String ALLOCATING = "allocating";
   private static final String MATCHING = "matching records with columns";
+  private static final String DEFINING = "reading the definition";
   private static final Duration WAIT_FOR_STORES = Duration.ofMillis(20);
 
   private final Loop loop;
@@ -286,6 +287,13 @@ public final class StreamTask {
       if (!holdsBack(records)) {
         advance(records);
       }
+      return;
+    }
+    String incomprehension = decoder.incomprehension();
+    channel.report(DEFINING, incomprehension);
+    if (incomprehension != null) {
+      unpublished.addFirst(records);
+      channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
       return;
     }
     int alike = owed.firstRunOf(records.records());

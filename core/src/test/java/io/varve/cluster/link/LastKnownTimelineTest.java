@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
+import io.varve.known.KnownBug;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
@@ -81,6 +82,18 @@ final class LastKnownTimelineTest implements StoredLog, Rpc {
 
     assertThat(find().commit()).isEqualTo(last.timeline().commit());
     assertThat(called).contains(STORE);
+  }
+
+  @Test
+  @KnownBug(id = "N4319", failsWith = "moved:")
+  void followsMovesOnStorageThatWasMovedAfterEveryReplica() {
+    new Home(objects, "before", List.of("meta-1:1")).note();
+    ReplicaAddresses.move(objects, "meta-1", "moved:1");
+    new Home(objects, "here", List.of("moved:2")).note();
+
+    new ReplicaAddresses(Map.of("meta-1", "meta-1:1"), "here", objects, this).lookForMoves();
+
+    assertThat(called).contains("moved:2");
   }
 
   @Test

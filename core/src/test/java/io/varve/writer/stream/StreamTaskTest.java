@@ -13,6 +13,8 @@ import io.varve.cluster.api.RejectedRecord;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.Rules;
@@ -34,6 +36,23 @@ class StreamTaskTest {
       rig.produce(0, 0, rowsEach);
       rig.loop.run(100);
     }
+  }
+
+  @Test
+  void aDefinitionFromALaterReleaseStallsOnlyItsStream() {
+    TableSchema plain = rig.table().schema();
+    Transform unknown = Transform.of(List.of(), List.of(), "NEXT_YEARS_FUNCTION(id)");
+    rig.meta.done(
+        new Command.PutTable(rig.request(), WriterRig.TABLE, plain.transformedBy(unknown)));
+    rig.produce(0, 1, 3);
+    rig.loop.run(5_000);
+
+    assertThat(rig.task().ended()).isNotDone();
+    assertThat(rig.table().tasks().getFirst().error()).contains("NEXT_YEARS_FUNCTION");
+
+    rig.putTable();
+    rig.loop.run(5_000);
+    assertThat(rig.committed()).isEqualTo(rig.produced());
   }
 
   @Test
