@@ -53,7 +53,7 @@ final class Freeze {
           "writer.commitMillis",
           "3600000",
           "meta.snapshotBytes",
-          "229376",
+          "327680",
           "worker.rollupQuietSeconds",
           "1",
           "meta.leaseMillis",
@@ -99,6 +99,7 @@ final class Freeze {
     runJobs();
     keepHistory();
     NewerTables.fill(cluster);
+    RenamedTables.fill(varve);
     varve.putTable(TABLE, LATER_DEFINITION);
     InFlight.lockAnHour(varve);
     replaceBesideAppends();
@@ -160,11 +161,13 @@ final class Freeze {
     assertThat(varve.timeline(TABLE, REPLACED_HOUR).findValuesAsString("state"))
         .contains("pending");
     varve.send("POST", replace + "/commit", "").orThrow();
-    varve.send("DELETE", lock(), "").orThrow();
+    // A snapshot has the writer commit its rows as they are, where a lock would backdate them.
+    varve.send("PUT", "/v1/snapshots/flush", "{\"tables\": [\"" + TABLE + "\"]}").orThrow();
+    varve.send("DELETE", "/v1/snapshots/flush", "").orThrow();
     assertThat(varve.stream(TABLE, "live").at("/partitions/0/committed").asLong()).isEqualTo(51);
   }
 
-  /** Has the writer commit its stream rows, locks the hour, and returns the replace's path. */
+  /** Locks the hour, and returns the replace's path. */
   private String lock() {
     String body = "{\"interval\": \"" + REPLACED_HOUR + "\"}";
     var lock = varve.send("POST", "/v1/tables/" + TABLE + "/replaces", body).orThrow();

@@ -33,5 +33,8 @@ class FrozenClusterTest extends OnFrozenClusters {
       lake.assertExported(varve);
       NewerTables.finish(varve);
     }
+    if (hasRenamedTables()) {
+      RenamedTables.finish(varve);
+    }
   }
 }

@@ -6,6 +6,8 @@ import io.varve.base.Mappers;
 import io.varve.bench.rig.S3Server;
 import io.varve.bench.rig.StorageLatency;
 import io.varve.bench.rig.VarveClient;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -16,9 +18,15 @@ import tools.jackson.databind.JsonNode;
  * S3, where a job's URI names neither a port nor a folder of the machine that froze it.
  */
 final class FrozenLake implements AutoCloseable {
+  /** A file with one order, at a price of 7. */
+  static final String ORDERS = "s3://varve/orders.ndjson";
+
   private final S3Server server;
 
-  FrozenLake(Path folder) {
+  FrozenLake(Path folder) throws IOException {
+    Files.writeString(
+        Files.createDirectories(folder).resolve("orders.ndjson"),
+        "{\"__time\": 0, \"shop\": 1, \"price\": 7}\n");
     server = new S3Server(folder, StorageLatency.NONE);
   }
 

@@ -30,7 +30,7 @@ import tools.jackson.databind.JsonNode;
  * no longer open: teach the code to read the old format, and leave the folder as it is.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
 abstract class OnFrozenClusters {
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -69,6 +69,10 @@ abstract class OnFrozenClusters {
 
   boolean hasNewerTables() {
     return !List.of("0.1.0", "0.2.0", "0.3.0").contains(release);
+  }
+
+  boolean hasRenamedTables() {
+    return hasNewerTables() && !List.of("0.4.0", "0.5.0").contains(release);
   }
 
   static void assertHistory(VarveClient varve) {
