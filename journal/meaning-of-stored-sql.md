@@ -40,3 +40,5 @@ A filter has no moment of binding, so it has no signature to keep. Its names mus
 ## Cached plans
 
 Binding again is what the cache is there to avoid. The same text over the same resolved names has the same signature, so a plan checks those.
+
+Finding and filling a dashboard's cached plan, and checking it again at its scan, took 113, 118 and 114 ns before, and 123, 123 and 127 ns after. The two builds ran alternately, in a loop on one thread of a shared machine, and each figure is the best of 15 rounds. The query was not timed on a cluster.

@@ -8,6 +8,8 @@
 
 **Fix.** A swap gives each column the names that filters had for its namesake, and withholds those of its own that meant anything else. A withheld name gets 403, also in snapshots.
 
+Two renames, a drop and a rename, and a rename and a `CREATE TABLE` had the same fault, so `FilterRules` treats them alike. It finds the former table by a memo of who left the name, which lasts for at least 4,096 further entries in the catalog's memory of definitions, and only while that table exists or its drop can be undone. A table that is created after a drop begins afresh, since a script that makes it again from its first definition must not lock its tenants out.
+
 **Cost.** `"owner#0"` gets 403 after such a swap, and must be rewritten with the column's present name.
 
-**Tests.** `RenamedFiltersTest` and `RandomDdlTest`.
+**Tests.** `FilterRulesTest`, `RenamedFiltersTest` and `RandomDdlTest`.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param dropped whether only its id is left
  * @param olderRowsEnd if it was added to its table, a time beyond all the rows from before that
  * @param restated whether a row may hold another value in it than its event would give today
- * @param filterNames null unless a swap has changed those
+ * @param filterNames null unless those changed as its table took another's name
  */
 @Since(6)
 public record ColumnPast(

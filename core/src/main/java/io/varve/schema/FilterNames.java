@@ -8,8 +8,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * What a swap has made of the names by which tenants' filters know a column. A filter goes by its
- * table's name, so it may have been written for the table that had that name before.
+ * What has become of the names by which tenants' filters know a column, as its table took another's
+ * place. A filter goes by its table's name, so it may have been written for the table that had that
+ * name before.
  *
  * @param inherited those that meant the column's namesake in that table
  * @param withheld those of its own that meant something else there
@@ -29,11 +30,11 @@ public record FilterNames(List<String> inherited, List<String> withheld) {
     Map<String, Integer> meanings = new LinkedHashMap<>();
     for (int id = 0; id < columns.size(); id++) {
       Column column = columns.get(id);
-      FilterNames swapped = column.history().inFilters();
-      for (String name : Stream.concat(own(column).stream(), swapped.inherited.stream()).toList()) {
+      List<String> withheld = column.history().inFilters().withheld;
+      for (String name : namesOf(column)) {
         meanings.merge(
             name,
-            column.dropped() || swapped.withheld.contains(name) ? UNUSABLE : id,
+            column.dropped() || withheld.contains(name) ? UNUSABLE : id,
             (one, other) -> one.equals(other) ? one : UNUSABLE);
       }
     }
@@ -44,32 +45,34 @@ public record FilterNames(List<String> inherited, List<String> withheld) {
   public static TableSchema inPlaceOf(TableSchema former, TableSchema table) {
     Map<String, Integer> meant = meaningsIn(former.columns());
     List<Column> columns = new ArrayList<>(table.columns());
-    for (int id = 1; id < columns.size(); id++) {
+    for (int id : table.liveIds()) {
       Column column = columns.get(id);
-      FilterNames names =
-          column.dropped() ? NONE : of(column, namesakeOf(column, table, former), meant);
+      FilterNames names = of(column, namesakeOf(column, table, former, meant), meant);
       columns.set(id, column.named(column.name(), column.history().with(names)));
     }
     return table.withColumns(columns);
   }
 
   private static FilterNames of(Column column, int namesake, Map<String, Integer> meant) {
-    List<String> own = own(column);
-    List<String> withheld =
-        own.stream()
-            .filter(name ->
-                meant.containsKey(name) && (namesake < 0 || !meant.get(name).equals(namesake)))
+    List<String> own = namesOf(column);
+    List<String> kept =
+        meant.keySet().stream()
+            .filter(name -> namesake >= 0 && meant.getOrDefault(name, UNUSABLE) == namesake)
             .toList();
-    Stream<String> inherited =
-        namesake >= 0
-            ? meant.keySet().stream()
-                .filter(
-                    name -> meant.getOrDefault(name, UNUSABLE) == namesake && !own.contains(name))
-            : withheld.isEmpty() ? Stream.empty() : Stream.of(nextGeneration(column, meant));
-    return new FilterNames(inherited.toList(), withheld);
+    List<String> misleading =
+        own.stream().filter(name -> meant.containsKey(name) && !kept.contains(name)).toList();
+    Stream<String> gained =
+        kept.isEmpty() && !misleading.isEmpty()
+            ? Stream.of(nextGeneration(column, meant))
+            : kept.stream();
+    FilterNames before = column.history().inFilters();
+    return new FilterNames(
+        Stream.concat(before.inherited.stream(), gained.filter(name -> !own.contains(name)))
+            .toList(),
+        Stream.concat(before.withheld.stream(), misleading.stream()).distinct().toList());
   }
 
-  /** So that a column whose name was an unrelated one's can still be named. */
+  /** So that a column whose names were all others' can still be named. */
   private static String nextGeneration(Column column, Map<String, Integer> meant) {
     return Stream.iterate(column.history().generation(), generation -> generation + 1)
         .map(generation -> new ColumnPast.Name(column.name(), generation, 0).numbered())
@@ -78,20 +81,25 @@ public record FilterNames(List<String> inherited, List<String> withheld) {
         .orElseThrow();
   }
 
-  /** The former table's column of its name, or else of one that it has given up for good, or -1. */
-  private static int namesakeOf(Column column, TableSchema table, TableSchema former) {
-    return column.names().reversed().stream()
-        .map(ColumnPast.Name::text)
-        .filter(name -> name.equals(column.name()) || table.indexOf(name) < 0)
-        .mapToInt(former::indexOf)
-        .filter(id -> id >= 0)
-        .findFirst()
-        .orElse(-1);
+  /** The former table's column of its name, or else the one that a rename parts it from, or -1. */
+  private static int namesakeOf(
+      Column column, TableSchema table, TableSchema former, Map<String, Integer> meant) {
+    int same = former.indexOf(column.name());
+    return same >= 0
+        ? same
+        : column.names().reversed().stream()
+            .filter(name -> name.text().equals(column.name()) || table.indexOf(name.text()) < 0)
+            .mapToInt(name -> meant.getOrDefault(name.text(), UNUSABLE))
+            .filter(id -> id >= 0 && table.indexOf(former.columns().get(id).name()) < 0)
+            .findFirst()
+            .orElse(-1);
   }
 
-  private static List<String> own(Column column) {
-    return column.names().stream()
-        .flatMap(name -> Stream.of(name.text(), name.numbered()))
+  /** All that it has had or inherited. */
+  private static List<String> namesOf(Column column) {
+    return Stream.concat(
+            column.names().stream().flatMap(name -> Stream.of(name.text(), name.numbered())),
+            column.history().inFilters().inherited.stream())
         .distinct()
         .toList();
   }

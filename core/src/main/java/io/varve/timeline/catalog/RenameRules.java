@@ -53,9 +53,10 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
     moved.forEach(name -> quiet(state.table(name)));
     if (command.swap()) {
       leaveToNames(state.table(from), state.table(to));
-      new ViewRules(state).swapFilterNames(state.table(from), state.table(to));
+      new FilterRules(state).swapping(state.table(from), state.table(to));
     } else {
       new ViewRules(state).renamed(state.table(from), to);
+      new FilterRules(state).renaming(state.table(from), to);
     }
     UnaryOperator<String> names = name -> name.equals(from) ? to : name.equals(to) ? from : name;
     noteFormerNames(moved, names);

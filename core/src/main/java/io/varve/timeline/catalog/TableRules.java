@@ -103,7 +103,11 @@ final class TableRules {
     if (wanted.hasIdentity() && !state.rules.since(Rules.V4)) {
       throw Refusal.conflict("A table can be unique only once the upgrade is finalized");
     }
-    return store(name, wanted);
+    Outcome stored = store(name, wanted);
+    if (old == null) {
+      new FilterRules(state).created(state.table(name));
+    }
+    return stored;
   }
 
   private Outcome store(String name, TableSchema wanted) {
@@ -201,6 +205,7 @@ final class TableRules {
   Outcome drop(String name) {
     TableView table = state.table(name);
     new ViewRules(state).requireUnread(table);
+    new FilterRules(state).leaving(table);
     new ClosingRules(state).requireOpen(table);
     new InsertRules(state).tableDropped(name);
     streams.tableDropped(name);

@@ -1,7 +1,6 @@
 package io.varve.timeline.catalog;
 
 import io.varve.schema.Column;
-import io.varve.schema.FilterNames;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.TableView;
 import io.varve.timeline.View;
@@ -172,14 +171,6 @@ record ViewRules(State state) {
               input.table() == one.id()
                   ? moved(view, input, one, other)
                   : input.table() == other.id() ? moved(view, input, other, one) : input);
-    }
-  }
-
-  /** Tenants' filters go by a table's name as well. */
-  void swapFilterNames(TableView one, TableView other) {
-    if (state.rules.since(Rules.V7)) {
-      state.put(one.withSchema(FilterNames.inPlaceOf(other.schema(), one.schema())));
-      state.put(other.withSchema(FilterNames.inPlaceOf(one.schema(), other.schema())));
     }
   }
 

@@ -94,6 +94,8 @@ final class RenamedFiltersTest {
     assertThat(FilterNames.inPlaceOf(FIRST, FIRST)).isEqualTo(FIRST);
     assertThat(columnOf(tenant("a = 1"), FilterNames.inPlaceOf(FIRST, after(new Rename("a", "c")))))
         .isEqualTo(1);
+    assertThat(columnOf(tenant("a = 1"), FilterNames.inPlaceOf(after(new Rename("a", "c")), FIRST)))
+        .isEqualTo(1);
     assertForbidden(tenant("\"a#0\" = 1"), FilterNames.inPlaceOf(FIRST, SWAPPED));
 
     TableSchema revived = FilterNames.inPlaceOf(after(new Drop("a")), FIRST);
