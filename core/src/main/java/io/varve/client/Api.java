@@ -113,7 +113,6 @@ public final class Api {
               .named(column.get("name").text(), pastOf(column)));
     }
     Json time = shown.get("time");
-    Json retention = shown.get("retention");
     Transform transform = Transform.of(unstored, derived, shown.get("where").textOrNull());
     List<String> key = shown.get("key").list().stream().map(Json::text).toList();
     if (!key.isEmpty()) {
@@ -135,9 +134,14 @@ public final class Api {
             shown.get("segmentGranularity").constant(Granularity.class),
             shown.get("clusterBy").list().stream().map(Json::text).toList(),
             List.of(),
-            retention.value() == null ? null : Duration.parse(retention.text()))
+            durationOf(shown.get("retention")))
         .uniqueBy(shown.get("unique").list().stream().map(Json::text).toList())
+        .limitedTo(durationOf(shown.get("maxFuture")), null)
         .transformedBy(transform);
+  }
+
+  private static @Nullable Duration durationOf(Json field) {
+    return field.value() == null ? null : Duration.parse(field.text());
   }
 
   /** A former name gets its latest generation, which is all that a definition shows. */

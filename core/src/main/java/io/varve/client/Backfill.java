@@ -64,7 +64,7 @@ public record Backfill(
       BackfillGuards.Allowed allowed,
       int parallel,
       Output output) {
-    List<Path> files = NamedFiles.toReplace(named, skipReaders);
+    List<Path> files = NamedFiles.find(named, skipReaders);
     return new Backfill(api, table, files, kind, allowed, parallel, output);
   }
 

@@ -30,11 +30,12 @@ public final class Load {
     this.parallel = parallel;
     this.output = output;
     TableSchema schema = api.schema(table);
+    long now = System.currentTimeMillis();
     batches =
         new FileBatches(
             schema,
             new Provenance(table, rows),
-            TimeWindow.retained(schema, System.currentTimeMillis()));
+            TimeWindow.retained(schema, now).upToMaxFuture(schema, now));
   }
 
   public void check(List<Path> files) {

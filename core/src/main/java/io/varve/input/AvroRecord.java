@@ -169,7 +169,7 @@ final class AvroRecord {
 
   private void readCell(Schema schema, int column) throws IOException {
     try {
-      row.claim(column);
+      row.claimByAnyName(column);
       if (row.nested(column) == null) {
         readScalar(schema, column);
       } else {

@@ -5,7 +5,6 @@ import io.varve.base.VarveException;
 import io.varve.objects.Lake;
 import io.varve.objects.LakeFolder;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -73,7 +72,7 @@ public final class DataFiles {
   }
 
   /**
-   * What a backfill reads.
+   * What a load or a backfill reads.
    *
    * @param passedOver a file of a reader's export, if any lies among them
    */
@@ -98,16 +97,6 @@ public final class DataFiles {
    * finished rows or a marker.
    */
   public static Found in(Lake lake, String uri) {
-    return find(lake, uri, EnumSet.of(FileKind.ROWS, FileKind.MARKER));
-  }
-
-  /** The same for rows that take no others' place, where Hadoop's rule decides on unknown names. */
-  public static Found toAppend(Lake lake, String uri) {
-    return find(
-        lake, uri, EnumSet.complementOf(EnumSet.of(FileKind.UNFINISHED, FileKind.SUFFIXED)));
-  }
-
-  private static Found find(Lake lake, String uri, Set<FileKind> allowed) {
     LakeFolder folder = lake.open(uri);
     List<LakeFolder.Version> listed = folder.list(MAX_FILES + 1);
     if (listed.size() > MAX_FILES) {
@@ -123,14 +112,14 @@ public final class DataFiles {
     all.forEach(file -> requireNoLog(folder.uriOf(file.name())));
     requireNoTableAbove(lake, folder.target());
     requireNoWriteAbove(lake, folder.target());
-    all.forEach(file -> check(folder, file.name(), names, allowed));
+    all.forEach(file -> check(folder, file.name(), names));
     for (LakeFolder.Draft draft : ifAllowed(folder::drafts)) {
       if (Exported.of(draft.name()) != null && !ReadersFiles.isPart(draft.name())) {
         throw unfinished("A hidden draft or multipart upload of " + folder.uriOf(draft.name()));
       }
     }
     List<LakeFolder.Version> data =
-        all.stream().filter(file -> FileKind.of(file.name()).isRead()).toList();
+        all.stream().filter(file -> FileKind.of(file.name()) == FileKind.ROWS).toList();
     Manifests.requireAsListed(folder, all, data);
     if (data.isEmpty()) {
       paths.forEach(ReadersFiles::requireOther);
@@ -255,14 +244,13 @@ public final class DataFiles {
             + " shows that a write to this folder did not finish, so rows may be missing. Wait for it or, if it was given up, delete what it left");
   }
 
-  private static void check(
-      LakeFolder folder, String name, Set<String> names, Set<FileKind> allowed) {
+  private static void check(LakeFolder folder, String name, Set<String> names) {
     FileKind kind = FileKind.of(name);
     String replaced = DUCKDB_DRAFT.matcher(name).replaceFirst("");
     if (kind == FileKind.UNFINISHED || (!replaced.equals(name) && names.contains(replaced))) {
       throw unfinished(folder.uriOf(name));
     }
-    if (!allowed.contains(kind)) {
+    if (kind == FileKind.UNKNOWN) {
       throw VarveException.badInput(
           folder.uriOf(name)
               + " has the name of neither finished rows nor a known marker, so a write to this folder may be unfinished. Move it away or, if it holds rows, name it like a.csv, a.ndjson or a.parquet");

@@ -13,16 +13,8 @@ enum FileKind {
   /** What a writer keeps only until it has finished. */
   UNFINISHED,
 
-  /**
-   * A format's ending and then a word or a random tag, as on a backup or a copy that is on its way.
-   */
-  SUFFIXED,
-
-  /** Nothing known, under a name that Hadoop's readers would read. */
-  UNKNOWN,
-
-  /** Nothing known, under a name that they would pass over. */
-  UNKNOWN_HIDDEN;
+  /** Nothing known. It may be a backup, a copy that is on its way, or rows. */
+  UNKNOWN;
 
   /** Hadoop's rule, by which a partition's folder may start with an underscore too. */
   private static final Pattern HIDDEN = Pattern.compile("(^|/)(\\.|_[^/=]*(/|\\z))");
@@ -30,15 +22,13 @@ enum FileKind {
   private static final String ENDING =
       "\\.(parquet|parq|pqt|pq|csv|tsv|txt|json|jsonl|ndjson|log|gz|gzip)";
 
-  private static final Pattern WITH_SUFFIX =
-      Pattern.compile("(?is).*" + ENDING + "(~|_?\\.([a-z]+|\\p{XDigit}{8}))");
+  /** The number or the date of a shard or a rotation, and Redshift's and Kafka Connect's forms. */
+  private static final String SHARD =
+      "[-._]\\d[-._:\\dTZ]*(of-\\d+)?|\\d+_part_\\d+|\\.[^.]*\\+\\d+\\+\\d+\\.bin";
 
-  /**
-   * A format's ending, perhaps before the number or date of a shard or a rotation. Hive, Flink and
-   * Firehose write no ending.
-   */
+  /** Hive, Flink and Firehose write no ending. */
   private static final Pattern FINISHED =
-      Pattern.compile("(?is)[^.]*|.*" + ENDING + "([-._]\\d[-._\\dT]*(of-\\d+)?)?");
+      Pattern.compile("(?is)[^.]*|.*" + ENDING + "(" + SHARD + ")?");
 
   private static final Pattern HARMLESS =
       Pattern.compile(
@@ -58,21 +48,11 @@ enum FileKind {
     if (HARMLESS.matcher(path).matches()) {
       return MARKER;
     }
-    if (isHidden(path)) {
-      return UNKNOWN_HIDDEN;
-    }
     String name = path.substring(path.lastIndexOf('/') + 1);
-    if (FINISHED.matcher(name).matches()) {
-      return ROWS;
-    }
-    return WITH_SUFFIX.matcher(name).matches() ? SUFFIXED : UNKNOWN;
+    return !isHidden(path) && FINISHED.matcher(name).matches() ? ROWS : UNKNOWN;
   }
 
   static boolean isHidden(String path) {
     return HIDDEN.matcher(path).find();
-  }
-
-  boolean isRead() {
-    return this == ROWS || this == UNKNOWN;
   }
 }

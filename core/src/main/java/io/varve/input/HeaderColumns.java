@@ -217,10 +217,21 @@ final class HeaderColumns {
     Set<Integer> earlier = Set.copyOf(found.keySet());
     for (int field = 0; field < named.length; field++) {
       FieldPaths start = starts.get(field);
-      if (start != null && !usedFields.contains(field) && wanted.test(field)) {
+      if (start != null
+          && !usedFields.contains(field)
+          && wanted.test(field)
+          && !isSuperseded(field)) {
         follow(fields.get(field), start, List.of(field), earlier);
       }
     }
+  }
+
+  /** A renamed column's former field counts only if its present one is not there. */
+  private boolean isSuperseded(int field) {
+    int column = columnAt(field);
+    return column != FieldPaths.NO_COLUMN
+        && isNamed(column)
+        && layout.formerFields(column).anyMatch(cells.get(field)::equals);
   }
 
   private void follow(SourceField field, FieldPaths place, List<Integer> at, Set<Integer> earlier) {

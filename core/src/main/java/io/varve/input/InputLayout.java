@@ -4,6 +4,7 @@ import io.varve.base.VarveException;
 import io.varve.input.Provenance.Verdict;
 import io.varve.schema.Column;
 import io.varve.schema.FieldPaths;
+import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.values.BadValue;
@@ -77,9 +78,35 @@ record InputLayout(
             false);
     return switch (verdict) {
       case STORED -> layout.stored(layout.byPath(layout::isStored), layout.byName());
-      case EVENTS -> layout.readingFrom(layout.byPath(column -> !layout.isDerived(column)));
-      case PRESUMED_EVENTS, UNKNOWN -> layout;
+      case EVENTS -> layout.events(layout.byPath(column -> !layout.isDerived(column)));
+      case PRESUMED_EVENTS, UNKNOWN -> layout.events(Stream.of(FieldPaths.of(input)));
     };
+  }
+
+  private InputLayout events(Stream<FieldPaths> places) {
+    Stream<FieldPaths> onceRead =
+        IntStream.of(table.liveIds())
+            .boxed()
+            .flatMap(column -> formerFields(column).map(key -> FieldPaths.at(column, key)));
+    return readingFrom(Stream.concat(places, onceRead));
+  }
+
+  /**
+   * The keys under which events may still have a renamed column that goes by its names. Producers
+   * and partitions change over at different times, and old records are read again.
+   */
+  Stream<String> formerFields(int id) {
+    Column column = input.columns().get(id);
+    boolean goesByNames =
+        column.past() != null
+            && !holdsStoredRows()
+            && isStored(id)
+            && !isDerived(id)
+            && InputField.of(input, id).path() == null
+            && column.hasHad(column.field());
+    return goesByNames
+        ? ExportedNames.formerNames(table, id).filter(name -> !name.equals(column.field()))
+        : Stream.empty();
   }
 
   /** For NDJSON whose first row has these keys, and this export mark. */

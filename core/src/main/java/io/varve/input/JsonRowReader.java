@@ -236,7 +236,7 @@ final class JsonRowReader {
 
   private void readField(JsonParser parser, JsonToken token, int column) {
     try {
-      row.claim(column);
+      row.claimByAnyName(column);
       if (row.nested(column) != null) {
         if (token == JsonToken.VALUE_STRING && row.layout().mayQuoteJson()) {
           requireNoQuerysText(column, parser.getString());

@@ -1,7 +1,6 @@
 package io.varve.input;
 
 import io.varve.base.VarveException;
-import io.varve.objects.Lake;
 import io.varve.objects.LakeFolder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 
 /**
@@ -26,21 +24,12 @@ public final class NamedFiles {
 
   private NamedFiles() {}
 
-  public static List<Path> toReplace(List<Path> named, boolean skipReaders) {
-    return find(named, skipReaders, DataFiles::in);
-  }
-
-  public static List<Path> toAppend(List<Path> named, boolean skipReaders) {
-    return find(named, skipReaders, DataFiles::toAppend);
-  }
-
-  private static List<Path> find(
-      List<Path> named, boolean skipReaders, BiFunction<Lake, String, DataFiles.Found> listing) {
+  public static List<Path> find(List<Path> named, boolean skipReaders) {
     List<Path> files = new ArrayList<>();
     for (Path path : named) {
       if (Files.isDirectory(path)) {
         DataFiles.Found inside =
-            listing.apply(place -> LakeFolder.local(Path.of(place)), real(path).toString());
+            DataFiles.in(place -> LakeFolder.local(Path.of(place)), real(path).toString());
         if (!skipReaders) {
           inside.requireNonePassedOver(BackfillGuards.Advice.COMMAND);
         }

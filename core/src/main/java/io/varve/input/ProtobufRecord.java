@@ -159,7 +159,7 @@ final class ProtobufRecord {
 
   private void fill(int column, Filler filler) throws IOException {
     try {
-      row.claim(column);
+      row.claimByAnyName(column);
       filler.run();
       if (row.nested(column) != null) {
         row.close(column);

@@ -68,6 +68,8 @@ final class RowAssembler {
   /** The last attempt at a row that named each column, which saves clearing flags for each row. */
   private final long[] claimedBy;
 
+  private final RepeatedCells repeated;
+  private final BitSet renamed = new BitSet();
   private final boolean[] namedAlways;
   private final int storedWidth;
   private final @Nullable RowTransformer transformer;
@@ -144,6 +146,9 @@ final class RowAssembler {
     eventTimes = new EventTimes(schema.time().format(), window);
     otherTimes = EventTimes.ofAnyYear(timeFormat, window.checksUnit());
     builder = new RowBatchBuilder(schema.types(), rows);
+    repeated = new RepeatedCells(builder);
+    IntStream.of(layout.table().liveIds())
+        .forEach(column -> renamed.set(column, layout.formerFields(column).findAny().isPresent()));
     claimedBy = new long[types.length];
     namedAlways = new boolean[types.length];
     this.keep = keep;
@@ -347,6 +352,15 @@ final class RowAssembler {
       throw new BadValue("the field appears twice");
     }
     claimedBy[column] = attempt;
+  }
+
+  /** The same, but a renamed column may come under several names, which {@link #end} compares. */
+  void claimByAnyName(int column) {
+    if (claimedBy[column] == attempt && renamed.get(column)) {
+      repeated.setAside(column);
+    } else {
+      claim(column);
+    }
   }
 
   void setInteger(int column, long value) {
@@ -737,6 +751,7 @@ final class RowAssembler {
   }
 
   void end() {
+    repeated.settle(fieldNames);
     complete();
     builder.endRow();
     startRow();
@@ -769,6 +784,7 @@ final class RowAssembler {
 
   private void startRow() {
     attempt++;
+    repeated.clear();
     rowChars = 0;
     unsetRequired = FieldPaths.NO_COLUMN;
     if (unsentIds != null) {

@@ -120,36 +120,29 @@ final class DataFilesTest {
     assertThat(dataAmong(name, "._SUCCESS.crc", ".DS_Store")).containsExactly(name);
   }
 
-  @Test
-  void anAppendRefusesOnlyWhatIsKnownToBeUnfinished() {
-    MemoryLake.Folder folder = new MemoryLake().open("lake");
-    Stream.of("a.dat", "_notes/b.csv").forEach(name -> folder.put(name, new byte[1]));
-    assertThat(DataFiles.toAppend(_ -> folder, "lake").files())
-        .extracting(LakeFolder.Version::name)
-        .containsExactly("a.dat");
-
-    folder.put("c.csv.part", new byte[1]);
-    assertThatThrownBy(() -> DataFiles.toAppend(_ -> folder, "lake"))
-        .hasMessageContaining("did not finish");
+  @ParameterizedTest
+  @ValueSource(strings = {"a.dat", "report.bak", "report.old", "_late.csv", "a.log.web01"})
+  void aNameThatMayOrMayNotBeOfRowsIsRefused(String name) {
+    assertThatThrownBy(() -> dataAmong("report.csv", name))
+        .hasMessageContainingAll(name, "neither finished rows nor a known marker");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"b.csv_.gstmp", "b.gstmp", "b.csv.filepart", "b.csv.4Fa9c0De", "b.csv~"})
-  void orWhatMayBeACopyOnItsWay(String name) {
+  void soIsWhatMayBeACopyOnItsWay(String name) {
     MemoryLake.Folder folder = new MemoryLake().open("lake");
     folder.put(name, new byte[1]);
 
-    assertThatThrownBy(() -> DataFiles.toAppend(_ -> folder, "lake")).hasMessageContaining(name);
+    assertThatThrownBy(() -> DataFiles.in(_ -> folder, "lake")).hasMessageContaining(name);
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"a.csv0000_part_00", "a.log.web01", "a.log.b+0+0.bin", "a.log.2027-01-05T10:00Z"})
+  @ValueSource(strings = {"a.csv0000_part_00", "a.log.b+0+0.bin", "a.log.2027-01-05T10:00Z"})
   void itReadsShardsAndRotatedLogs(String name) {
     MemoryLake.Folder folder = new MemoryLake().open("lake");
     folder.put(name, new byte[1]);
 
-    assertThat(DataFiles.toAppend(_ -> folder, "lake").files()).hasSize(1);
+    assertThat(DataFiles.in(_ -> folder, "lake").files()).hasSize(1);
   }
 
   @Test
@@ -310,12 +303,10 @@ final class DataFilesTest {
     folder.put(place + "." + export.name(2, 1) + ".7f.draft", new byte[1]);
     folder.put(place + "._SUCCESS.7f.draft", new byte[0]);
     var _ = folder.draft(place + export.name(2, 2), new byte[1]);
-    for (DataFiles.Found found :
-        List.of(DataFiles.in(_ -> folder, "lake"), DataFiles.toAppend(_ -> folder, "lake"))) {
-      assertThat(found.files()).extracting(LakeFolder.Version::name).containsExactly("a.csv");
-      assertThatThrownBy(() -> found.requireNonePassedOver(BackfillGuards.Advice.REQUEST))
-          .hasMessageContainingAll("may not write", "skipReaders");
-    }
+    DataFiles.Found found = DataFiles.in(_ -> folder, "lake");
+    assertThat(found.files()).extracting(LakeFolder.Version::name).containsExactly("a.csv");
+    assertThatThrownBy(() -> found.requireNonePassedOver(BackfillGuards.Advice.REQUEST))
+        .hasMessageContainingAll("may not write", "skipReaders");
   }
 
   @ParameterizedTest
@@ -331,7 +322,7 @@ final class DataFilesTest {
         Files.writeString(root.resolve("part-00000-varve-r1f-7-2.zstd.parquet"), "x"));
     Lake lake = new LakeLocations("file://" + root, "objects", List.of());
 
-    assertThatThrownBy(() -> DataFiles.toAppend(lake, "file://" + root + "/" + name))
+    assertThatThrownBy(() -> DataFiles.in(lake, "file://" + root + "/" + name))
         .hasMessageContaining("may not write");
   }
 

@@ -143,6 +143,29 @@ class UnreadRecordsTest extends OnStreams {
   }
 
   @Test
+  void aWaitFollowsItsTableThroughARename() {
+    kafka.createTopic(name, 1);
+    startStream();
+    try (Producer<String, String> hung = withOpenTransaction("renamed")) {
+      produce(0, 100);
+      var check =
+          CompletableFuture.supplyAsync(
+              () -> varve.send("POST", "/v1/tables/" + name + "/catch-up", ""));
+      await("the lag", status -> status.at("/partitions/0/end").asLong() == 101);
+      assertThat(check).failsWithin(Duration.ofSeconds(1));
+
+      String rename = "ALTER TABLE \"%s\" RENAME TO \"%s\"";
+      varve.send("POST", "/v1/sql", rename.formatted(name, name + "_away")).orThrow();
+      Reply waited = check.join();
+      varve.send("POST", "/v1/sql", rename.formatted(name + "_away", name)).orThrow();
+      hung.abortTransaction();
+
+      assertThat(waited.status()).isEqualTo(409);
+      assertThat(waited.json().toString()).contains(name + "_away", "101 offsets behind");
+    }
+  }
+
+  @Test
   void aStreamCatchesUpThoughSomeTransactionIsAlwaysOpen() {
     kafka.createTopic(name, 1);
     startStream();

@@ -38,7 +38,7 @@ public final class LoadCommand implements Callable<Integer> {
   public Integer call() {
     Api api = router.api();
     Load load = new Load(api, upload.table, upload.rows, upload.parallel(), RouterOptions.output());
-    List<Path> files = NamedFiles.toAppend(upload.paths(), upload.skipReaders);
+    List<Path> files = NamedFiles.find(upload.paths(), upload.skipReaders);
     if (check) {
       load.check(files);
       return 0;

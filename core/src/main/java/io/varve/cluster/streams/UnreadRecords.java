@@ -1,6 +1,7 @@
 package io.varve.cluster.streams;
 
 import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.RoleCalls;
@@ -76,8 +77,8 @@ public final class UnreadRecords {
 
   private void tellEnds(long arrival, TableView table, List<StreamView> streams) {
     for (StreamView stream : streams) {
-      var name = new StreamName(table.name(), stream.name());
-      Thread.startVirtualThread(new Wait(name, clock.nanos(), Duration.ZERO, arrival)::askForEnds);
+      Thread.startVirtualThread(
+          new Wait(table, stream, clock.nanos(), Duration.ZERO, arrival)::askForEnds);
     }
   }
 
@@ -96,9 +97,7 @@ public final class UnreadRecords {
         tables.stream()
             .flatMap(table ->
                 table.streams().stream()
-                    .map(stream ->
-                        new Wait(
-                            new StreamName(table.name(), stream.name()), start, limit, arrival)))
+                    .map(stream -> new Wait(table, stream, start, limit, arrival)))
             .toList();
     return waits.isEmpty()
         ? CompletableFuture.completedFuture(Optional.empty())
@@ -111,22 +110,24 @@ public final class UnreadRecords {
             Thread::startVirtualThread);
   }
 
-  /** The wait for one stream. Its methods block. */
+  /** The wait for one stream, which follows its table through renames. Its methods block. */
   private final class Wait {
-    private final StreamName name;
+    private final long tableId;
     private final long startNanos;
     private final Duration limit;
     private final long arrival;
+    private StreamName name;
     private @Nullable TopicEnds ends;
     private String whyNoEnds = "No writer is running.";
     private long leastUnread = Long.MAX_VALUE;
     private long advancedNanos;
     private long flushedNanos;
 
-    Wait(StreamName name, long startNanos, Duration limit, long arrival) {
+    Wait(TableView table, StreamView stream, long startNanos, Duration limit, long arrival) {
       this.arrival = arrival;
       this.limit = limit;
-      this.name = name;
+      tableId = table.id();
+      name = new StreamName(table.name(), stream.name());
       this.startNanos = startNanos;
       flushedNanos = startNanos - FLUSH_EVERY.toNanos();
     }
@@ -145,10 +146,39 @@ public final class UnreadRecords {
       }
     }
 
+    private @Nullable TableView tableNow() {
+      return meta.latest().join().tableOnceNamed(name.table(), tableId);
+    }
+
+    /** Others are asked by name, so their answers count only if the table has kept it. */
     private Optional<Behind> look() {
-      TableView table = meta.latest().join().table(name.table());
-      StreamView stream = table == null ? null : table.stream(name.stream());
-      if (table == null || stream == null) {
+      TableView table = tableNow();
+      if (table == null) {
+        return behind("is not being read: the table was dropped.", true);
+      }
+      name = new StreamName(table.name(), name.stream());
+      try {
+        Optional<Behind> behind = lookAt(table);
+        if (keepsItsName()) {
+          return behind;
+        }
+      } catch (CompletionException failure) {
+        if (VarveException.of(failure).code() != ErrorCode.NOT_FOUND) {
+          throw failure;
+        }
+      }
+      ends = null;
+      return behind("may be behind. It or its table was changed meanwhile.", false);
+    }
+
+    private boolean keepsItsName() {
+      TableView table = tableNow();
+      return table != null && table.name().equals(name.table());
+    }
+
+    private Optional<Behind> lookAt(TableView table) {
+      StreamView stream = table.stream(name.stream());
+      if (stream == null) {
         return Optional.empty();
       }
       // A stopped partition of a log that was cut back may stand past the end, and still be behind.

@@ -99,7 +99,7 @@ record Arrivals(CatalogLink catalog, UnreadRecords unread, Protocols protocols) 
         .thenCompose(_ -> flushed)
         .thenCompose(flush ->
             catalog
-                .waitWhile(table.name(), flush, now -> followsAnother(now, request.hours, arrival))
+                .waitWhile(table, flush, now -> followsAnother(now, request.hours, arrival))
                 .thenApply(_ -> flush));
   }
 

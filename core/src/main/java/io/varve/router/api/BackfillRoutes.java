@@ -121,12 +121,11 @@ record BackfillRoutes(
       return keep != null;
     }
 
-    /** A unique table drops the rows that a changed file repeats. */
-    BackfillRequest.Skips skips(TableSchema schema) {
+    BackfillRequest.Skips skips() {
       if (!appends() || Boolean.TRUE.equals(again)) {
         return BackfillRequest.Skips.NONE;
       }
-      return Objects.requireNonNullElse(allowChanged, schema.hasIdentity())
+      return Boolean.TRUE.equals(allowChanged)
           ? BackfillRequest.Skips.TAKEN_UNLESS_CHANGED
           : BackfillRequest.Skips.TAKEN;
     }
@@ -201,10 +200,7 @@ record BackfillRoutes(
   private JobSpec specOf(Asked asked, Timeline timeline, TableView table, String askedBy) {
     LakeFolder folder = lake.open(asked.checkedUri());
     Interval interval = intervalOf(asked, timeline, table);
-    DataFiles.Found found =
-        asked.appends()
-            ? DataFiles.toAppend(lake, asked.checkedUri())
-            : DataFiles.in(lake, asked.checkedUri());
+    DataFiles.Found found = DataFiles.in(lake, asked.checkedUri());
     List<LakeFolder.Version> files = found.files();
     if (!Boolean.TRUE.equals(asked.skipReaders())) {
       found.requireNonePassedOver(BackfillGuards.Advice.REQUEST);
@@ -225,7 +221,7 @@ record BackfillRoutes(
             asked.allowed(),
             asked.keepsUnmatched(table.schema()),
             RowKind.toPassOn(asked.rows(), protocols.finalized()),
-            protocols.finalized() >= 6 ? asked.skips(table.schema()) : null);
+            protocols.finalized() >= 6 ? asked.skips() : null);
     request.requireConsent(table, interval);
     return new JobSpec(
             table.name(),

@@ -71,17 +71,23 @@ record CatalogLink(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
     return metadata
         .submit(request.meantFor(table), Outcome.Done.class)
         .thenApply(Outcome.Done::commit)
-        .thenCompose(
-            id -> waitWhile(table.name(), id, view -> view.flushing(id)).thenApply(_ -> id));
+        .thenCompose(id -> waitWhile(table, id, view -> view.flushing(id)).thenApply(_ -> id));
   }
 
-  /** Follows a table from a commit on, for as long as it exists and is busy. */
-  CompletableFuture<Void> waitWhile(String name, long fromCommit, Predicate<TableView> busy) {
+  /**
+   * Follows a table from a commit on, under any name, for as long as it is busy. Fails if it is
+   * dropped meanwhile.
+   */
+  CompletableFuture<Void> waitWhile(TableView meant, long fromCommit, Predicate<TableView> busy) {
     return Metadata.reaching(feed, fromCommit, FEED_SILENCE_LIMIT)
         .thenCompose(timeline -> {
-          TableView table = timeline.table(name);
-          return table != null && busy.test(table)
-              ? waitWhile(name, timeline.commit() + 1, busy)
+          TableView table = timeline.tableOnceNamed(meant.name(), meant.id());
+          if (table == null) {
+            throw new VarveException(
+                ErrorCode.NOT_FOUND, "Table " + meant.name() + " was dropped during the request");
+          }
+          return busy.test(table)
+              ? waitWhile(table, timeline.commit() + 1, busy)
               : CompletableFuture.completedFuture(null);
         });
   }

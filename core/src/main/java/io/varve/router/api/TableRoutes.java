@@ -102,9 +102,9 @@ record TableRoutes(CatalogLink catalog) {
           var _ = change.apply(timeline); // A request that is refused should pause no stream.
           TableView meant = timeline.table(name);
           return handOverUnless(meant == null || keepsRows.test(meant.schema()), meant)
-              .thenCompose(_ -> catalog.define(name, DefinitionChange.onlyOf(meant, change)));
-        })
-        .thenCompose(commit -> awaitStreams(name, commit));
+              .thenCompose(_ -> catalog.define(name, DefinitionChange.onlyOf(meant, change)))
+              .thenCompose(commit -> awaitStreams(meant, commit));
+        });
   }
 
   /** A definition from a user has no gaps. */
@@ -124,9 +124,11 @@ record TableRoutes(CatalogLink catalog) {
             asked.commandFor(timeline.requireTable(name)).reopeningIf(asked.reopen(), askedBy);
     return catalog
         .latest()
-        .thenCompose(timeline -> defineOrHandOver(timeline.requireTable(name), change))
-        .exceptionallyCompose(failure -> recall(asked, name, VarveException.of(failure)))
-        .thenCompose(commit -> awaitStreams(name, commit));
+        .thenCompose(timeline ->
+            CompletableFuture.completedFuture(name)
+                .thenCompose(_ -> defineOrHandOver(timeline.requireTable(name), change))
+                .exceptionallyCompose(failure -> recall(asked, name, VarveException.of(failure)))
+                .thenCompose(commit -> awaitStreams(timeline.table(name), commit)));
   }
 
   /** Streams pause only for a change that is waiting for nothing else. */
@@ -155,10 +157,13 @@ record TableRoutes(CatalogLink catalog) {
         });
   }
 
-  private CompletableFuture<Long> awaitStreams(String name, long commit) {
-    return catalog
-        .waitWhile(name, commit, TableRoutes::mayReadByOldDefinition)
-        .thenApply(_ -> commit);
+  /** A table that the request has created has no streams. */
+  private CompletableFuture<Long> awaitStreams(@Nullable TableView table, long commit) {
+    return table == null
+        ? CompletableFuture.completedFuture(commit)
+        : catalog
+            .waitWhile(table, commit, TableRoutes::mayReadByOldDefinition)
+            .thenApply(_ -> commit);
   }
 
   /** Has the tasks commit what they have shown, if nobody will read it that way again. */
@@ -174,8 +179,8 @@ record TableRoutes(CatalogLink catalog) {
             .map(command ->
                 catalog
                     .write(command)
-                    .thenCompose(flush ->
-                        catalog.waitWhile(table.name(), flush, view -> view.flushing(flush))))
+                    .thenCompose(
+                        flush -> catalog.waitWhile(table, flush, view -> view.flushing(flush))))
             .toList());
   }
 
@@ -192,8 +197,12 @@ record TableRoutes(CatalogLink catalog) {
 
   private CompletableFuture<HttpResponse> dropTombstones(String name) {
     return catalog
-        .write(new Command.DropTombstones(CatalogLink.newRequest(), name))
-        .thenCompose(commit -> awaitStreams(name, commit))
+        .latest()
+        .thenApply(timeline -> timeline.requireTable(name))
+        .thenCompose(table ->
+            catalog
+                .write(new Command.DropTombstones(CatalogLink.newRequest(), name).meantFor(table))
+                .thenCompose(commit -> awaitStreams(table, commit)))
         .thenApply(commit -> changed(name, commit));
   }
 
