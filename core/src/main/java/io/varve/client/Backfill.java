@@ -64,7 +64,7 @@ public record Backfill(
       BackfillGuards.Allowed allowed,
       int parallel,
       Output output) {
-    List<Path> files = NamedFiles.find(named, skipReaders);
+    List<Path> files = TableFiles.withoutCopies(NamedFiles.find(named, skipReaders), output);
     return new Backfill(api, table, files, kind, allowed, parallel, output);
   }
 
@@ -352,6 +352,7 @@ public record Backfill(
                       }));
       sending.finish();
     }
+    new TableFiles(api, table).replaceWith(lock.id(), files);
     beforeCommit.run();
     long commit = commit(lock, parts);
     long stored = storedRows(lock, rows.sum());

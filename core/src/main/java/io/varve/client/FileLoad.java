@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -62,6 +64,10 @@ final class FileLoad {
     Marks marks() {
       return new Marks(api, table, batches);
     }
+
+    TableFiles memory() {
+      return new TableFiles(api, table);
+    }
   }
 
   /**
@@ -81,6 +87,7 @@ final class FileLoad {
 
   private final Job job;
   private final Path file;
+  private final TableFiles.Print print;
   private final Partitions folders;
   private final String partition;
   private final SentLog log;
@@ -101,12 +108,14 @@ final class FileLoad {
   private FileLoad(
       Job job,
       Path file,
+      TableFiles.Print print,
       Partitions folders,
       Attempt attempt,
       List<String> ofThisPath,
       InFlight<Boolean> sending) {
     this.job = job;
     this.file = file;
+    this.print = print;
     this.folders = folders;
     this.partition = folders.key();
     this.log = attempt.log();
@@ -124,6 +133,8 @@ final class FileLoad {
     try (var records = new LoadRecords(job.cluster(), job.table(), file, job.label());
         var sending = new InFlight<Boolean>(Math.min(LANES, job.parallel()), _ -> {});
         var ahead = job.batches().readAhead(file, itsFolders, job.files(), job.batches().width())) {
+      var printing =
+          CompletableFuture.supplyAsync(() -> TableFiles.Print.of(file), InFlight.THREADS);
       Partitions folders = itsFolders;
       String own = nameOf(file, job.label() + folders.key());
       if (!folders.equals(Partitions.NONE) && !wasBegun(job, own)) {
@@ -135,8 +146,18 @@ final class FileLoad {
         }
       }
       List<String> all = Stream.concat(Stream.of(own), records.producers()).distinct().toList();
-      var load = new FileLoad(job, file, folders, attemptFor(job, records, own), all, sending);
+      var load =
+          new FileLoad(
+              job, file, joined(printing), folders, attemptFor(job, records, own), all, sending);
       return load.load(ahead, folders.equals(itsFolders) && load.width == job.batches().width());
+    }
+  }
+
+  private static TableFiles.Print joined(CompletableFuture<TableFiles.Print> printing) {
+    try {
+      return printing.join();
+    } catch (CompletionException failure) {
+      throw VarveException.of(failure);
     }
   }
 
@@ -200,7 +221,22 @@ final class FileLoad {
       requireAllInTable();
     }
     markContinued(FINISHED);
+    if (count > 0) {
+      noteFinished();
+    }
     return loaded();
+  }
+
+  /** A run that has added nothing may still be the first to get this far. */
+  private void noteFinished() {
+    String obstacle =
+        job.memory().finish(producer, print, !marked || !job.label().isEmpty()).obstacle();
+    if (obstacle != null) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "%s: %s during this load, so some rows may count twice. Backfill the file's interval"
+              .formatted(file, obstacle));
+    }
   }
 
   /** After a restore, only a lane that gets another batch refuses it for a gap. */
@@ -351,6 +387,11 @@ final class FileLoad {
 
   private void add(Numbered next) {
     sending.makeRoom();
+    String obstacle =
+        marked ? null : job.memory().begin(producer, print, !job.label().isEmpty()).obstacle();
+    if (obstacle != null) {
+      throw repeats(obstacle + ", so its rows would");
+    }
     admit(next);
     if (!marked) {
       markContinued(BEGUN);

@@ -9,10 +9,8 @@ import io.varve.schema.TableSchema;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +50,7 @@ public final class Load {
    */
   public boolean run(List<Path> files, String label) {
     if (api.schema(table).keyed()) {
-      return upsert(files);
+      return new DimensionLoad(api, table, label, batches, output).run(files);
     }
     List<FileLoad.Loaded> loaded = new ArrayList<>();
     LongAdder added = new LongAdder();
@@ -119,38 +117,6 @@ public final class Load {
                 ? ""
                 : " To add all of a file's rows once more, give --as with a new name."));
     return false;
-  }
-
-  /**
-   * A dimension table takes rows in their order, so one batch at a time. Loading a file again
-   * doubles nothing, and so needs no record of it.
-   */
-  private boolean upsert(List<Path> files) {
-    var marks = new Marks(api, table, batches);
-    String producer = "load-" + UUID.randomUUID();
-    AtomicInteger seq = new AtomicInteger();
-    LongAdder rows = new LongAdder();
-    try (var progress = new Progress(output, "Loading", FileBatches.size(files))) {
-      for (Path file : files) {
-        batches.read(
-            file,
-            1,
-            batches.width(),
-            batch -> {
-              var _ = api.postRows(marks.path(producer, seq.getAndIncrement()), batch.body());
-              rows.add(batch.rows());
-              progress.advance(batch.fileBytes(), batch.rows());
-            });
-      }
-    }
-    batches.warnOfGaps(output);
-    output.result(
-        "Loaded "
-            + Output.rows(rows.sum())
-            + " into "
-            + table
-            + ", which keeps the last row of each key");
-    return rows.sum() > 0;
   }
 
   /** A replace may have removed what an earlier run added. Other rows can hide that. */

@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
@@ -55,6 +56,24 @@ public record FilePrints(long[] numbers) {
         stream()
             .filter(print -> keys.contains(print.path) || keys.contains(print.contents))
             .toList());
+  }
+
+  /** Whether any would be {@link #matching}. */
+  public boolean hasAnyOf(LongSet keys) {
+    for (int at = 0; at < numbers.length; at += NUMBERS_A_FILE) {
+      if (keys.contains(numbers[at]) || keys.contains(numbers[at + 2])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public LongSet contents() {
+    return LongOpenHashSet.toSet(stream().mapToLong(Print::contents));
+  }
+
+  public LongSet keys() {
+    return LongOpenHashSet.toSet(stream().flatMapToLong(Print::keys));
   }
 
   @Override

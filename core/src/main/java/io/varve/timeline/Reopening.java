@@ -21,6 +21,11 @@ public record Reopening(
     Interval interval,
     long millis,
     String askedBy) {
+  /** For its table under another id or name. */
+  public Reopening of(long otherId, String otherName) {
+    return new Reopening(commit, otherId, otherName, kind, job, interval, millis, askedBy);
+  }
+
   /** What it did. */
   public enum Kind {
     REPLACE,

@@ -179,6 +179,22 @@ public record StoredRollup(
     return layers.stream().anyMatch(each -> each.shape.equals(shape));
   }
 
+  public StoredRollup withOrigin(long other) {
+    return new StoredRollup(
+        span,
+        cut,
+        other,
+        builder,
+        plan,
+        totals,
+        raisedCuts,
+        staleSlots,
+        layers,
+        until,
+        forArchive,
+        archivedIn);
+  }
+
   /** Whether it is all that is left of its rows. */
   @JsonIgnore
   public boolean isArchive() {

@@ -24,6 +24,7 @@ public final class ApiRoutes {
             node.objects(),
             node.identity().protocols())
         .addTo(node.routes());
+    new FileRoutes(catalog, node.identity().protocols()).addTo(node.routes());
     new HistoryRoutes(catalog, meta).addTo(node.routes());
     new SnapshotRoutes(catalog, unread).addTo(node.routes());
     new ReplaceRoutes(catalog, new Arrivals(catalog, unread, node.identity().protocols()))

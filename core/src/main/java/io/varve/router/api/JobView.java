@@ -103,7 +103,7 @@ record JobView(
         job.purging() ? null : time(job.finishedMillis()),
         spec.statement(),
         job.revived() == 0 ? null : job.revived(),
-        spec.kind() == JobSpec.Kind.LOAD ? job.skippedFiles() : null,
+        spec.kind() == JobSpec.Kind.LOAD || job.skippedFiles() > 0 ? job.skippedFiles() : null,
         job.erasure(),
         positions,
         waitingFor(job, timeline),

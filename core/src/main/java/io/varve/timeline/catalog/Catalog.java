@@ -9,6 +9,7 @@ import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The metadata state machine. The same commands and times give the same state on every replica.
@@ -239,6 +240,7 @@ public final class Catalog {
                   commit,
                   locks,
                   () -> new TombstoneRules(state, tasks).commit(commit, () -> commitRows(commit)));
+      case Command.TakeFiles take -> new UploadRules(state).take(take);
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
       case Command.AnnounceBackfill it -> arrivals.announce(it, locks);
       case Command.WithdrawBackfill it -> arrivals.withdraw(it);
@@ -271,8 +273,8 @@ public final class Catalog {
   }
 
   private Outcome commitRows(Command.CommitReplace commit) {
-    return carries.commit(
-        commit, () -> rejects.noting(commit.lock(), () -> switches.commit(commit)));
+    Supplier<Outcome> rows = () -> rejects.noting(commit.lock(), () -> switches.commit(commit));
+    return new LineageRules(state).commit(commit.lock(), () -> carries.commit(commit, rows));
   }
 
   private Outcome identify(String cluster) {

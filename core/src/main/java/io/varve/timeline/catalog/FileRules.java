@@ -112,6 +112,11 @@ final class FileRules {
 
   /** Queues the files of a rollup or a build that has left the timeline. */
   void hide(StoredRollup rollup) {
+    hideUndoable(rollup, 0);
+  }
+
+  /** The same for one that has not been in the timeline since a commit. */
+  void hideUndoable(StoredRollup rollup, long leftAt) {
     queue(
         FileBook.NO_HOLDER,
         state.commit,
@@ -119,7 +124,8 @@ final class FileRules {
             .files()
             .map(each -> uploadOf(each.file()))
             .map(upload -> new Use(rollup.origin(), upload.session(), upload.number()))
-            .toList());
+            .toList(),
+        leftAt);
   }
 
   /** A job's request waits as a segment older than any backup does. */

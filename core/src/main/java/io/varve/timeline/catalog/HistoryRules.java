@@ -3,7 +3,6 @@ package io.varve.timeline.catalog;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Change;
-import io.varve.timeline.Inbox;
 import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.TableHistory.Revision;
 import java.util.Comparator;
@@ -70,24 +69,23 @@ final class HistoryRules {
     }
   }
 
-  void recordDrop(TableView table, TableBook book) {
+  /** {@code table} is as it was before its streams and jobs were ended. */
+  void recordDrop(TableView table, TableFacts facts) {
     List<Long> starts = table.buckets().stream().map(Bucket::start).toList();
     record(table, Change.Kind.DROP, 0, state.commit, starts);
     if (state.rules.since(Rules.V2)) {
-      TableView bare =
-          table
-              .withBuckets(List.of())
-              .withRollups(table.rollups().onlyArchivesIn(Interval.ALL))
-              .withTasks(List.of())
-              .withFlushes(List.of());
-      // The positions count what the inbox holds, so an undo needs that too.
-      Inbox inbox = state.table(table.name()).inbox();
+      TableHistory.Dropped dropped = facts.dropped(table, state.rules);
       if (of(table).revisions().isEmpty()) {
-        files.hideUnseen(inbox.entries());
-        bare.rollups().built().forEach(files::hide);
+        release(dropped);
       }
-      put(of(table).with(new TableHistory.Dropped(bare.with(inbox), book)));
+      put(of(table).with(dropped));
     }
+  }
+
+  private void release(TableHistory.Dropped dropped) {
+    files.hideUnseen(dropped.table().inbox().entries());
+    dropped.table().rollups().built().forEach(files::hide);
+    dropped.keptRejects().forEach(book -> files.hideRejects(book.files()));
   }
 
   private TableHistory of(TableView table) {
@@ -140,9 +138,17 @@ final class HistoryRules {
             .allMatch(revision -> revision.size() < excess);
   }
 
-  /** Ends every revision of every table that has had a name. */
+  /**
+   * Ends every revision of every table that has had a name, and of the dropped tables that its
+   * present one was swapped with. Nobody can erase from those.
+   */
   void erase(String name) {
-    state.histories.stream().filter(history -> history.name().equals(name)).forEach(this::endAll);
+    List<Long> kin = state.book(name).descent().kin();
+    state.histories.stream()
+        .filter(history ->
+            history.name().equals(name)
+                || (history.dropped() != null && kin.contains(history.table())))
+        .forEach(this::endAll);
   }
 
   private void endAll(TableHistory history) {
@@ -166,8 +172,7 @@ final class HistoryRules {
       SpareRules spares = new SpareRules(state, files);
       oldest.before().forEach(bucket -> spares.dropUnneeded(history.name(), bucket.start()));
     } else if (oldest.change().kind() == Change.Kind.DROP) {
-      files.hideUnseen(history.dropped().table().inbox().entries());
-      history.dropped().table().rollups().built().forEach(files::hide);
+      release(history.dropped());
     }
   }
 

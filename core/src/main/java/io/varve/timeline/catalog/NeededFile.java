@@ -130,12 +130,10 @@ public record NeededFile(
           TableView dropped = history.dropped().table();
           inbox(dropped);
           rollups("the dropped table ", dropped);
+          history.dropped().keptRejects().forEach(this::rejects);
         }
       }
-      for (RejectBook book : state.rejectBooks) {
-        String what = "rejected records of stream " + book.stream() + " of " + book.table();
-        book.files().forEach(kept -> each.accept(new NeededFile(what, kept.file(), null)));
-      }
+      state.rejectBooks.forEach(this::rejects);
       for (Job job : state.jobs) {
         FileRef request = job.spec().request();
         if (request != null && !job.finished()) {
@@ -148,6 +146,11 @@ public record NeededFile(
           readAgainBy(job, image.input(lock.id()));
         }
       }
+    }
+
+    private void rejects(RejectBook book) {
+      String what = "rejected records of stream " + book.stream() + " of " + book.table();
+      book.files().forEach(kept -> each.accept(new NeededFile(what, kept.file(), null)));
     }
 
     private void readAgainBy(Job job, Timeline input) {

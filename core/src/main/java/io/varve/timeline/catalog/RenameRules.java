@@ -16,8 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * Renaming and swapping tables. Either one exchanges two names in all that the catalog files by
- * name, so whatever held of a table before holds of it afterwards. Its id, its rows, its streams
- * and its history stay with it.
+ * name, and {@link TableFacts} says what stays with the table.
  */
 record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules tasks) {
 
@@ -57,7 +56,6 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
       new ViewRules(state).renamed(state.table(from), to);
     }
     UnaryOperator<String> names = name -> name.equals(from) ? to : name.equals(to) ? from : name;
-    noteFormerNames(moved, names);
     moveTables(moved, names);
     moveJobs(moved, names);
     return state.done();
@@ -92,60 +90,27 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
     }
     new ViewRules(state).swap(one, other);
     new TombstoneRules(state, tasks).share(one, other);
-    TableBook first = state.book(one.name());
-    TableBook second = state.book(other.name());
-    state.put(first.withProducers(second.producers()).lackingAsMuchAs(second));
-    state.put(second.withProducers(first.producers()).lackingAsMuchAs(first));
+    TableFacts first = TableFacts.of(state, one.name());
+    TableFacts second = TableFacts.of(state, other.name());
+    takeOver(first, second);
+    takeOver(second, first);
   }
 
-  /** An erasure must wait for the snapshots that have the table under an earlier name. */
-  private void noteFormerNames(List<String> moved, UnaryOperator<String> names) {
-    List<FormerNames> noted =
-        moved.stream()
-            .map(table ->
-                new FormerNames(
-                    names.apply(table),
-                    namesOf(state, table)
-                        .distinct()
-                        .filter(
-                            name -> state.named.stream().anyMatch(then -> then.table(name) != null))
-                        .toList()))
-            .toList();
-    moved.forEach(table -> state.formerNames = state.formerNames.without(table));
-    noted.stream()
-        .filter(former -> !former.names.isEmpty())
-        .forEach(former -> state.formerNames = state.formerNames.with(former));
+  private void takeOver(TableFacts old, TableFacts heir) {
+    if (state.rules.since(Rules.V7)) {
+      new Succession(old, heir).check(state);
+      new TakenFileRules(state).share(old.view().id(), heir.view().id(), heir.lastFrom(old));
+    }
+    heir.inPlaceOf(old, state).enter(state);
   }
 
   private void moveTables(List<String> moved, UnaryOperator<String> names) {
-    List<TableView> tables = moved.stream().map(state::table).toList();
-    List<TableBook> books = moved.stream().map(state::book).toList();
-    List<RejectBook> rejects =
-        state.rejectBooks.stream().filter(book -> moved.contains(book.table())).toList();
-    for (String name : moved) {
-      state.tables = state.tables.without(name);
-      state.tableBooks = state.tableBooks.without(name);
-    }
-    for (RejectBook book : rejects) {
-      state.rejectBooks = state.rejectBooks.without(RejectBook.key(book.table(), book.stream()));
-    }
-    for (TableView table : tables) {
+    List<TableFacts> tables = moved.stream().map(name -> TableFacts.of(state, name)).toList();
+    tables.forEach(table -> table.leave(state));
+    for (TableFacts table : tables) {
       String name = names.apply(table.name());
-      state.put(table.named(name));
+      table.renamed(name, state).enter(state);
       state.definitions = state.definitions.with(keyOf(name), state.commit, state.done());
-      TableHistory history = state.histories.find(table.id());
-      if (history != null) {
-        state.histories = state.histories.with(history.named(name));
-      }
-    }
-    books.forEach(book -> state.put(book.named(names.apply(book.name()))));
-    for (RejectBook book : rejects) {
-      state.rejectBooks = state.rejectBooks.with(book.of(names.apply(book.table())));
-    }
-    for (TaskBook book : state.taskBooks) {
-      if (moved.contains(book.table())) {
-        state.taskBooks = state.taskBooks.with(book.of(names.apply(book.table())));
-      }
     }
   }
 

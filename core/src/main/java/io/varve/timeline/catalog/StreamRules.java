@@ -518,7 +518,10 @@ final class StreamRules {
 
   void tableDropped(String table) {
     state.table(table).streams().forEach(stream -> remove(table, stream.name()));
-    rejects.tableDropped(table);
+    // From version 7 they stay with the drop, for its undo.
+    if (!state.rules.since(Rules.V7)) {
+      rejects.tableDropped(table);
+    }
   }
 
   /** Only the first rules list files here. */

@@ -28,7 +28,8 @@ record TableBook(
     List<Rejects> rejects,
     List<LeftTopic> leftTopics,
     @Nullable Expired expired,
-    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Loss> losses) {
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Loss> losses,
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Lineage lineage) {
   static final Order<String, TableBook> ORDER = Order.by(TableBook::name);
 
   private static final Comparator<Partition> PARTITIONS =
@@ -246,11 +247,13 @@ record TableBook(
   }
 
   static TableBook empty(String name) {
-    return new TableBook(name, List.of(), List.of(), List.of(), List.of(), List.of(), null, null);
+    return new TableBook(
+        name, List.of(), List.of(), List.of(), List.of(), List.of(), null, null, null);
   }
 
   TableBook named(String other) {
-    return new TableBook(other, offsets, producers, replaced, rejects, leftTopics, expired, losses);
+    return new TableBook(
+        other, offsets, producers, replaced, rejects, leftTopics, expired, losses, lineage);
   }
 
   @Nullable Offset offset(String topicId, int partition) {
@@ -329,14 +332,25 @@ record TableBook(
         rejects,
         leftTopics,
         expired,
-        losses);
+        losses,
+        lineage);
   }
 
   /** They are listed in the order in which they were last left. */
   TableBook with(LeftTopic latest) {
     Stream<LeftTopic> others = leftTopics.stream().filter(each -> !each.id().equals(latest.id()));
     List<LeftTopic> all = Stream.concat(others, Stream.of(latest)).toList();
-    return new TableBook(name, offsets, producers, replaced, rejects, all, expired, losses);
+    return new TableBook(
+        name, offsets, producers, replaced, rejects, all, expired, losses, lineage);
+  }
+
+  Lineage descent() {
+    return Objects.requireNonNullElse(lineage, Lineage.NONE);
+  }
+
+  TableBook with(Lineage other) {
+    return new TableBook(
+        name, offsets, producers, replaced, rejects, leftTopics, expired, losses, other);
   }
 
   List<Loss> allLosses() {
@@ -347,15 +361,25 @@ record TableBook(
     Stream<Loss> others =
         allLosses().stream().filter(each -> !each.stream().equals(latest.stream()));
     List<Loss> all = Stream.concat(others, Stream.of(latest)).toList();
-    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, expired, all);
+    return new TableBook(
+        name, offsets, producers, replaced, rejects, leftTopics, expired, all, lineage);
   }
 
   Index<String, Producer> producerIndex() {
     return Index.of(PRODUCERS, producers);
   }
 
+  /** Of those whose names begin so, or 0. */
+  long lastCommitOfProducers(String start) {
+    return producerIndex().between(start, start + Character.MAX_VALUE).stream()
+        .mapToLong(Producer::lastCommit)
+        .max()
+        .orElse(0);
+  }
+
   TableBook withProducers(List<Producer> others) {
-    return new TableBook(name, offsets, others, replaced, rejects, leftTopics, expired, losses);
+    return new TableBook(
+        name, offsets, others, replaced, rejects, leftTopics, expired, losses, lineage);
   }
 
   /**
@@ -396,13 +420,15 @@ record TableBook(
         rejects,
         leftTopics,
         expired,
-        losses);
+        losses,
+        lineage);
   }
 
   TableBook withExpired(Replaced forgotten) {
     Expired first = new Expired(new Interval(forgotten.bucket(), forgotten.bucket() + 1), 0, null);
     Expired all = Objects.requireNonNullElse(expired, first).and(forgotten);
-    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, all, losses);
+    return new TableBook(
+        name, offsets, producers, replaced, rejects, leftTopics, all, losses, lineage);
   }
 
   /** No bucket that starts at or after this lacks rows that retention has dropped. */
@@ -414,7 +440,8 @@ record TableBook(
 
   TableBook withLostEnd(long end) {
     Expired rest = expired == null ? null : new Expired(expired.span(), expired.commit(), end);
-    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, rest, losses);
+    return new TableBook(
+        name, offsets, producers, replaced, rejects, leftTopics, rest, losses, lineage);
   }
 
   /** For a table that may have been filled from another, and so lack what retention took there. */
@@ -426,7 +453,8 @@ record TableBook(
     Expired own =
         Objects.requireNonNullElse(expired, new Expired(new Interval(end - 1, end), 0, null));
     Expired both = new Expired(own.span(), own.commit(), end);
-    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, both, losses);
+    return new TableBook(
+        name, offsets, producers, replaced, rejects, leftTopics, both, losses, lineage);
   }
 
   TableBook withoutReplaced(long bucket) {
@@ -438,7 +466,8 @@ record TableBook(
         rejects,
         leftTopics,
         expired,
-        losses);
+        losses,
+        lineage);
   }
 
   Index<String, Rejects> rejectIndex() {
@@ -451,6 +480,7 @@ record TableBook(
   }
 
   TableBook withRejects(List<Rejects> others) {
-    return new TableBook(name, offsets, producers, replaced, others, leftTopics, expired, losses);
+    return new TableBook(
+        name, offsets, producers, replaced, others, leftTopics, expired, losses, lineage);
   }
 }

@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Since;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Change;
 import io.varve.timeline.TableView;
@@ -8,6 +10,7 @@ import io.varve.timeline.index.Order;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,12 +62,24 @@ record TableHistory(
     }
   }
 
-  /** A table without its buckets and tasks but with its archives, and its positions. */
-  record Dropped(TableView table, TableBook book) {
+  /**
+   * A table without its buckets and tasks but with its archives, and its other {@link TableFacts}.
+   * It counts as a reference to the files of its rejected records.
+   */
+  record Dropped(
+      TableView table,
+      TableBook book,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<RejectBook> rejects,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> formerNames) {
+    List<RejectBook> keptRejects() {
+      return Objects.requireNonNullElse(rejects, List.of());
+    }
+
     long size() {
       return Sizes.of(table) / SEGMENT_BYTES
           + 4L * book.producers().size()
           + book.offsets().size()
+          + keptRejects().stream().mapToLong(each -> each.files().size()).sum()
           + table.tombstones().stream().mapToLong(each -> each.sums().length).sum()
               * Long.BYTES
               / SEGMENT_BYTES;
@@ -112,6 +127,13 @@ record TableHistory(
 
   TableHistory with(Dropped remains) {
     return new TableHistory(table, name, revisions, segments + remains.size(), remains);
+  }
+
+  /** For a dropped table, and a book of the same size. */
+  TableHistory withBook(TableBook other) {
+    Dropped old = Objects.requireNonNull(dropped);
+    var changed = new Dropped(old.table(), other, old.rejects(), old.formerNames());
+    return new TableHistory(table, name, revisions, segments, changed);
   }
 
   TableHistory named(String other) {

@@ -4,6 +4,7 @@ import io.varve.base.Digests;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Change;
+import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
@@ -102,6 +103,10 @@ final class TableRules {
     }
     if (wanted.hasIdentity() && !state.rules.since(Rules.V4)) {
       throw Refusal.conflict("A table can be unique only once the upgrade is finalized");
+    }
+    if (old == null && wanted.closedBefore() != null && state.rules.since(Rules.V7)) {
+      throw Refusal.invalid(
+          "A new table cannot have a closedBefore: leave it out, and POST to the table's /close once it is filled");
     }
     return store(name, wanted);
   }
@@ -206,7 +211,9 @@ final class TableRules {
     streams.tableDropped(name);
     jobs.tableDropped(name);
     rollups.dropOver(name, Interval.ALL);
-    history.recordDrop(table, state.book(name));
+    TableFacts facts = TableFacts.of(state, name);
+    history.recordDrop(table, facts);
+    facts.forgetRejects(state);
     state.tables = state.tables.without(name);
     state.tableBooks = state.tableBooks.without(name);
     return state.done();
@@ -216,14 +223,24 @@ final class TableRules {
   void revive(TableHistory.Dropped dropped) {
     String name = dropped.table().name();
     store(name, dropped.table().schema());
-    state.put(
-        state
-            .table(name)
-            .with(dropped.table().inbox())
-            .withRollups(dropped.table().rollups())
-            .withTombstones(dropped.table().tombstones()));
-    state.put(dropped.book());
+    TableFacts.of(state, name).revived(dropped, state).enter(state);
+    new TakenFileRules(state).move(dropped.table().id(), state.commit);
+    new LineageRules(state).move(dropped.table().id(), state.commit);
     dropped.table().streams().forEach(stream -> streams.revive(name, stream));
+  }
+
+  /**
+   * A snapshot from while a table was dropped lacks its archives, and must not keep their files.
+   */
+  void renewArchives(String name, long droppedIn, FileRules files) {
+    TableView table = state.table(name);
+    List<StoredRollup> renewed = new ArrayList<>();
+    for (StoredRollup old : table.rollups().built()) {
+      old.files().forEach(each -> files.refer(each.file()));
+      files.hideUndoable(old, droppedIn);
+      renewed.add(old.withOrigin(state.nextId++));
+    }
+    state.put(table.withRollups(table.rollups().withBuilt(renewed)));
   }
 
   /** Ends the archives that a commit made, for its undo. */

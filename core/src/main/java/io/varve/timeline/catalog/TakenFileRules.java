@@ -4,14 +4,17 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 
 import io.varve.timeline.FilePrints;
+import io.varve.timeline.FilePrints.Print;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
 import io.varve.timeline.TakenFiles;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -19,10 +22,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers which files each table has taken. A job's files are noted by the commit that shows
- * their rows, so a failure or a restore cannot part the two.
+ * Remembers which files each table has taken, whichever way their rows came. The files of a job or
+ * a replace are noted by the commit that shows their rows, so a failure or a restore cannot part
+ * the two. {@link UploadRules} has those that clients read.
  */
 record TakenFileRules(State state) {
   /** Of all tables. They take 12 MB. */
@@ -33,69 +39,156 @@ record TakenFileRules(State state) {
 
   /** Takes every {@code CommitReplace}. {@code plain} commits the rows. */
   Outcome commit(Command.CommitReplace command, LockRules locks, Supplier<Outcome> plain) {
-    TakenFiles.Claim claim = command.files();
     ReplaceLock lock = state.locks.find(command.lock());
-    Job job = lock == null || lock.idle() ? null : state.jobs.find(lock.job());
-    if (claim == null || job == null) {
+    if (lock == null || lock.idle()) {
+      return plain.get();
+    }
+    Job job = state.jobs.find(lock.job());
+    TakenFiles.Claim claim = command.files();
+    if (job == null || job.spec().kind() == JobSpec.Kind.COMMIT) {
+      return commitUploaded(job == null ? lock.id() : job.spec().replace(), plain);
+    }
+    if (claim == null) {
       return plain.get();
     }
     long table = state.table(job.spec().table()).id();
-    if (claim.exclusive() && isOvertaken(claim.files(), table, command.lock())) {
+    if (claim.exclusive() && isOvertaken(claim, table, command.lock())) {
       locks.restart(command.lock(), "another job took some of its files first");
       return Objects.requireNonNull(state.endedLocks.find(command.lock())).outcome();
+    }
+    boolean replaces = state.rules.since(Rules.V7) && job.spec().kind() == JobSpec.Kind.BACKFILL;
+    if (replaces) {
+      requireNoneCarried(new LakeRules(state).target(lock), claim.files());
     }
     Outcome outcome = plain.get();
     if (outcome instanceof Outcome.Done) {
       Job done = Objects.requireNonNull(state.jobs.find(job.id()));
       state.jobs = state.jobs.with(done.skipping(claim.skipped()));
       if (job.spec().mode() != JobSpec.Mode.DRY_RUN) {
-        remember(claim, job.id(), table);
+        remember(noteSkipped(claim), job.id(), table, null, replaces);
       }
     }
     return outcome;
   }
 
-  private boolean isOvertaken(FilePrints files, long table, long lock) {
-    List<TakenFiles> since = state.takenFiles.between(lock, Long.MAX_VALUE);
-    long[] keys = files.stream().flatMapToLong(FilePrints.Print::keys).toArray();
-    return !find(since, new TakenFiles.Search(table, keys)).jobs().isEmpty();
+  private Outcome commitUploaded(long lockId, Supplier<Outcome> plain) {
+    ReplaceLock lock = state.locks.find(lockId);
+    List<TakenFiles> parts = since(lockId).filter(each -> each.lock() == lockId).toList();
+    if (lock == null || parts.isEmpty()) {
+      return plain.get();
+    }
+    var files =
+        FilePrints.of(parts.stream().flatMap(each -> each.files().stream()).distinct().toList());
+    requireNoneCarried(lock, files);
+    Outcome outcome = plain.get();
+    if (outcome instanceof Outcome.Done) {
+      parts.forEach(each -> forget(each.commit()));
+      remember(files, 0, state.table(lock.table()).id(), null, true);
+    }
+    return outcome;
+  }
+
+  /** Whether an append would choose its files otherwise by now. */
+  private boolean isOvertaken(TakenFiles.Claim claim, long table, long lock) {
+    LongSet keys = claim.files().keys();
+    return since(lock).anyMatch(taken -> holds(taken, table, keys))
+        || (state.rules.since(Rules.V7)
+            && claim.used().stream()
+                .map(state.takenFiles::find)
+                .anyMatch(used -> used == null || !used.belongsTo(table)));
+  }
+
+  /** A replace keeps the rows that came after its cut, which a unique table then compares. */
+  private void requireNoneCarried(ReplaceLock lock, FilePrints files) {
+    TableView table = state.table(lock.table());
+    if (table.schema().hasIdentity()
+        || table.buckets(lock.interval()).stream()
+            .allMatch(bucket -> bucket.committedAfter(lock.cut()).isEmpty())) {
+      return;
+    }
+    LongSet contents = files.contents();
+    for (TakenFiles taken : state.takenFiles) {
+      if (!taken.replaced()
+          && holds(taken, table.id(), contents)
+          && new UploadRules(state).lastRowsOf(taken, table) > lock.cut()) {
+        throw Refusal.conflict(
+            "Nothing was replaced: %s appended one of these files after the backfill began, so its rows would count twice. Start a new backfill, which replaces them too"
+                .formatted(taken.taker()));
+      }
+    }
+  }
+
+  private Stream<TakenFiles> since(long commit) {
+    return state.takenFiles.between(commit, Long.MAX_VALUE).stream();
+  }
+
+  static boolean holds(TakenFiles taken, long table, LongSet keys) {
+    return taken.belongsTo(table) && taken.lock() == 0 && taken.files().hasAnyOf(keys);
   }
 
   static TakenFiles.Found find(List<TakenFiles> among, TakenFiles.Search search) {
     LongSet keys = new LongOpenHashSet(search.keys());
     return new TakenFiles.Found(
         among.stream()
-            .filter(taken -> taken.table() == search.table())
+            .filter(taken -> holds(taken, search.table(), keys))
             .map(taken -> taken.with(taken.files().matching(keys)))
-            .filter(taken -> taken.files().size() > 0)
             .toList());
   }
 
-  private void remember(TakenFiles.Claim claim, long job, long table) {
+  /** Gives the other files. A copy goes with its original, so that an undo forgets both. */
+  private FilePrints noteSkipped(TakenFiles.Claim claim) {
+    Map<Long, List<Print>> rest = claim.files().stream().collect(groupingBy(Print::contents));
     for (long commit : claim.used()) {
       TakenFiles used = state.takenFiles.find(commit);
       if (used != null) {
-        put(used.usedAgainIn(state.commit));
+        List<Print> all = new ArrayList<>();
+        for (Print print : used.files().stream().toList()) {
+          all.add(print);
+          if (state.rules.since(Rules.V7) && rest.containsKey(print.contents())) {
+            all.addAll(rest.remove(print.contents()));
+          }
+        }
+        put(used.with(FilePrints.of(all)).usedAgainIn(state.commit));
       }
     }
-    if (claim.files().size() > 0) {
-      put(new TakenFiles(state.commit, job, table, state.commit, claim.files()));
+    return FilePrints.of(
+        claim.files().stream().filter(print -> rest.containsKey(print.contents())).toList());
+  }
+
+  void remember(
+      FilePrints files,
+      long job,
+      long table,
+      TakenFiles.@Nullable Upload upload,
+      boolean replaced) {
+    if (files.size() > 0) {
+      put(new TakenFiles(state.commit, job, table, state.commit, files, null, upload, replaced));
+    }
+    if (files.size() > 0 || state.rules.since(Rules.V7)) {
       makeRoom();
+    }
+  }
+
+  private void forgetUnowned() {
+    LongSet living = LongOpenHashSet.toSet(state.tables.stream().mapToLong(TableView::id));
+    for (TakenFiles taken : state.takenFiles) {
+      if (taken.lock() != 0 && !state.locks.has(taken.lock())) {
+        forget(taken.commit());
+      } else if (taken.heirs() != null || !living.contains(taken.table())) {
+        leaveTo(
+            taken,
+            taken.tables().filter(id -> living.contains((long) id) || state.histories.has(id)));
+      }
     }
   }
 
   /** The table with the most files gives way, so a busy one cannot make the others forget. */
   private void makeRoom() {
+    forgetUnowned();
     Map<Long, Long> sizes =
         state.takenFiles.stream()
             .collect(
                 groupingBy(TakenFiles::table, TreeMap::new, summingLong(TakenFileRules::size)));
-    for (long table : List.copyOf(sizes.keySet())) {
-      if (!state.histories.has(table) && state.tables.stream().noneMatch(it -> it.id() == table)) {
-        of(table).forEach(taken -> forget(taken.commit()));
-        sizes.remove(table);
-      }
-    }
     long excess = sizes.values().stream().mapToLong(Long::longValue).sum() - MAX_FILES;
     if (excess <= 0) {
       return;
@@ -117,21 +210,44 @@ record TakenFileRules(State state) {
     return (long) FILES_A_JOB + taken.files().size();
   }
 
-  /** Forgets the files of a commit, if it took any. */
   void forget(long commit) {
     state.takenFiles = state.takenFiles.without(commit);
   }
 
+  /** One table forgets the files of a commit, if it took any. */
+  void forget(long commit, long table) {
+    TakenFiles taken = state.takenFiles.find(commit);
+    if (taken != null) {
+      leaveTo(taken, taken.tables().filter(id -> id != table));
+    }
+  }
+
   /** For a dropped table that is back under another id. */
   void move(long from, long to) {
-    of(from).forEach(taken -> put(taken.movedTo(to)));
+    of(from).forEach(taken -> leaveTo(taken, taken.tables().map(id -> id == from ? to : id)));
   }
 
-  private List<TakenFiles> of(long table) {
-    return state.takenFiles.stream().filter(taken -> taken.table() == table).toList();
+  /** Gives a table the files that another had taken up to a commit. */
+  void share(long from, long to, long through) {
+    of(from).stream()
+        .filter(taken -> taken.commit() <= through && taken.lock() == 0)
+        .forEach(taken -> leaveTo(taken, Stream.concat(taken.tables(), Stream.of(to)).distinct()));
   }
 
-  private void put(TakenFiles taken) {
+  List<TakenFiles> of(long table) {
+    return state.takenFiles.stream().filter(taken -> taken.belongsTo(table)).toList();
+  }
+
+  private void leaveTo(TakenFiles taken, Stream<Long> tables) {
+    List<Long> ids = tables.toList();
+    if (ids.isEmpty()) {
+      forget(taken.commit());
+    } else if (!ids.equals(taken.tables().toList())) {
+      put(taken.of(ids));
+    }
+  }
+
+  void put(TakenFiles taken) {
     state.takenFiles = state.takenFiles.with(taken);
   }
 }

@@ -97,7 +97,9 @@ final class UndoRules {
     } else {
       tables.revive(dropped);
       state.histories = state.histories.without(past.table());
-      new TakenFileRules(state).move(past.table(), state.commit);
+      if (state.rules.since(Rules.V7)) {
+        tables.renewArchives(past.name(), revision.commit(), files);
+      }
       past = past.revivedAs(state.commit);
     }
     jobs.recordDone(spec, revived, takeBack(state.commit, past, revision, revision.before()));
@@ -118,7 +120,10 @@ final class UndoRules {
     history.put(regain(rest, revision));
     Job.Figures figures = restore(rest, revision, wanted);
     history.release(revision);
-    new TakenFileRules(state).forget(revision.commit());
+    if (revision.change().kind() == Change.Kind.REPLACE) {
+      new LineageRules(state).undone(rest.name());
+    }
+    new TakenFileRules(state).forget(revision.commit(), rest.table());
     return figures;
   }
 

@@ -14,6 +14,7 @@ import io.varve.timeline.Assignment;
 import io.varve.timeline.Carry;
 import io.varve.timeline.Completeness;
 import io.varve.timeline.Entry;
+import io.varve.timeline.FilePrints;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Refill;
@@ -1028,7 +1029,7 @@ public sealed interface Command {
    */
   @Since(6)
   record Once(long id, long contents, List<Command> changes) implements Command {
-    private static final String PRODUCERS = "varve-sql-insert:";
+    public static final String PRODUCERS = "varve-sql-insert:";
 
     /** The producer of an INSERT's one batch, by which that statement is recalled. */
     public static String producerOf(long contents) {
@@ -1053,4 +1054,16 @@ public sealed interface Command {
   /** Gives up the archives of some whole days. {@link Outcome.Done}. */
   @Since(6)
   record DropArchives(long request, String table, Interval interval) implements Identified {}
+
+  /**
+   * Tells a table of files whose rows a client sends. It is {@code CONFLICT} for a load of a file
+   * that the table has taken. {@link Outcome.Done}, with the commit at which that load began, while
+   * it is unfinished.
+   *
+   * @param exclusive otherwise only an earlier run of the same load is in the way
+   */
+  @Since(7)
+  record TakeFiles(
+      long request, String table, FilePrints files, TakenFiles.Upload upload, boolean exclusive)
+      implements Identified {}
 }

@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.BackfillRequest.Skips;
 import io.varve.cluster.api.WorkerApi;
+import io.varve.input.FileContents;
 import io.varve.schema.Slots;
 import io.varve.timeline.FilePrints;
 import io.varve.timeline.FilePrints.Print;
@@ -16,6 +17,7 @@ import io.varve.worker.lake.FileDigests;
 import io.varve.worker.lake.FileReader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the files that an attempt reads, by what its table has taken before. A file whose path
  * and version are known is not fetched. Every other is digested, with the help of all workers. A
- * backfill skips none, but a later load must know their copies.
+ * backfill skips only the copies among its own files, but a later load must know them all.
  */
 final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
   private final WorkerContext context;
@@ -43,6 +45,9 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
   private final Map<Print, TakenFiles> byVersion = new HashMap<>();
   private final Map<Long, TakenFiles> byPath = new HashMap<>();
   private final Map<Long, TakenFiles> byContents = new HashMap<>();
+
+  /** The paths and the contents of the files that a load has begun and not finished. */
+  private final Set<Long> begun = new HashSet<>();
 
   private final Set<Long> used = new TreeSet<>();
   private final List<Print> noted = new ArrayList<>();
@@ -70,9 +75,7 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
         .thenComposeAsync(
             listed -> {
               if (job.spec().kind() != JobSpec.Kind.LOAD) {
-                return digest(all, listed, peers, helpers)
-                    .thenAccept(noted::addAll)
-                    .thenApply(_ -> all);
+                return digest(all, listed, peers, helpers).thenApply(prints -> choose(all, prints));
               }
               return learnOf(listed)
                   .thenApply(_ ->
@@ -104,6 +107,10 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
   }
 
   private void learn(TakenFiles taken) {
+    if (!taken.finished()) {
+      begun.addAll(taken.files().keys());
+      return;
+    }
     taken.files().stream()
         .forEach(print -> {
           byVersion.put(print.withContents(Print.UNREAD), taken);
@@ -131,14 +138,33 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
   private List<Integer> choose(List<Integer> indexes, List<Print> prints) {
     noted.addAll(prints);
     List<Integer> fresh = new ArrayList<>();
+    Set<Long> seen = new HashSet<>();
+    boolean readsAll = skips == Skips.NONE && job.spec().kind() == JobSpec.Kind.LOAD;
     for (int i = 0; i < prints.size(); i++) {
       Print print = prints.get(i);
-      if (!skip(byContents.get(print.contents()))) {
-        requireUnchanged(indexes.get(i), byPath.get(print.path()));
-        fresh.add(indexes.get(i));
+      int file = indexes.get(i);
+      if (skip(byContents.get(print.contents()))) {
+        continue;
+      }
+      requireUnchanged(file, byPath.get(print.path()));
+      requireNotBegun(file, print);
+      if (seen.add(print.contents()) || readsAll || !FileContents.mayBeACopy(digests.uriOf(file))) {
+        fresh.add(file);
+      } else {
+        skipped++;
       }
     }
     return fresh;
+  }
+
+  private void requireNotBegun(int file, Print print) {
+    if (begun.contains(print.contents())
+        || (skips == Skips.TAKEN && begun.contains(print.path()))) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "A `varve load` of %s has not finished, so the table may have some of its rows. Finish that load, or backfill the file's interval"
+              .formatted(digests.uriOf(file)));
+    }
   }
 
   private boolean skip(@Nullable TakenFiles taken) {
@@ -153,8 +179,8 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
     if (earlier != null && skips == Skips.TAKEN) {
       throw new VarveException(
           ErrorCode.CONFLICT,
-          "%s has changed since job %d took it, so its rows could count twice. To correct them, move it away and backfill their interval. If it has only new rows, give \"allowChanged\": true"
-              .formatted(digests.uriOf(file), earlier.job()));
+          "%s has changed since %s took it, so its rows could count twice. To correct them, move it away and backfill their interval. If it has only new rows, give \"allowChanged\": true"
+              .formatted(digests.uriOf(file), earlier.taker()));
     }
   }
 

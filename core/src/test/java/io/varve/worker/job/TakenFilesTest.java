@@ -9,11 +9,14 @@ import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.BackfillRequest.Skips;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.BackfillGuards;
+import io.varve.input.FileContents;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.FilePrints;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.JobSpec.Kind;
 import io.varve.timeline.JobSpec.Mode;
+import io.varve.timeline.TakenFiles;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import io.varve.worker.Rig;
@@ -151,6 +154,42 @@ final class TakenFilesTest {
 
     assertThat(load().skippedFiles()).isEqualTo(2);
     assertThat(rows()).isEqualTo(2);
+  }
+
+  @Test
+  void aCopyBesideItsOriginalCountsOnce() {
+    put("a (1).csv", TWO_ROWS);
+
+    assertThat(succeeds(submit(Kind.BACKFILL, Mode.DRY_RUN, Skips.NONE)).skippedFiles()).isOne();
+    assertThat(load().skippedFiles()).isOne();
+    assertThat(rows()).isEqualTo(2);
+  }
+
+  @Test
+  void anUndoForgetsTheCopiesThatWereSkippedToo() {
+    Job backfill = succeeds(submit(Kind.BACKFILL, Mode.COMMIT, Skips.NONE));
+    put("copy.csv", TWO_ROWS);
+    load();
+
+    undo(backfill.commit());
+    load();
+
+    assertThat(rows()).isEqualTo(2);
+  }
+
+  @Test
+  void aFileThatACommandLoadsFailsAnAppendUntilItIsFinishedAndIsThenSkipped() {
+    long sum = FileContents.ofBlock(0, TWO_ROWS.getBytes(UTF_8));
+    var file = FilePrints.of(List.of(new FilePrints.Print(1, 0, FileContents.of("a.csv", sum))));
+    var begun = new TakenFiles.Upload("load-a", 0, false);
+    rig.done(new Command.TakeFiles(++requests, Rig.TABLE, file, begun, true));
+    assertThat(rig.await(submit(Kind.LOAD, Mode.COMMIT, Skips.TAKEN)).error())
+        .contains("lake/a.csv has not finished");
+
+    var finished = new TakenFiles.Upload("load-a", 0, true);
+    rig.done(new Command.TakeFiles(++requests, Rig.TABLE, file, finished, true));
+
+    assertThat(load().skippedFiles()).isOne();
   }
 
   @Test

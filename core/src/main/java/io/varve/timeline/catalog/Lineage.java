@@ -1,0 +1,70 @@
+package io.varve.timeline.catalog;
+
+import io.varve.base.Since;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a table has to do with others, which it knows by their ids.
+ *
+ * @param sources at most one for each table
+ * @param kin those that it was swapped with, directly or not, and that may so hold its rows
+ * @param correctedIn the latest commit of a replace, an edit or an undo that changed it, or 0
+ */
+@Since(7)
+record Lineage(List<Source> sources, List<Long> kin, long correctedIn) {
+  static final Lineage NONE = new Lineage(List.of(), List.of(), 0);
+
+  /**
+   * It has nothing that another table got after a commit.
+   *
+   * @param copiedIn the commit of the latest job that filled it from there, or 0 once the two have
+   *     been swapped
+   */
+  @Since(7)
+  record Source(long table, long readAt, long copiedIn) {}
+
+  @Nullable Source source(long table) {
+    return sources.stream().filter(each -> each.table == table).findAny().orElse(null);
+  }
+
+  /** The same, if it was filled from there and has yet to take that table's place. */
+  @Nullable Source original(long table) {
+    Source source = source(table);
+    return source == null || source.copiedIn == 0 ? null : source;
+  }
+
+  Lineage with(Source latest) {
+    Stream<Source> others = sources.stream().filter(each -> each.table != latest.table);
+    return new Lineage(Stream.concat(others, Stream.of(latest)).toList(), kin, correctedIn);
+  }
+
+  Lineage correctedIn(long commit) {
+    return new Lineage(sources, kin, commit);
+  }
+
+  Lineage withKin(long table, Lineage its) {
+    List<Long> all =
+        Stream.of(kin, its.kin, List.of(table)).flatMap(List::stream).distinct().toList();
+    return new Lineage(sources, all, correctedIn);
+  }
+
+  Lineage among(LongPredicate exists) {
+    return new Lineage(
+        sources.stream().filter(each -> exists.test(each.table)).toList(),
+        kin.stream().filter(exists::test).toList(),
+        correctedIn);
+  }
+
+  Lineage renumbered(LongUnaryOperator ids) {
+    return new Lineage(
+        sources.stream()
+            .map(each -> new Source(ids.applyAsLong(each.table), each.readAt, each.copiedIn))
+            .toList(),
+        kin.stream().map(ids::applyAsLong).toList(),
+        correctedIn);
+  }
+}

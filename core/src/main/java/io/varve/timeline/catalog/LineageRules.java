@@ -1,0 +1,95 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Outcome;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** Notes which tables a table was filled from, and when it was corrected, for a swap to go by. */
+record LineageRules(State state) {
+
+  /** Takes every {@code CommitReplace}. {@code plain} commits the rows. */
+  Outcome commit(long lockId, Supplier<Outcome> plain) {
+    ReplaceLock lock = state.locks.find(lockId);
+    if (lock == null || lock.idle() || !state.rules.since(Rules.V7)) {
+      return plain.get();
+    }
+    Job job = state.jobs.find(lock.job());
+    if (job != null && (!job.spec().changesRows() || job.spec().kind() == JobSpec.Kind.EXPORT)) {
+      return plain.get();
+    }
+    List<Lineage.Source> sources = job == null ? List.of() : sourcesOf(job.spec(), lock);
+    Outcome outcome = plain.get();
+    if (outcome instanceof Outcome.Done) {
+      TableBook book = state.book(lock.table());
+      Lineage lineage = book.descent();
+      for (Lineage.Source source : sources) {
+        lineage = lineage.with(source);
+      }
+      if (book.replaced().stream().anyMatch(bucket -> bucket.commit() == state.commit)) {
+        lineage = lineage.correctedIn(state.commit);
+      }
+      if (!lineage.equals(book.descent())) {
+        state.put(book.with(lineage.among(this::exists)));
+      }
+    }
+    return outcome;
+  }
+
+  /** A snapshot is read on purpose without what came since. */
+  private List<Lineage.Source> sourcesOf(JobSpec spec, ReplaceLock lock) {
+    if (spec.kind() != JobSpec.Kind.REPLACE
+        || spec.sources() == null
+        || !spec.snapshotsRead().isEmpty()) {
+      return List.of();
+    }
+    Timeline own = Objects.requireNonNull(state.pinned.find(lock.id()));
+    return spec.sources().stream()
+        .filter(name -> !name.equals(lock.table()))
+        .map(state.tables::find)
+        .filter(Objects::nonNull)
+        .map(table ->
+            new Lineage.Source(
+                table.id(),
+                own.table(table.name()) == null ? lock.firstGrant() : lock.id(),
+                state.commit))
+        .toList();
+  }
+
+  void undone(String table) {
+    if (state.rules.since(Rules.V7)) {
+      TableBook book = state.book(table);
+      state.put(book.with(book.descent().correctedIn(state.commit)));
+    }
+  }
+
+  /** Whether a table is there, or can come back. */
+  boolean exists(long id) {
+    return state.histories.has(id)
+        || state.tables.stream().mapToLong(TableView::id).anyMatch(each -> each == id);
+  }
+
+  /** For a dropped table that is back under another id. */
+  void move(long from, long to) {
+    for (TableBook book : state.tableBooks) {
+      if (book.lineage() != null) {
+        state.put(moved(book, from, to));
+      }
+    }
+    for (TableHistory history : state.histories) {
+      TableHistory.Dropped dropped = history.dropped();
+      if (dropped != null && dropped.book().lineage() != null) {
+        state.histories = state.histories.with(history.withBook(moved(dropped.book(), from, to)));
+      }
+    }
+  }
+
+  private static TableBook moved(TableBook book, long from, long to) {
+    return book.with(book.descent().renumbered(id -> id == from ? to : id));
+  }
+}

@@ -1,0 +1,125 @@
+package io.varve.timeline.catalog;
+
+import io.varve.base.VarveException;
+import io.varve.schema.Column;
+import io.varve.schema.FieldPaths;
+import io.varve.schema.InputField;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import io.varve.schema.Transform;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.command.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * One half of a swap: a table is about to get another's name, and with it that table's readers and
+ * producers.
+ */
+record Succession(TableFacts old, TableFacts heir) {
+
+  /** Refuses a swap that would silently lose values or corrections. */
+  void check(State state) {
+    if (isFed(old, heir)) {
+      requireSameInput(old.view().schema(), schema());
+    }
+    Lineage.Source copy = heir.book().descent().original(old.view().id());
+    if (copy == null) {
+      return;
+    }
+    boolean erasing =
+        state.jobs.stream()
+            .filter(job -> !job.finished() && job.spec().mode() == JobSpec.Mode.FINAL)
+            .anyMatch(job -> job.spec().table().equals(old.name()));
+    if (erasing
+        || (old.book().descent().correctedIn() > copy.readAt()
+            && heir.book().descent().correctedIn() <= copy.copiedIn())) {
+      throw Refusal.conflict(
+          "Table %1$s has had a correction or an erasure since %2$s was filled from it, which the swap would undo. Once that has ended, make it in %2$s too, or fill %2$s again"
+              .formatted(old.name(), heir.name()));
+    }
+  }
+
+  /** A query copies columns but not where they are read from, so a copy learns that here. */
+  TableSchema schema() {
+    TableSchema own = heir.view().schema();
+    if (heir.book().descent().original(old.view().id()) == null
+        || isFed(heir, old)
+        || !heir.view().streams().isEmpty()) {
+      return own;
+    }
+    TableSchema original = old.view().schema();
+    List<Column> columns = new ArrayList<>(own.columns());
+    for (int id : own.liveIds()) {
+      Column column = columns.get(id);
+      int there = original.indexOf(column.name());
+      if (id > 0 && there > 0 && !isDerived(own, column) && goesByItsName(column)) {
+        InputField place = InputField.of(original, there);
+        boolean required = column.input() != null && column.input().required();
+        columns.set(id, column.readFrom(new InputField(place.path(), required, place.field())));
+      }
+    }
+    TableSchema learnt = own.withColumns(columns);
+    try {
+      FieldPaths.check(Transform.asInput(learnt));
+      return learnt;
+    } catch (VarveException _) {
+      return own; // The check of the input then names a column.
+    }
+  }
+
+  /** Whether it may have producers. Those without names leave no trace but their rows. */
+  private static boolean isFed(TableFacts table, TableFacts other) {
+    boolean hasRows =
+        !table.view().buckets().isEmpty() || !table.view().inbox().appends().isEmpty();
+    return (hasRows && table.book().descent().original(other.view().id()) == null)
+        || table.book().producers().stream().anyMatch(it -> !Command.Once.isProducer(it.id()));
+  }
+
+  /** Another expression, or a column less, is what a swap is for. */
+  private void requireSameInput(TableSchema was, TableSchema now) {
+    TimeSpec.Format before = was.time().format();
+    TimeSpec.Format after = now.time().format();
+    if (before != after && before != TimeSpec.Format.ISO && after != TimeSpec.Format.ISO) {
+      throw misread("its times have another unit");
+    }
+    if (was.hasFilter() && !now.hasFilter()) {
+      throw misread("it has no 'where'");
+    }
+    for (int id : now.liveIds()) {
+      Column column = now.columns().get(id);
+      int there = was.indexOf(column.name());
+      if (id == 0 || there < 0 || isDerived(now, column)) {
+        continue;
+      }
+      if (isDerived(was, column)) {
+        throw misread("its column " + column.name() + " has no 'expr'");
+      }
+      if (!placeOf(was, there).equals(placeOf(now, id))) {
+        throw misread(
+            "its column %s is read from %s, and not from %s"
+                .formatted(column.name(), placeOf(now, id), placeOf(was, there)));
+      }
+    }
+  }
+
+  private static String placeOf(TableSchema schema, int id) {
+    return FieldPaths.of(schema, id).leaves().findFirst().orElseThrow().path();
+  }
+
+  private static boolean goesByItsName(Column column) {
+    InputField input = Objects.requireNonNullElse(column.input(), InputField.PLAIN);
+    return input.path() == null && input.field() == null;
+  }
+
+  private static boolean isDerived(TableSchema schema, Column column) {
+    return schema.transform() != null && schema.transform().sqlOf(column.name()) != null;
+  }
+
+  private Refusal misread(String difference) {
+    return Refusal.conflict(
+        "Table %2$s would misread what is sent to %1$s, since %3$s. PUT either definition so that they agree, and swap then"
+            .formatted(old.name(), heir.name(), difference));
+  }
+}

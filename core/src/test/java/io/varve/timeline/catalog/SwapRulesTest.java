@@ -1,0 +1,155 @@
+package io.varve.timeline.catalog;
+
+import static io.varve.timeline.catalog.World.H;
+import static io.varve.timeline.catalog.World.TABLE;
+import static io.varve.timeline.catalog.World.THE_HOUR;
+import static io.varve.timeline.catalog.World.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.InputField;
+import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
+import io.varve.timeline.FilePrints;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.TakenFiles;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome.Reason;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A table with rows is rebuilt, and the two are swapped. */
+final class SwapRulesTest {
+  private static final String COPY = "copy";
+  private static final Column ID = new Column("id", ColumnType.LONG);
+  private static final TableSchema PLAIN = World.SCHEMA.undoableFor(Duration.ofDays(1));
+
+  private final World world = new World();
+
+  @BeforeEach
+  void fill() {
+    define(TABLE, PLAIN);
+    define(COPY, PLAIN);
+    world.push(H, ids(0, 3));
+  }
+
+  @Test
+  void theCopyHasTakenTheFilesFromBeforeItWasFilled() {
+    take(1);
+    copy();
+    take(3);
+
+    world.done(swap());
+    world.restart();
+    assertThat(knows(1)).isTrue();
+    assertThat(knows(3)).isFalse();
+
+    take(5);
+    world.done(swap());
+    assertThat(knows(3)).isTrue();
+    assertThat(knows(5)).isFalse();
+  }
+
+  @Test
+  void aTableThatWasFilledInAnotherWayHasTakenThemAll() {
+    take(1);
+    world.done(swap());
+    define(COPY, PLAIN.undoableFor(Duration.ZERO));
+    world.done(new Command.DropTable(world.request(), COPY));
+    take(3);
+
+    assertThat(knows(1)).isTrue();
+  }
+
+  @Test
+  void theCopyLearnsWhereItsColumnsAreReadFrom() {
+    define(TABLE, readingFrom(new InputField(null, false, "key")));
+    copy();
+
+    world.done(swap());
+
+    assertThat(world.table().schema().columns().get(1).field()).isEqualTo("key");
+  }
+
+  @Test
+  void anotherTableMustReadWhatProducersSend() {
+    define(TABLE, readingFrom(new InputField("$.user.id", false)));
+    assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("$.id, and not from $.user.id");
+
+    define(TABLE, PLAIN.transformedBy(Transform.of(List.of(), List.of(), "id > 0")));
+    assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("no 'where'");
+
+    var derived = List.of(new Transform.Derived("id", "1"));
+    define(TABLE, PLAIN.transformedBy(Transform.of(List.of(), derived, null)));
+    assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("no 'expr'");
+  }
+
+  @Test
+  void aCorrectionSinceTheCopyIsNotLost() {
+    copy();
+    long lock = world.lock(THE_HOUR);
+    world.stage(lock, 0, H, ids(0, 1));
+    world.commit(lock);
+
+    assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("fill copy again");
+
+    copy();
+    world.done(swap());
+  }
+
+  @Test
+  void anErasureEndsTheUndoOfTheDroppedOriginal() {
+    copy();
+    world.done(swap());
+    long first = world.done(new Command.DropTable(world.request(), COPY));
+    world.done(undo(first));
+    long second = world.done(new Command.DropTable(world.request(), COPY));
+
+    world.commit(claim(TABLE, JobSpec.Kind.DELETE, JobSpec.Mode.FINAL));
+
+    world.refuses(undo(second), Reason.CONFLICT);
+  }
+
+  private static TableSchema readingFrom(InputField input) {
+    return PLAIN.withColumns(List.of(Column.TIME, ID.readFrom(input)));
+  }
+
+  private void define(String table, TableSchema schema) {
+    world.done(new Command.PutTable(world.request(), table, schema));
+  }
+
+  private Command undo(long drop) {
+    return new Command.Undo(world.request(), COPY, drop, "test", true);
+  }
+
+  private Command swap() {
+    return new Command.RenameTable(world.request(), TABLE, COPY, true);
+  }
+
+  private void copy() {
+    long lock = claim(COPY, JobSpec.Kind.REPLACE, JobSpec.Mode.COMMIT);
+    world.stage(lock, 0, H, world.rows());
+    world.commit(lock);
+  }
+
+  private long claim(String table, JobSpec.Kind kind, JobSpec.Mode mode) {
+    var spec =
+        new JobSpec(table, THE_HOUR, "SQL", null, kind, mode, null, null, null, List.of(TABLE));
+    long job = world.done(new Command.SubmitJob(world.request(), spec));
+    return world.done(new Command.ClaimJob(world.request(), job, world.worker));
+  }
+
+  private void take(long bytes) {
+    var file = FilePrints.of(List.of(new FilePrints.Print(-bytes, 0, bytes)));
+    var upload = new TakenFiles.Upload("load-" + bytes, 0, true);
+    world.done(new Command.TakeFiles(world.request(), TABLE, file, upload, true));
+  }
+
+  private boolean knows(long bytes) {
+    var search = new TakenFiles.Search(world.table().id(), new long[] {bytes});
+    return !world.catalog.image().takenFiles(search).jobs().isEmpty();
+  }
+}
