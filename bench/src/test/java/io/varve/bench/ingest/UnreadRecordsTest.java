@@ -154,7 +154,7 @@ class UnreadRecordsTest extends OnStreams {
       await("the lag", status -> status.at("/partitions/0/end").asLong() == 101);
       assertThat(check).failsWithin(Duration.ofSeconds(1));
 
-      String rename = "ALTER TABLE \"%s\" RENAME TO \"%s\"";
+      String rename = "{\"query\": \"ALTER TABLE %s RENAME TO %s\"}";
       varve.send("POST", "/v1/sql", rename.formatted(name, name + "_away")).orThrow();
       Reply waited = check.join();
       varve.send("POST", "/v1/sql", rename.formatted(name + "_away", name)).orThrow();

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param sources at most one for each table
  * @param kin those that it was swapped with, directly or not, and that may so hold its rows
  * @param correctedIn the latest commit of a replace, an edit or an undo that changed it, or 0
+ * @param fed whether its name has been sent events or files, or null if it is older than version 7
  */
 @Since(7)
-record Lineage(List<Source> sources, List<Long> kin, long correctedIn) {
-  static final Lineage NONE = new Lineage(List.of(), List.of(), 0);
+record Lineage(List<Source> sources, List<Long> kin, long correctedIn, @Nullable Boolean fed) {
+  static final Lineage NONE = new Lineage(List.of(), List.of(), 0, null);
 
   /**
    * It has nothing that another table got after a commit.
@@ -39,24 +40,28 @@ record Lineage(List<Source> sources, List<Long> kin, long correctedIn) {
 
   Lineage with(Source latest) {
     Stream<Source> others = sources.stream().filter(each -> each.table != latest.table);
-    return new Lineage(Stream.concat(others, Stream.of(latest)).toList(), kin, correctedIn);
+    return new Lineage(Stream.concat(others, Stream.of(latest)).toList(), kin, correctedIn, fed);
   }
 
   Lineage correctedIn(long commit) {
-    return new Lineage(sources, kin, commit);
+    return new Lineage(sources, kin, commit, fed);
+  }
+
+  Lineage withFed(boolean other) {
+    return new Lineage(sources, kin, correctedIn, other);
   }
 
   Lineage withKin(long table, Lineage its) {
     List<Long> all =
         Stream.of(kin, its.kin, List.of(table)).flatMap(List::stream).distinct().toList();
-    return new Lineage(sources, all, correctedIn);
+    return new Lineage(sources, all, correctedIn, fed);
   }
 
   Lineage among(LongPredicate exists) {
     return new Lineage(
         sources.stream().filter(each -> exists.test(each.table)).toList(),
         kin.stream().filter(exists::test).toList(),
-        correctedIn);
+        correctedIn, fed);
   }
 
   Lineage renumbered(LongUnaryOperator ids) {
@@ -65,6 +70,6 @@ record Lineage(List<Source> sources, List<Long> kin, long correctedIn) {
             .map(each -> new Source(ids.applyAsLong(each.table), each.readAt, each.copiedIn))
             .toList(),
         kin.stream().map(ids::applyAsLong).toList(),
-        correctedIn);
+        correctedIn, fed);
   }
 }

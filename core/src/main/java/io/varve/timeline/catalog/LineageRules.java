@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.command.Command;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 
-/** Notes which tables a table was filled from, and when it was corrected, for a swap to go by. */
+/** Notes what a table was filled from, and when it was corrected, for a swap to go by. */
 record LineageRules(State state) {
 
   /** Takes every {@code CommitReplace}. {@code plain} commits the rows. */
@@ -34,11 +35,28 @@ record LineageRules(State state) {
       if (book.replaced().stream().anyMatch(bucket -> bucket.commit() == state.commit)) {
         lineage = lineage.correctedIn(state.commit);
       }
+      if (job == null || readsFields(job.spec().kind())) {
+        lineage = lineage.withFed(true);
+      }
       if (!lineage.equals(book.descent())) {
         state.put(book.with(lineage.among(this::exists)));
       }
     }
     return outcome;
+  }
+
+  private static boolean readsFields(JobSpec.Kind kind) {
+    return kind == JobSpec.Kind.LOAD || kind == JobSpec.Kind.BACKFILL || kind == JobSpec.Kind.COMMIT;
+  }
+
+  /** An INSERT goes by the names of columns, and not by their fields. */
+  void sent(String table, Command.Batch batch) {
+    TableBook book = state.book(table);
+    if (state.rules.since(Rules.V7)
+        && !Boolean.TRUE.equals(book.descent().fed())
+        && !Command.Once.isProducer(batch.producer())) {
+      state.put(book.with(book.descent().withFed(true)));
+    }
   }
 
   /** A snapshot is read on purpose without what came since. */

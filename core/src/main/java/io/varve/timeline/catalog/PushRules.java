@@ -46,7 +46,7 @@ final class PushRules {
     }
     List<Outcome> outcomes = new ArrayList<>();
     for (Command.Batch batch : command.batches()) {
-      outcomes.add(state.attempt(() -> push(command.table(), batch)));
+      outcomes.add(state.attempt(() -> pushSent(command.table(), batch)));
     }
     return new Outcome.Each(outcomes);
   }
@@ -74,7 +74,7 @@ final class PushRules {
     if (!outOfTurn.isEmpty()) {
       return new Outcome.OutOfTurn(outOfTurn);
     }
-    command.batches().forEach(batch -> push(table, batch));
+    command.batches().forEach(batch -> pushSent(table, batch));
     push(table, new Command.Batch(null, 0, 0, command.segments()));
     return state.done();
   }
@@ -95,6 +95,11 @@ final class PushRules {
       throw new Refusal(
           Outcome.Reason.FORGOTTEN, "An earlier command already named this batch's object");
     }
+  }
+
+  private Outcome pushSent(String table, Command.Batch batch) {
+    new LineageRules(state).sent(table, batch);
+    return push(table, batch);
   }
 
   private Outcome push(String table, Command.Batch batch) {

@@ -21,7 +21,7 @@ record Succession(TableFacts old, TableFacts heir) {
 
   /** Refuses a swap that would silently lose values or corrections. */
   void check(State state) {
-    if (isFed(old, heir)) {
+    if (old.isFed(heir)) {
       requireSameInput(old.view().schema(), schema());
     }
     Lineage.Source copy = heir.book().descent().original(old.view().id());
@@ -45,7 +45,7 @@ record Succession(TableFacts old, TableFacts heir) {
   TableSchema schema() {
     TableSchema own = heir.view().schema();
     if (heir.book().descent().original(old.view().id()) == null
-        || isFed(heir, old)
+        || heir.isFed(old)
         || !heir.view().streams().isEmpty()) {
       return own;
     }
@@ -67,14 +67,6 @@ record Succession(TableFacts old, TableFacts heir) {
     } catch (VarveException _) {
       return own; // The check of the input then names a column.
     }
-  }
-
-  /** Whether it may have producers. Those without names leave no trace but their rows. */
-  private static boolean isFed(TableFacts table, TableFacts other) {
-    boolean hasRows =
-        !table.view().buckets().isEmpty() || !table.view().inbox().appends().isEmpty();
-    return (hasRows && table.book().descent().original(other.view().id()) == null)
-        || table.book().producers().stream().anyMatch(it -> !Command.Once.isProducer(it.id()));
   }
 
   /** Another expression, or a column less, is what a swap is for. */

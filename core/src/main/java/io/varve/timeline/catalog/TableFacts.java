@@ -99,6 +99,7 @@ record TableFacts(
     Lineage lineage =
         book.descent()
             .with(new Lineage.Source(id, Math.min(lastFrom(other), state.commit), 0))
+            .withFed(other.isFed(this))
             .withKin(id, other.book.descent())
             .among(each -> each != view.id() && new LineageRules(state).exists(each));
     return new TableFacts(
@@ -109,6 +110,13 @@ record TableFacts(
         tasks,
         Stream.concat(formerNames.stream(), other.formerNames.stream()).distinct().toList(),
         reopenings);
+  }
+
+  /** Whether it may have producers. Those of an older table have left no trace but their rows. */
+  boolean isFed(TableFacts other) {
+    boolean hasRows = !view.buckets().isEmpty() || !view.inbox().appends().isEmpty();
+    return Objects.requireNonNullElse(
+        book.descent().fed(), hasRows && book.descent().original(other.view.id()) == null);
   }
 
   /** The last commit of another table whose rows this one may have got, in whatever way. */

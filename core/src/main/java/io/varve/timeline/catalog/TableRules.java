@@ -121,7 +121,8 @@ final class TableRules {
       state.put(
           new TableView(state.commit, name, wanted, List.of())
               .withForeignTimes(state.rules.since(Rules.V6) ? Interval.NONE : null));
-      state.put(TableBook.empty(name));
+      TableBook book = TableBook.empty(name);
+      state.put(state.rules.since(Rules.V7) ? book.with(Lineage.NONE.withFed(false)) : book);
     } else {
       TableSchema schema =
           Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(state, old));
