@@ -61,7 +61,8 @@ record Lineage(List<Source> sources, List<Long> kin, long correctedIn, @Nullable
     return new Lineage(
         sources.stream().filter(each -> exists.test(each.table)).toList(),
         kin.stream().filter(exists::test).toList(),
-        correctedIn, fed);
+        correctedIn,
+        fed);
   }
 
   Lineage renumbered(LongUnaryOperator ids) {
@@ -70,6 +71,7 @@ record Lineage(List<Source> sources, List<Long> kin, long correctedIn, @Nullable
             .map(each -> new Source(ids.applyAsLong(each.table), each.readAt, each.copiedIn))
             .toList(),
         kin.stream().map(ids::applyAsLong).toList(),
-        correctedIn, fed);
+        correctedIn,
+        fed);
   }
 }

@@ -1,11 +1,11 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.command.Command;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.List;
 import java.util.Objects;
@@ -46,7 +46,9 @@ record LineageRules(State state) {
   }
 
   private static boolean readsFields(JobSpec.Kind kind) {
-    return kind == JobSpec.Kind.LOAD || kind == JobSpec.Kind.BACKFILL || kind == JobSpec.Kind.COMMIT;
+    return kind == JobSpec.Kind.LOAD
+        || kind == JobSpec.Kind.BACKFILL
+        || kind == JobSpec.Kind.COMMIT;
   }
 
   /** An INSERT goes by the names of columns, and not by their fields. */

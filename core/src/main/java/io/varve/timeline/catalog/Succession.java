@@ -8,7 +8,6 @@ import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.schema.Transform;
 import io.varve.timeline.JobSpec;
-import io.varve.timeline.command.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

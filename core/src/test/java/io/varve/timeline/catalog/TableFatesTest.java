@@ -65,7 +65,7 @@ final class TableFatesTest {
       book.offsets     SAME       SAME       RENEWED
       book.producers   SAME       NAME       SAME
       book.replaced    SAME       SAME       RENEWED
-      book.rejects     SAME       SAME       SAME
+      book.rejects     SAME       SAME       RENEWED
       book.leftTopics  SAME       SAME       JOINED
       book.expired     SAME       JOINED     SAME
       book.losses      SAME       SAME       SAME
@@ -179,14 +179,18 @@ final class TableFatesTest {
 
     TableFacts after = factsOf(TABLE);
     requireFates(REVIVAL, before, after, before);
-    assertThat(after.rejects().getFirst().files()).extracting(RejectFile::file).containsExactly(rejected);
+    assertThat(after.rejects().getFirst().files())
+        .extracting(RejectFile::file)
+        .containsExactly(rejected);
     assertThat(world.objects).contains(rejected.key());
     assertThat(world.catalog.image().history(TABLE).reopenings()).hasSize(1);
   }
 
   @Test
   void inADropThatCanNoLongerBeUndone() {
-    world.done(new Command.PutTable(world.request(), TABLE, World.SCHEMA.undoableFor(Duration.ofSeconds(9))));
+    world.done(
+        new Command.PutTable(
+            world.request(), TABLE, World.SCHEMA.undoableFor(Duration.ofSeconds(9))));
     world.done(new Command.DropTable(world.request(), TABLE));
 
     world.pass(Duration.ofSeconds(20));
@@ -238,7 +242,10 @@ final class TableFatesTest {
 
   private static Map<String, Object> valuesOf(TableFacts facts) {
     Map<String, Object> values = new TreeMap<>();
-    Stream.of(Map.entry("", facts), Map.entry("view.", facts.view()), Map.entry("book.", facts.book()))
+    Stream.of(
+            Map.entry("", facts),
+            Map.entry("view.", facts.view()),
+            Map.entry("book.", facts.book()))
         .forEach(each -> {
           for (RecordComponent part : each.getValue().getClass().getRecordComponents()) {
             values.put(each.getKey() + part.getName(), valueOf(part, each.getValue()));
