@@ -42,10 +42,12 @@ final class DdlSequence {
   private static final class Column {
     String name;
     String type;
+    String field;
 
     Column(String name, String type) {
       this.name = name;
       this.type = type;
+      field = name;
     }
   }
 
@@ -54,6 +56,13 @@ final class DdlSequence {
     final String shadow;
     String name;
     long undoable;
+    boolean fed;
+    boolean corrected;
+
+    /** The table that it is a copy of, until the two are swapped. */
+    Table original;
+
+    boolean originalCorrected;
 
     Table(String name, String shadow) {
       this.name = name;
@@ -62,6 +71,35 @@ final class DdlSequence {
 
     Optional<Column> column(String wanted) {
       return columns.stream().filter(column -> column.name.equals(wanted)).findAny();
+    }
+
+    /** The fields that its columns read once it has another's name. */
+    List<String> fieldsInPlaceOf(Table old) {
+      List<String> learnt =
+          columns.stream()
+              .map(own -> own.field.equals(own.name) ? old.column(own.name).orElse(own) : own)
+              .map(column -> column.field)
+              .toList();
+      return old.equals(original) && !fed && Set.copyOf(learnt).size() == learnt.size()
+          ? learnt
+          : columns.stream().map(column -> column.field).toList();
+    }
+
+    boolean maySucceed(Table old) {
+      List<String> fields = fieldsInPlaceOf(old);
+      boolean misreads =
+          IntStream.range(0, columns.size())
+              .anyMatch(at ->
+                  old.column(columns.get(at).name)
+                      .filter(namesake -> !namesake.field.equals(fields.get(at)))
+                      .isPresent());
+      return !(old.fed && misreads) && !(old.equals(original) && originalCorrected && !corrected);
+    }
+
+    void succeed(Table old) {
+      List<String> fields = fieldsInPlaceOf(old);
+      IntStream.range(0, fields.size()).forEach(at -> columns.get(at).field = fields.get(at));
+      original = old.equals(original) ? null : original;
     }
   }
 
@@ -167,6 +205,7 @@ final class DdlSequence {
   private void copy(Table source) throws SQLException {
     Table table = new Table(any(names), prefix + "shadow" + counter++);
     source.columns.forEach(column -> table.columns.add(new Column(column.name, column.type)));
+    table.original = source;
     String sql = "CREATE TABLE %s AS SELECT * FROM " + source.name + " WHERE MOD(id, 4) > 0";
     if (change("copy", sql.formatted(table.name), isFree(table.name))) {
       inDuckDb(table, sql);
@@ -209,6 +248,7 @@ final class DdlSequence {
     varve.append(
         table.name, "{\"__time\": \"%sZ\", \"id\": %d}".formatted(time.replace(' ', 'T'), id));
     inDuckDb(table, "INSERT INTO %s (__time, id) VALUES ('" + time + "', " + id + ")");
+    table.fed = true;
     kinds.add("append");
   }
 
@@ -235,7 +275,8 @@ final class DdlSequence {
   private void add(Table table) throws SQLException {
     Column column = newColumn(any(COLUMNS));
     String sql = "ALTER TABLE %s ADD COLUMN " + column.name + " " + column.type;
-    String field = " FIELD 'f" + counter++ + "'";
+    column.field = "f" + counter++;
+    String field = " FIELD '" + column.field + "'";
     if (change("add", sql.formatted(table.name) + field, table.column(column.name).isEmpty())) {
       inDuckDb(table, sql);
       table.columns.add(column);
@@ -294,11 +335,18 @@ final class DdlSequence {
     String name = one.name;
     boolean fits =
         !one.equals(other)
+            && one.maySucceed(other)
+            && other.maySucceed(one)
             && views.values().stream().allMatch(it -> swapped(it, one, other).isPresent());
     if (change("swap", "ALTER TABLE " + name + " SWAP WITH " + other.name, fits)) {
       duck.execute(
           "ALTER TABLE %1$s RENAME TO spare; ALTER TABLE %2$s RENAME TO %1$s; ALTER TABLE spare RENAME TO %2$s"
               .formatted(name, other.name));
+      one.succeed(other);
+      other.succeed(one);
+      boolean fed = one.fed;
+      one.fed = other.fed;
+      other.fed = fed;
       one.name = other.name;
       other.name = name;
       views.replaceAll((_, view) -> swapped(view, one, other).orElseThrow());
@@ -325,7 +373,17 @@ final class DdlSequence {
     assertThat(job.path("state").asString()).as("%s after %s", job, done).isEqualTo("succeeded");
     table.undoable =
         job.path("before").path("rows").asLong() == 0 ? 0 : job.path("commit").asLong();
+    if (table.undoable != 0) {
+      noteCorrected(table);
+    }
     kinds.add("correct");
+  }
+
+  private void noteCorrected(Table table) {
+    table.corrected = true;
+    tables.stream()
+        .filter(it -> table.equals(it.original))
+        .forEach(it -> it.originalCorrected = true);
   }
 
   private void undo(String name, long commit) {
@@ -338,6 +396,7 @@ final class DdlSequence {
       undo(table.name, table.undoable);
       duck.execute("CREATE OR REPLACE TABLE " + table.name + " AS FROM " + table.shadow);
       table.undoable = 0;
+      noteCorrected(table);
       kinds.add("undo");
     }
   }

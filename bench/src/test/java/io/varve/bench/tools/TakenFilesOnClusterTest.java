@@ -36,12 +36,14 @@ class TakenFilesOnClusterTest extends OnToolsCluster {
         "once",
         """
         {"time": {"field": "ts", "format": "millis"}, "clusterBy": ["id"], "unique": ["id"],
-         "columns": [{"name": "id", "type": "long"}]}""");
+         "columns": [{"name": "id", "type": "long"}]}\
+        """);
     Path folder = write("once/a.csv", TWO_ROWS).getParent();
     varve("backfill", "once", folder.toString(), "--interval=" + INTERVAL).succeeded();
     write("once/a.csv", TWO_ROWS.replace(",1\n", ",2\n"));
 
-    assertThat(append("once", folder).path("error").asString()).contains("has changed since a backfill");
+    assertThat(append("once", folder).path("error").asString())
+        .contains("has changed since a backfill");
   }
 
   @Test
@@ -84,11 +86,18 @@ class TakenFilesOnClusterTest extends OnToolsCluster {
     String request = "{\"uri\": \"" + folder.toUri() + "\"}";
     String job =
         "/v1/jobs/"
-            + client.send("POST", "/v1/tables/" + table + "/backfills", request).orThrow().json().path("job").asLong();
+            + client
+                .send("POST", "/v1/tables/" + table + "/backfills", request)
+                .orThrow()
+                .json()
+                .path("job")
+                .asLong();
     Processes.await(
         "the append",
         Duration.ofMinutes(1),
-        () -> Set.of("succeeded", "failed").contains(client.send("GET", job, "").json().path("state").asString()));
+        () ->
+            Set.of("succeeded", "failed")
+                .contains(client.send("GET", job, "").json().path("state").asString()));
     return client.send("GET", job, "").json();
   }
 }
