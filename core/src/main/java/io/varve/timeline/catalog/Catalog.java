@@ -152,6 +152,9 @@ public final class Catalog {
     if (step > MAX_CLOCK_STEP_MILLIS) {
       locks.renewAfterGap();
     }
+    if (elapsed != step) {
+      Lineage.noteBreak(state, wallMillis);
+    }
   }
 
   private Outcome once(long request, Command command) {
@@ -274,7 +277,7 @@ public final class Catalog {
 
   private Outcome commitRows(Command.CommitReplace commit) {
     Supplier<Outcome> rows = () -> rejects.noting(commit.lock(), () -> switches.commit(commit));
-    return new LineageRules(state).commit(commit.lock(), () -> carries.commit(commit, rows));
+    return new DescentRules(state).commit(commit.lock(), () -> carries.commit(commit, rows));
   }
 
   private Outcome identify(String cluster) {

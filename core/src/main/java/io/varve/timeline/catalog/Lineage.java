@@ -1,77 +1,71 @@
 package io.varve.timeline.catalog;
 
-import io.varve.base.Since;
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.Order;
 import java.util.List;
-import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a table has to do with others, which it knows by their ids.
- *
- * @param sources at most one for each table
- * @param kin those that it was swapped with, directly or not, and that may so hold its rows
- * @param correctedIn the latest commit of a replace, an edit or an undo that changed it, or 0
- * @param fed whether its name has been sent events or files, or null if it is older than version 7
+ * Tells whether one state's history contains another state. Commit numbers cannot, since storage
+ * that is rolled back gives the same numbers out again. But a history forks only where its log
+ * breaks off and is taken up again, so each state lists those places.
  */
-@Since(7)
-record Lineage(List<Source> sources, List<Long> kin, long correctedIn, @Nullable Boolean fed) {
-  static final Lineage NONE = new Lineage(List.of(), List.of(), 0, null);
+public final class Lineage {
+  static final Order<Long, Break> ORDER = Order.byLong(Break::after);
+
+  private static final int MAX_BREAKS = 1_024;
 
   /**
-   * It has nothing that another table got after a commit.
+   * The log went on after this commit, at this time.
    *
-   * @param copiedIn the commit of the latest job that filled it from there, or 0 once the two have
-   *     been swapped
+   * @param after for a restore, the last commit that it knowingly went on from or gave up
    */
-  @Since(7)
-  record Source(long table, long readAt, long copiedIn) {}
+  record Break(long after, long wallMillis) {}
 
-  @Nullable Source source(long table) {
-    return sources.stream().filter(each -> each.table == table).findAny().orElse(null);
+  private Lineage() {}
+
+  /** Notes that the next entry does not follow closely on the last. */
+  static void noteBreak(State state, long wallMillis) {
+    if (state.rules.since(Rules.V7)) {
+      state.breaks = with(state.breaks, new Break(state.commit, wallMillis));
+    }
   }
 
-  /** The same, if it was filled from there and has yet to take that table's place. */
-  @Nullable Source original(long table) {
-    Source source = source(table);
-    return source == null || source.copiedIn == 0 ? null : source;
+  /**
+   * A state for a restore to begin with, which descends from all that the restore knew of.
+   *
+   * @param latest as far as the history that it ends could be read
+   * @param goesOn whether a leader is adding to that history, whose commits are then given up too
+   */
+  public static CatalogImage succeeding(
+      CatalogImage latest, boolean goesOn, CatalogImage restored, long wallMillis) {
+    State copy = restored.thaw();
+    if (copy.rules.since(Rules.V7)) {
+      long commit = latest.timeline().commit();
+      long lastOfIncarnation = commit | ((1L << Catalog.INCARNATION_SHIFT) - 1);
+      copy.breaks =
+          with(latest.thaw().breaks, new Break(goesOn ? lastOfIncarnation : commit, wallMillis));
+    }
+    return new CatalogImage(copy);
   }
 
-  Lineage with(Source latest) {
-    Stream<Source> others = sources.stream().filter(each -> each.table != latest.table);
-    return new Lineage(Stream.concat(others, Stream.of(latest)).toList(), kin, correctedIn, fed);
+  /** False also if so many breaks lie between them that it is no longer known. */
+  public static boolean descends(CatalogImage later, CatalogImage earlier) {
+    long commit = earlier.timeline().commit();
+    Break last = lastBefore(commit, later);
+    return later.timeline().commit() >= commit
+        && (last == null
+            ? later.thaw().breaks.size() < MAX_BREAKS
+            : last.equals(lastBefore(commit, earlier)));
   }
 
-  Lineage correctedIn(long commit) {
-    return new Lineage(sources, kin, commit, fed);
+  private static @Nullable Break lastBefore(long commit, CatalogImage image) {
+    List<Break> before = image.thaw().breaks.between(Long.MIN_VALUE, commit);
+    return before.isEmpty() ? null : before.getLast();
   }
 
-  Lineage withFed(boolean other) {
-    return new Lineage(sources, kin, correctedIn, other);
-  }
-
-  Lineage withKin(long table, Lineage its) {
-    List<Long> all =
-        Stream.of(kin, its.kin, List.of(table)).flatMap(List::stream).distinct().toList();
-    return new Lineage(sources, all, correctedIn, fed);
-  }
-
-  Lineage among(LongPredicate exists) {
-    return new Lineage(
-        sources.stream().filter(each -> exists.test(each.table)).toList(),
-        kin.stream().filter(exists::test).toList(),
-        correctedIn,
-        fed);
-  }
-
-  Lineage renumbered(LongUnaryOperator ids) {
-    return new Lineage(
-        sources.stream()
-            .map(each -> new Source(ids.applyAsLong(each.table), each.readAt, each.copiedIn))
-            .toList(),
-        kin.stream().map(ids::applyAsLong).toList(),
-        correctedIn,
-        fed);
+  private static Index<Long, Break> with(Index<Long, Break> breaks, Break another) {
+    Index<Long, Break> all = breaks.with(another);
+    return all.size() > MAX_BREAKS ? all.without(all.getFirst().after()) : all;
   }
 }

@@ -50,6 +50,11 @@ public record NeededFile(
     return listOf(walk -> walk.state(image));
   }
 
+  /** The same without what only an undo could read. */
+  public static List<NeededFile> withoutUndoIn(CatalogImage image) {
+    return listOf(walk -> walk.present(image));
+  }
+
   /** What running replaces read, and what they and the builds of rollups have staged. */
   public static List<NeededFile> byLocksIn(CatalogImage image) {
     return listOf(walk -> walk.locks(image));
@@ -116,16 +121,9 @@ public record NeededFile(
    */
   private record Walk(Consumer<NeededFile> each, Predicate<Object> enters) {
     void state(CatalogImage image) {
-      State state = image.thaw();
-      timeline("", image.timeline());
-      state.snapshots.forEach(snapshot ->
-          timeline(
-              "snapshot " + snapshot.name() + " of ",
-              Objects.requireNonNull(state.named.find(snapshot.commit()))));
-      state.histories.forEach(
-          history -> history.revisions().forEach(revision -> revision(history, revision)));
-      state.tables.forEach(this::inbox);
-      for (TableHistory history : state.histories) {
+      present(image);
+      for (TableHistory history : image.thaw().histories) {
+        history.revisions().forEach(revision -> revision(history, revision));
         if (history.dropped() != null) {
           TableView dropped = history.dropped().table();
           inbox(dropped);
@@ -133,6 +131,16 @@ public record NeededFile(
           history.dropped().keptRejects().forEach(this::rejects);
         }
       }
+    }
+
+    void present(CatalogImage image) {
+      State state = image.thaw();
+      timeline("", image.timeline());
+      state.snapshots.forEach(snapshot ->
+          timeline(
+              "snapshot " + snapshot.name() + " of ",
+              Objects.requireNonNull(state.named.find(snapshot.commit()))));
+      state.tables.forEach(this::inbox);
       state.rejectBooks.forEach(this::rejects);
       for (Job job : state.jobs) {
         FileRef request = job.spec().request();

@@ -98,7 +98,7 @@ final class PushRules {
   }
 
   private Outcome pushSent(String table, Command.Batch batch) {
-    new LineageRules(state).sent(table, batch);
+    new DescentRules(state).sent(table, batch);
     return push(table, batch);
   }
 

@@ -23,7 +23,7 @@ record Succession(TableFacts old, TableFacts heir) {
     if (old.isFed(heir)) {
       requireSameInput(old.view().schema(), schema());
     }
-    Lineage.Source copy = heir.book().descent().original(old.view().id());
+    Descent.Source copy = heir.book().descent().original(old.view().id());
     if (copy == null) {
       return;
     }

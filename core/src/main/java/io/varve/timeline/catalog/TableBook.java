@@ -29,7 +29,7 @@ record TableBook(
     List<LeftTopic> leftTopics,
     @Nullable Expired expired,
     @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Loss> losses,
-    @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Lineage lineage) {
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Descent knownDescent) {
   static final Order<String, TableBook> ORDER = Order.by(TableBook::name);
 
   private static final Comparator<Partition> PARTITIONS =
@@ -253,7 +253,7 @@ record TableBook(
 
   TableBook named(String other) {
     return new TableBook(
-        other, offsets, producers, replaced, rejects, leftTopics, expired, losses, lineage);
+        other, offsets, producers, replaced, rejects, leftTopics, expired, losses, knownDescent);
   }
 
   @Nullable Offset offset(String topicId, int partition) {
@@ -333,7 +333,7 @@ record TableBook(
         leftTopics,
         expired,
         losses,
-        lineage);
+        knownDescent);
   }
 
   /** They are listed in the order in which they were last left. */
@@ -341,14 +341,14 @@ record TableBook(
     Stream<LeftTopic> others = leftTopics.stream().filter(each -> !each.id().equals(latest.id()));
     List<LeftTopic> all = Stream.concat(others, Stream.of(latest)).toList();
     return new TableBook(
-        name, offsets, producers, replaced, rejects, all, expired, losses, lineage);
+        name, offsets, producers, replaced, rejects, all, expired, losses, knownDescent);
   }
 
-  Lineage descent() {
-    return Objects.requireNonNullElse(lineage, Lineage.NONE);
+  Descent descent() {
+    return Objects.requireNonNullElse(knownDescent, Descent.NONE);
   }
 
-  TableBook with(Lineage other) {
+  TableBook with(Descent other) {
     return new TableBook(
         name, offsets, producers, replaced, rejects, leftTopics, expired, losses, other);
   }
@@ -362,7 +362,7 @@ record TableBook(
         allLosses().stream().filter(each -> !each.stream().equals(latest.stream()));
     List<Loss> all = Stream.concat(others, Stream.of(latest)).toList();
     return new TableBook(
-        name, offsets, producers, replaced, rejects, leftTopics, expired, all, lineage);
+        name, offsets, producers, replaced, rejects, leftTopics, expired, all, knownDescent);
   }
 
   Index<String, Producer> producerIndex() {
@@ -379,7 +379,7 @@ record TableBook(
 
   TableBook withProducers(List<Producer> others) {
     return new TableBook(
-        name, offsets, others, replaced, rejects, leftTopics, expired, losses, lineage);
+        name, offsets, others, replaced, rejects, leftTopics, expired, losses, knownDescent);
   }
 
   /**
@@ -421,14 +421,14 @@ record TableBook(
         leftTopics,
         expired,
         losses,
-        lineage);
+        knownDescent);
   }
 
   TableBook withExpired(Replaced forgotten) {
     Expired first = new Expired(new Interval(forgotten.bucket(), forgotten.bucket() + 1), 0, null);
     Expired all = Objects.requireNonNullElse(expired, first).and(forgotten);
     return new TableBook(
-        name, offsets, producers, replaced, rejects, leftTopics, all, losses, lineage);
+        name, offsets, producers, replaced, rejects, leftTopics, all, losses, knownDescent);
   }
 
   /** No bucket that starts at or after this lacks rows that retention has dropped. */
@@ -441,7 +441,7 @@ record TableBook(
   TableBook withLostEnd(long end) {
     Expired rest = expired == null ? null : new Expired(expired.span(), expired.commit(), end);
     return new TableBook(
-        name, offsets, producers, replaced, rejects, leftTopics, rest, losses, lineage);
+        name, offsets, producers, replaced, rejects, leftTopics, rest, losses, knownDescent);
   }
 
   /** For a table that may have been filled from another, and so lack what retention took there. */
@@ -454,7 +454,7 @@ record TableBook(
         Objects.requireNonNullElse(expired, new Expired(new Interval(end - 1, end), 0, null));
     Expired both = new Expired(own.span(), own.commit(), end);
     return new TableBook(
-        name, offsets, producers, replaced, rejects, leftTopics, both, losses, lineage);
+        name, offsets, producers, replaced, rejects, leftTopics, both, losses, knownDescent);
   }
 
   TableBook withoutReplaced(long bucket) {
@@ -467,7 +467,7 @@ record TableBook(
         leftTopics,
         expired,
         losses,
-        lineage);
+        knownDescent);
   }
 
   Index<String, Rejects> rejectIndex() {
@@ -481,6 +481,6 @@ record TableBook(
 
   TableBook withRejects(List<Rejects> others) {
     return new TableBook(
-        name, offsets, producers, replaced, others, leftTopics, expired, losses, lineage);
+        name, offsets, producers, replaced, others, leftTopics, expired, losses, knownDescent);
   }
 }

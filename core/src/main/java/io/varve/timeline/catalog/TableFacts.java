@@ -96,15 +96,15 @@ record TableFacts(
       return new TableFacts(view, own, history, rejects, tasks, formerNames, reopenings);
     }
     long id = other.view.id();
-    Lineage lineage =
+    Descent descent =
         book.descent()
-            .with(new Lineage.Source(id, Math.min(lastFrom(other), state.commit), 0))
+            .with(new Descent.Source(id, Math.min(lastFrom(other), state.commit), 0))
             .withFed(other.isFed(this))
             .withKin(id, other.book.descent())
-            .among(each -> each != view.id() && new LineageRules(state).exists(each));
+            .among(each -> each != view.id() && new DescentRules(state).exists(each));
     return new TableFacts(
         view.withSchema(new Succession(other, this).schema()),
-        own.with(lineage),
+        own.with(descent),
         history,
         rejects,
         tasks,
@@ -121,7 +121,7 @@ record TableFacts(
 
   /** The last commit of another table whose rows this one may have got, in whatever way. */
   long lastFrom(TableFacts other) {
-    Lineage.Source source = book.descent().source(other.view.id());
+    Descent.Source source = book.descent().source(other.view.id());
     if (source == null) {
       return other.book.descent().original(view.id()) == null ? Long.MAX_VALUE : 0;
     }

@@ -122,7 +122,7 @@ final class TableRules {
           new TableView(state.commit, name, wanted, List.of())
               .withForeignTimes(state.rules.since(Rules.V6) ? Interval.NONE : null));
       TableBook book = TableBook.empty(name);
-      state.put(state.rules.since(Rules.V7) ? book.with(Lineage.NONE.withFed(false)) : book);
+      state.put(state.rules.since(Rules.V7) ? book.with(Descent.NONE.withFed(false)) : book);
     } else {
       TableSchema schema =
           Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(state, old));
@@ -226,7 +226,7 @@ final class TableRules {
     store(name, dropped.table().schema());
     TableFacts.of(state, name).revived(dropped, state).enter(state);
     new TakenFileRules(state).move(dropped.table().id(), state.commit);
-    new LineageRules(state).move(dropped.table().id(), state.commit);
+    new DescentRules(state).move(dropped.table().id(), state.commit);
     dropped.table().streams().forEach(stream -> streams.revive(name, stream));
   }
 

@@ -69,7 +69,7 @@ final class TableFatesTest {
       book.leftTopics  SAME       SAME       JOINED
       book.expired     SAME       JOINED     SAME
       book.losses      SAME       SAME       SAME
-      book.lineage     SAME       JOINED     SAME
+      book.knownDescent SAME      JOINED     SAME
       history          RESPELLED  RESPELLED  RESPELLED
       rejects          RESPELLED  RESPELLED  SAME
       tasks            RESPELLED  RESPELLED  RENEWED
@@ -95,7 +95,7 @@ final class TableFatesTest {
       rules finalized cluster commit nextId restoredAt wallMillis trustedMillis jumpsForgottenAt
       storageMillis leadOverStorage now ticks nodes placement lost probations lockBooks snapshots
       named carryBooks receipts requests endedTasks endedLocks failedFlushes backdatedLocks
-      firstArrivals requestIds permits files
+      firstArrivals requestIds permits files breaks
       """;
 
   private final World world = new World();

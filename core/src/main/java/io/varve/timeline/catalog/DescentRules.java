@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 
 /** Notes what a table was filled from, and when it was corrected, for a swap to go by. */
-record LineageRules(State state) {
+record DescentRules(State state) {
 
   /** Takes every {@code CommitReplace}. {@code plain} commits the rows. */
   Outcome commit(long lockId, Supplier<Outcome> plain) {
@@ -24,22 +24,22 @@ record LineageRules(State state) {
     if (job != null && (!job.spec().changesRows() || job.spec().kind() == JobSpec.Kind.EXPORT)) {
       return plain.get();
     }
-    List<Lineage.Source> sources = job == null ? List.of() : sourcesOf(job.spec(), lock);
+    List<Descent.Source> sources = job == null ? List.of() : sourcesOf(job.spec(), lock);
     Outcome outcome = plain.get();
     if (outcome instanceof Outcome.Done) {
       TableBook book = state.book(lock.table());
-      Lineage lineage = book.descent();
-      for (Lineage.Source source : sources) {
-        lineage = lineage.with(source);
+      Descent descent = book.descent();
+      for (Descent.Source source : sources) {
+        descent = descent.with(source);
       }
       if (book.replaced().stream().anyMatch(bucket -> bucket.commit() == state.commit)) {
-        lineage = lineage.correctedIn(state.commit);
+        descent = descent.correctedIn(state.commit);
       }
       if (job == null || readsFields(job.spec().kind())) {
-        lineage = lineage.withFed(true);
+        descent = descent.withFed(true);
       }
-      if (!lineage.equals(book.descent())) {
-        state.put(book.with(lineage.among(this::exists)));
+      if (!descent.equals(book.descent())) {
+        state.put(book.with(descent.among(this::exists)));
       }
     }
     return outcome;
@@ -62,7 +62,7 @@ record LineageRules(State state) {
   }
 
   /** A snapshot is read on purpose without what came since. */
-  private List<Lineage.Source> sourcesOf(JobSpec spec, ReplaceLock lock) {
+  private List<Descent.Source> sourcesOf(JobSpec spec, ReplaceLock lock) {
     if (spec.kind() != JobSpec.Kind.REPLACE
         || spec.sources() == null
         || !spec.snapshotsRead().isEmpty()) {
@@ -74,7 +74,7 @@ record LineageRules(State state) {
         .map(state.tables::find)
         .filter(Objects::nonNull)
         .map(table ->
-            new Lineage.Source(
+            new Descent.Source(
                 table.id(),
                 own.table(table.name()) == null ? lock.firstGrant() : lock.id(),
                 state.commit))
@@ -97,13 +97,13 @@ record LineageRules(State state) {
   /** For a dropped table that is back under another id. */
   void move(long from, long to) {
     for (TableBook book : state.tableBooks) {
-      if (book.lineage() != null) {
+      if (book.knownDescent() != null) {
         state.put(moved(book, from, to));
       }
     }
     for (TableHistory history : state.histories) {
       TableHistory.Dropped dropped = history.dropped();
-      if (dropped != null && dropped.book().lineage() != null) {
+      if (dropped != null && dropped.book().knownDescent() != null) {
         state.histories = state.histories.with(history.withBook(moved(dropped.book(), from, to)));
       }
     }
