@@ -9,6 +9,7 @@ import io.varve.timeline.Timeline;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A named snapshot does not know that a column's name has since passed to another, for which a
@@ -29,9 +30,12 @@ final class SnapshotFilters {
   private static String checked(String filter, List<Column> columns) {
     List<String> passed =
         columns.stream()
-            .flatMap(column -> column.names().stream())
-            .filter(name -> name.generation() > 0)
-            .map(name -> name.text())
+            .flatMap(column ->
+                Stream.concat(
+                    column.names().stream()
+                        .filter(name -> name.generation() > 0)
+                        .map(name -> name.text()),
+                    column.history().inFilters().withheld().stream()))
             .toList();
     try {
       return passed.isEmpty()
