@@ -128,6 +128,7 @@ public record NeededFile(
           TableView dropped = history.dropped().table();
           inbox(dropped);
           rollups("the dropped table ", dropped);
+          history.dropped().keptRejects().forEach(this::rejects);
         }
       }
     }
@@ -140,10 +141,7 @@ public record NeededFile(
               "snapshot " + snapshot.name() + " of ",
               Objects.requireNonNull(state.named.find(snapshot.commit()))));
       state.tables.forEach(this::inbox);
-      for (RejectBook book : state.rejectBooks) {
-        String what = "rejected records of stream " + book.stream() + " of " + book.table();
-        book.files().forEach(kept -> each.accept(new NeededFile(what, kept.file(), null)));
-      }
+      state.rejectBooks.forEach(this::rejects);
       for (Job job : state.jobs) {
         FileRef request = job.spec().request();
         if (request != null && !job.finished()) {
@@ -156,6 +154,11 @@ public record NeededFile(
           readAgainBy(job, image.input(lock.id()));
         }
       }
+    }
+
+    private void rejects(RejectBook book) {
+      String what = "rejected records of stream " + book.stream() + " of " + book.table();
+      book.files().forEach(kept -> each.accept(new NeededFile(what, kept.file(), null)));
     }
 
     private void readAgainBy(Job job, Timeline input) {
