@@ -34,6 +34,12 @@ record BucketPatch(
           boolean anew = 2 * newer.pending().size() < from.pending().size();
           var committed = Patch.between(from.committedIndex(), newer.committedIndex());
           newer.committedIndex().pack();
+          if (older != null
+              && base.lock(newer.version()) == null
+              && committed.changesNothing()
+              && older.equals(newer.withEntries(older.committed(), newer.pending()))) {
+            return null;
+          }
           return new BucketPatch(
               newer.start(),
               newer.version(),

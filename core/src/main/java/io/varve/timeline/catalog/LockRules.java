@@ -273,7 +273,9 @@ final class LockRules {
     state.lockPositions = state.lockPositions.with(positions.lean());
     long size = state.lockPositions.stream().mapToLong(LockPositions::size).sum();
     for (LockPositions oldest : state.lockPositions) {
-      if (size > MAX_POSITIONS && !isNeeded(oldest)) {
+      // The new ones are needed too, though their lock is not yet pinned.
+      boolean isNew = state.rules.since(Rules.V7) && oldest.lock() == positions.lock();
+      if (size > MAX_POSITIONS && !isNew && !isNeeded(oldest)) {
         state.lockPositions = state.lockPositions.without(oldest.lock());
         size -= oldest.size();
       }

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Interval;
 import io.varve.base.Mappers;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Delta;
@@ -21,6 +22,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import tools.jackson.core.JsonGenerator;
@@ -46,6 +52,9 @@ final class StateCodec {
     }
 
     <T> List<T> list(List<T> values, Class<T> type);
+
+    /** Writes a list, or reads one, and holds only one of its values at a time. */
+    <T> void each(Stream<T> written, Class<T> type, Consumer<T> read);
 
     default <K, V> Index<K, V> index(Index<K, V> index, Class<V> type) {
       return Index.of(index.order(), list(index, type));
@@ -143,35 +152,57 @@ final class StateCodec {
     }
     if (state.rules.since(Rules.V7)) {
       state.breaks = channel.index(state.breaks, Lineage.Break.class);
+      state.pinned = transferKept(state, state.pinned, Map.of(), channel);
+      state.named = transferKept(state, state.named, spansOfSnapshots(state), channel);
     }
     return state;
   }
 
-  /** Each named timeline is a delta from the next, with which it has most in common. */
-  private static void transferNamed(State state, Channel channel) {
-    Timeline current = Timeline.ofTables(state.commit, state.nextId, state.tables);
-    List<Delta> deltas = new ArrayList<>();
-    Timeline later = current;
-    for (Timeline named : state.named.reversed()) {
-      deltas.add(Delta.between(later, named));
-      later = named;
-    }
-    later = current;
-    for (Delta delta : channel.list(deltas, Delta.class)) {
-      later = later.apply(delta);
-      state.named = state.named.with(later);
-    }
+  private static Index<Long, Timeline> transferKept(
+      State state, Index<Long, Timeline> timelines, Map<Long, Interval> spans, Channel channel) {
+    KeptTimelines kept = new KeptTimelines(state.tables);
+    List<Timeline> all = new ArrayList<>(timelines);
+    channel.each(
+        timelines.reversed().stream().map(each -> kept.write(each, spans.get(each.commit()))),
+        KeptTimelines.Stored.class,
+        stored -> all.add(kept.read(stored)));
+    return Index.of(timelines.order(), all);
   }
 
-  /** A pinned timeline shares most of the current one, on disk and again once it is read. */
+  private static Map<Long, Interval> spansOfSnapshots(State state) {
+    return state.snapshots.stream()
+        .filter(snapshot -> snapshot.interval() != null)
+        .collect(Collectors.toMap(NamedSnapshot::commit, NamedSnapshot::interval));
+  }
+
+  /** Before format 7, each named timeline is a delta from the next, which may have little of it. */
+  private static void transferNamed(State state, Channel channel) {
+    List<Timeline> chain = new ArrayList<>();
+    chain.add(Timeline.ofTables(state.commit, state.nextId, state.tables));
+    if (!state.rules.since(Rules.V7)) {
+      chain.addAll(state.named.reversed());
+    }
+    KeptTimelines kept = new KeptTimelines(state.tables);
+    Map<Long, Interval> spans = spansOfSnapshots(state);
+    channel.each(
+        IntStream.range(1, chain.size())
+            .mapToObj(i -> Delta.between(chain.get(i - 1), chain.get(i))),
+        Delta.class,
+        delta -> {
+          chain.add(kept.shared(chain.getLast().apply(delta), spans.get(delta.to())));
+          state.named = state.named.with(chain.getLast());
+        });
+  }
+
+  /** Before format 7, each pinned timeline is a delta from the current one. */
   private static void transferPinned(State state, Channel channel) {
     Timeline current = state.timeline();
-    List<Delta> deltas =
-        state.pinned.stream().map(pinned -> Delta.between(current, pinned)).toList();
-    state.pinned =
-        Index.of(
-            state.pinned.order(),
-            channel.list(deltas, Delta.class).stream().map(current::apply).toList());
+    List<Timeline> written = state.rules.since(Rules.V7) ? List.of() : state.pinned;
+    KeptTimelines kept = new KeptTimelines(state.tables);
+    channel.each(
+        written.stream().map(pinned -> Delta.between(current, pinned)),
+        Delta.class,
+        delta -> state.pinned = state.pinned.with(kept.shared(current.apply(delta), null)));
   }
 
   private static void transferFiles(FileBook files, Channel channel) {
@@ -200,6 +231,13 @@ final class StateCodec {
       generator.writePOJO(values);
       return values;
     }
+
+    @Override
+    public <T> void each(Stream<T> written, Class<T> type, Consumer<T> read) {
+      generator.writeStartArray();
+      written.forEachOrdered(generator::writePOJO);
+      generator.writeEndArray();
+    }
   }
 
   private record Reading(JsonParser parser) implements Channel {
@@ -214,6 +252,15 @@ final class StateCodec {
           ? parser.readValueAs(
               Mappers.BINARY.getTypeFactory().constructCollectionType(List.class, type))
           : values;
+    }
+
+    @Override
+    public <T> void each(Stream<T> written, Class<T> type, Consumer<T> read) {
+      if (advance()) {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          read.accept(parser.readValueAs(type));
+        }
+      }
     }
 
     /** Moves to the next field, if the file has one. */
