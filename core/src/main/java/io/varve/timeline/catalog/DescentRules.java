@@ -1,0 +1,115 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** Notes what a table was filled from, and when it was corrected, for a swap to go by. */
+record DescentRules(State state) {
+
+  /** Takes every {@code CommitReplace}. {@code plain} commits the rows. */
+  Outcome commit(long lockId, Supplier<Outcome> plain) {
+    ReplaceLock lock = state.locks.find(lockId);
+    if (lock == null || lock.idle() || !state.rules.since(Rules.V7)) {
+      return plain.get();
+    }
+    Job job = state.jobs.find(lock.job());
+    if (job != null && (!job.spec().changesRows() || job.spec().kind() == JobSpec.Kind.EXPORT)) {
+      return plain.get();
+    }
+    List<Descent.Source> sources = job == null ? List.of() : sourcesOf(job.spec(), lock);
+    Outcome outcome = plain.get();
+    if (outcome instanceof Outcome.Done) {
+      TableBook book = state.book(lock.table());
+      Descent descent = book.descent();
+      for (Descent.Source source : sources) {
+        descent = descent.with(source);
+      }
+      if (book.replaced().stream().anyMatch(bucket -> bucket.commit() == state.commit)) {
+        descent = descent.correctedIn(state.commit);
+      }
+      if (job == null || readsFields(job.spec().kind())) {
+        descent = descent.withFed(true);
+      }
+      if (!descent.equals(book.descent())) {
+        state.put(book.with(descent.among(this::exists)));
+      }
+    }
+    return outcome;
+  }
+
+  private static boolean readsFields(JobSpec.Kind kind) {
+    return kind == JobSpec.Kind.LOAD
+        || kind == JobSpec.Kind.BACKFILL
+        || kind == JobSpec.Kind.COMMIT;
+  }
+
+  /** An INSERT goes by the names of columns, and not by their fields. */
+  void sent(String table, Command.Batch batch) {
+    TableBook book = state.book(table);
+    if (state.rules.since(Rules.V7)
+        && !Boolean.TRUE.equals(book.descent().fed())
+        && !Command.Once.isProducer(batch.producer())) {
+      state.put(book.with(book.descent().withFed(true)));
+    }
+  }
+
+  /** A snapshot is read on purpose without what came since. */
+  private List<Descent.Source> sourcesOf(JobSpec spec, ReplaceLock lock) {
+    if (spec.kind() != JobSpec.Kind.REPLACE
+        || spec.sources() == null
+        || !spec.snapshotsRead().isEmpty()) {
+      return List.of();
+    }
+    Timeline own = Objects.requireNonNull(state.pinned.find(lock.id()));
+    return spec.sources().stream()
+        .filter(name -> !name.equals(lock.table()))
+        .map(state.tables::find)
+        .filter(Objects::nonNull)
+        .map(table ->
+            new Descent.Source(
+                table.id(),
+                own.table(table.name()) == null ? lock.firstGrant() : lock.id(),
+                state.commit))
+        .toList();
+  }
+
+  void undone(String table) {
+    if (state.rules.since(Rules.V7)) {
+      TableBook book = state.book(table);
+      state.put(book.with(book.descent().correctedIn(state.commit)));
+    }
+  }
+
+  /** Whether a table is there, or can come back. */
+  boolean exists(long id) {
+    return state.histories.has(id)
+        || state.tables.stream().mapToLong(TableView::id).anyMatch(each -> each == id);
+  }
+
+  /** For a dropped table that is back under another id. */
+  void move(long from, long to) {
+    for (TableBook book : state.tableBooks) {
+      if (book.knownDescent() != null) {
+        state.put(moved(book, from, to));
+      }
+    }
+    for (TableHistory history : state.histories) {
+      TableHistory.Dropped dropped = history.dropped();
+      if (dropped != null && dropped.book().knownDescent() != null) {
+        state.histories = state.histories.with(history.withBook(moved(dropped.book(), from, to)));
+      }
+    }
+  }
+
+  private static TableBook moved(TableBook book, long from, long to) {
+    return book.with(book.descent().renumbered(id -> id == from ? to : id));
+  }
+}
