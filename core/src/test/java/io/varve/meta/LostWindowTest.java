@@ -1,0 +1,110 @@
+package io.varve.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.Interval;
+import io.varve.base.VirtualLoop;
+import io.varve.cluster.node.Identity;
+import io.varve.known.KnownBug;
+import io.varve.meta.recovery.Follower;
+import io.varve.meta.recovery.Promotion;
+import io.varve.meta.recovery.Restore;
+import io.varve.objects.MemoryObjectStore;
+import io.varve.objects.ObjectStore;
+import io.varve.segment.SampleRows;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rows that come again after going back or a promotion meet a state that they never met. */
+final class LostWindowTest {
+  private final VirtualLoop time = new VirtualLoop();
+  private final MemoryObjectStore objects = new MemoryObjectStore(time);
+  private final Path dir;
+  private StoredLeader leader;
+  private long requests;
+
+  LostWindowTest(@TempDir Path dir) {
+    this.dir = dir;
+    Identity.establishIn(objects, null);
+    leader = new StoredLeader(objects, time, null, dir, 1);
+    done(new Command.PutTable(++requests, "t", SampleRows.schema(List.of())));
+  }
+
+  @Test
+  @KnownBug(id = "N4290", failsWith = "the rows that came after the job")
+  void aJobThatRunsAgainKeepsTheRowsThatCameAfterIt() throws Restore.WouldLose {
+    var spec = new JobSpec("t", Interval.ALL, "", null).awaitingStreams(true);
+    long job = done(new Command.SubmitJob(++requests, spec));
+    long backup = leader.backUp();
+    long worker = join(Node.WORKER);
+    done(new Command.CommitReplace(done(new Command.ClaimJob(++requests, job, worker)), null));
+    push(worker);
+
+    var _ = leader.kill();
+    var _ = new Restore(objects, backup, false, false).run(null);
+    startOn(objects);
+    worker = join(Node.WORKER);
+    push(worker);
+    assertThat(Bucket.committedOf(table().buckets())).hasSize(1);
+    if (leader.submit(new Command.ClaimJob(++requests, job, worker)) instanceof Outcome.Done lock) {
+      done(new Command.CommitReplace(lock.commit(), null));
+    }
+
+    assertThat(Bucket.committedOf(table().buckets()))
+        .as("the rows that came after the job")
+        .hasSize(1);
+  }
+
+  @Test
+  @KnownBug(id = "N4291", failsWith = "tasks that read with the standby's definition")
+  void aPromotedStreamWaitsUntilLostChangesCanHaveBeenRepeated() {
+    var stream = new StreamSpec("topic", Map.of(), "json", 1, StreamSpec.StartAt.EARLIEST);
+    done(new Command.PutStream(++requests, "t", "live", stream));
+    var _ = leader.backUp();
+    var standby = new MemoryObjectStore(time);
+    new Follower(objects, standby, false, time).round();
+
+    var _ = leader.kill();
+    var _ = new Promotion(standby, false).run();
+    startOn(standby);
+    var _ = join(Node.WRITER);
+
+    assertThat(table().tasks()).as("tasks that read with the standby's definition").isEmpty();
+  }
+
+  private void startOn(ObjectStore storage) {
+    leader = new StoredLeader(storage, time, null, dir, 2);
+  }
+
+  private long join(String role) {
+    return done(new Command.OpenSession(++requests, role, role, "h:1", "h:2"));
+  }
+
+  private void push(long session) {
+    var file = new FileRef(ObjectKeys.of(session, 1), 0, 1);
+    var segment = new StoredSegment(file, StorageLife.SEGMENT.summary());
+    var batch = new Command.Batch(null, 0, 0, List.of(segment));
+    leader.submit(new Command.Push(++requests, "t", table().id(), List.of(batch)));
+  }
+
+  private TableView table() {
+    return leader.image().timeline().requireTable("t");
+  }
+
+  private long done(Command command) {
+    return leader.submit(command).expect(Outcome.Done.class).commit();
+  }
+}
