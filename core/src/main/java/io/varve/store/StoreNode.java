@@ -6,6 +6,7 @@ import io.varve.base.Budget;
 import io.varve.base.DirectMemory;
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
+import io.varve.cluster.MergeBacklog;
 import io.varve.cluster.api.ErasureApi;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.QueryLimits;
@@ -184,7 +185,8 @@ public final class StoreNode implements RoleNode {
         TailBlock.FINAL_ROWS,
         oneScan,
         QueryLimits.pool(node, Budget.STORE_QUERIES),
-        memory.bytes(Budget.RESULTS));
+        memory.bytes(Budget.RESULTS),
+        MergeBacklog.MAX_SEGMENTS);
   }
 
   private Layouts layouts(MemoryLedger memory, CoreShares cores) {

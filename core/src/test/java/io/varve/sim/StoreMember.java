@@ -44,7 +44,8 @@ final class StoreMember extends Member {
             world.oneOf(LOOP_SORT_ROWS),
             ROOMY_BYTES,
             new MemoryPool(ROOMY_BYTES),
-            ROOMY_BYTES);
+            ROOMY_BYTES,
+            world.maxUnmergedSegments);
     Executor sorters =
         merge -> {
           world.count("merges of fresh rows off the loop");

@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import io.varve.cluster.MergeBacklog;
 import io.varve.timeline.catalog.Rules;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ final class World {
 
   /** Those of a cluster whose upgrade is not finalized are earlier. */
   Rules rules = Rules.CURRENT;
+
+  /** See {@link MergeBacklog}. Stores read it as they start. */
+  int maxUnmergedSegments = MergeBacklog.MAX_SEGMENTS;
 
   private final Thread thread = Thread.currentThread();
   private final Queue<Event> events = new PriorityQueue<>();

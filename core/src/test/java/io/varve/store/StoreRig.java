@@ -11,6 +11,7 @@ import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.FileShares;
+import io.varve.cluster.MergeBacklog;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
@@ -203,7 +204,14 @@ public final class StoreRig {
   static StoreEnv env(Storage storage, Loop loop, Executor threads, int cores, long resultBytes) {
     var bounds =
         new StoreEnv.Bounds(
-            ROOMY, ROOMY, ROOMY, TailBlock.FINAL_ROWS, ROOMY, new MemoryPool(ROOMY), resultBytes);
+            ROOMY,
+            ROOMY,
+            ROOMY,
+            TailBlock.FINAL_ROWS,
+            ROOMY,
+            new MemoryPool(ROOMY),
+            resultBytes,
+            MergeBacklog.MAX_SEGMENTS);
     return new StoreEnv(
         loop,
         new NoRpc(),

@@ -94,7 +94,7 @@ public final class StoreApi {
    * @param held the commits of which it has images, ascending. A late store skips some.
    * @param late where it has gone on without a table's images
    * @param shortImages where those lack live rows that the commit names
-   * @param strainedTables those of which it can hardly take more fresh rows
+   * @param strainedTables those of which it can hardly take more fresh rows or small segments
    * @param ingestionMustYield whether scans are queueing, and ingestion has its share of the cores
    */
   public record Epochs(

@@ -47,6 +47,7 @@ public record StoreEnv(
    * @param scanBytes the working memory of one scan
    * @param allScans that of all scans together
    * @param resultBytes cached partial results; 0 for none
+   * @param unmergedSegments small appends of all tables that wait for merges
    */
   public record Bounds(
       long cacheBytes,
@@ -55,5 +56,6 @@ public record StoreEnv(
       int loopSortRows,
       long scanBytes,
       MemoryPool allScans,
-      long resultBytes) {}
+      long resultBytes,
+      long unmergedSegments) {}
 }

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.varve.base.Futures;
 import io.varve.base.Loop;
+import io.varve.cluster.MergeBacklog;
 import io.varve.cluster.api.StoreApi;
 import io.varve.schema.ShardRange;
 import io.varve.schema.ShardRanges;
@@ -71,6 +72,7 @@ public final class Publisher {
   private final StorageReads storage;
   private final TailMemory tailMemory;
   private final Intake intake;
+  private final MergeBacklog unmerged;
   private final EpochQueue heard = new EpochQueue();
   private final Deque<Prepared> loading = new ArrayDeque<>();
   private Map<Long, TableEpochs> tables = Map.of();
@@ -99,8 +101,11 @@ public final class Publisher {
     this.images = images;
     storage = new StorageReads(env, () -> current != null, this::republishSoon);
     tailMemory = new TailMemory(env.bounds().tailBytes());
+    unmerged = new MergeBacklog(env.bounds().unmergedSegments());
     intake = new Intake(env.meter());
-    var context = new ReplicaContext(env, cache, tailMemory, storage, intake, this::republishSoon);
+    var context =
+        new ReplicaContext(
+            env, cache, tailMemory, storage, intake, unmerged, 0, this::republishSoon);
 
     standby = new Standby(context);
     staged = new StagedFiles(cache, inTurn);
@@ -117,6 +122,7 @@ public final class Publisher {
                 .register(metrics)
             ::record;
     Gauge.builder("varve.store.tail.bytes", tailMemory::used).register(metrics);
+    Gauge.builder("varve.store.unmerged.segments", unmerged::waiting).register(metrics);
     FunctionCounter.builder("varve.store.fresh.received.bytes", intake, Intake::bytes)
         .register(metrics);
   }
@@ -209,6 +215,7 @@ public final class Publisher {
   private void prepare(Timeline timeline) {
     long start = loop.nanos();
     latest = timeline;
+    unmerged.follow(timeline);
     ShardRanges before = shards;
     ShardRanges wanted = claim.rangesAt(timeline);
     if (!wanted.equals(shards) && (current == null || standby.follow(timeline, wanted, shards))) {
@@ -360,7 +367,7 @@ public final class Publisher {
       } else {
         late.add(id);
       }
-      if (table.strained()) {
+      if (table.strained() || unmerged.holdsBack(id)) {
         strained.add(id.longValue());
       }
     });

@@ -229,7 +229,8 @@ final class TaskMirror {
     signsOfLife++;
     long asked = seq;
     state = state == State.IGNORED ? state : State.ASKING;
-    LiveApi.Need need = target.tail.strained() ? LiveApi.Need.PAUSE : LiveApi.Need.MORE;
+    boolean strained = target.tail.strained() || target.context.awaitsMerges();
+    LiveApi.Need need = strained ? LiveApi.Need.PAUSE : LiveApi.Need.MORE;
     // A writer paces itself by the last poll, so that must leave it nothing to wait for.
     boolean mayBeLast = need != LiveApi.Need.PAUSE && shown != null && shown.committed() == seq;
     int permits = resumes ? 1 : 0;

@@ -2,10 +2,10 @@ package io.varve.worker.merge;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
+import io.varve.cluster.MergeBacklog;
 import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
-import io.varve.worker.env.Run;
 import io.varve.worker.env.Team;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerPool;
@@ -13,9 +13,8 @@ import io.varve.worker.rewrite.BinPacking;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,11 +41,11 @@ public final class MergeScheduler {
   /** Pushed batches never stop coming, and this keeps their merges from being tiny. */
   private static final Duration MIN_SWEEP_GAP = Duration.ofMillis(700);
 
-  /** A merge of fewer new rows costs little but its fixed price: a new file on every store. */
-  private static final int THIN_ROWS = 2_048;
+  /** A sweep visits all that waits, and must leave the loop to the merges that make that less. */
+  private static final int GAP_IN_SWEEPS = 4;
 
   /**
-   * Such merges wait this long for each that was last started. A few hours of late rows are merged
+   * Thin merges wait this long for each that was last started. A few hours of late rows are merged
    * at once, and a month of them every quarter of a minute. Until then stores read them in memory.
    */
   private static final Duration GAP_PER_THIN_MERGE = Duration.ofMillis(20);
@@ -74,11 +74,13 @@ public final class MergeScheduler {
   private final Map<Long, TableMerges> tables = new TreeMap<>();
   private final LongSet busyOrigins = new LongOpenHashSet();
   private final List<Swapped> swapped = new ArrayList<>();
+  private final MergeBacklog backlog = new MergeBacklog();
   private final Queue prompt;
   private final Queue background;
   private Timeline timeline = Timeline.EMPTY;
   private boolean sweepDue;
   private long lastSweep;
+  private long sweptFor;
   private long thinDueAt;
 
   public MergeScheduler(WorkerContext context) {
@@ -106,6 +108,7 @@ public final class MergeScheduler {
 
   public void onTimeline(Timeline next) {
     timeline = next;
+    backlog.follow(next);
     background.running.forEach(merge -> merge.yieldTo(next.locks()));
     releaseSwapped();
     tables
@@ -130,7 +133,8 @@ public final class MergeScheduler {
   private void sweepSoon() {
     if (!sweepDue) {
       sweepDue = true;
-      long wait = Math.max(GATHER.toNanos(), lastSweep + MIN_SWEEP_GAP.toNanos() - loop.nanos());
+      long gap = Math.max(MIN_SWEEP_GAP.toNanos(), GAP_IN_SWEEPS * sweptFor);
+      long wait = Math.max(GATHER.toNanos(), lastSweep + gap - loop.nanos());
       loop.schedule(Duration.ofNanos(wait), this::sweepPrompt);
     }
   }
@@ -139,31 +143,30 @@ public final class MergeScheduler {
     sweepDue = false;
     lastSweep = loop.nanos();
     prompt.waiting.clear();
+    if (backlog.presses()) {
+      thinDueAt = lastSweep;
+    }
     boolean thinDue = lastSweep - thinDueAt >= 0;
     Team team = team();
     for (TableMerges merges : tables.values()) {
       for (List<MergeTask.Plan> planned : merges.prompt(team, this::isBusy, lastSweep)) {
         List<MergeTask.Plan> round = prompt.addContested(merges.table(), planned);
 
-        List<MergeTask.Plan> thin = round.stream().filter(MergeScheduler::isThin).toList();
+        List<MergeTask.Plan> thin = round.stream().filter(MergeTask.Plan::isThin).toList();
         if (thinDue && thin.size() <= FEW_THIN_MERGES) {
           prompt.add(merges.table(), round);
         } else {
-          prompt.add(merges.table(), round.stream().filter(plan -> !isThin(plan)).toList());
+          prompt.add(merges.table(), round.stream().filter(plan -> !plan.isThin()).toList());
           BinPacking.of(thinDue ? thin : List.of(), _ -> 1, FEW_THIN_MERGES / 2)
               .forEach(few -> prompt.add(merges.table(), few));
         }
       }
     }
-    prompt.pump();
-    if (tables.values().stream().anyMatch(TableMerges::awaitsTurn)) {
+    sweptFor = loop.nanos() - lastSweep;
+    prompt.startInTurn();
+    if (backlog.presses() || tables.values().stream().anyMatch(TableMerges::awaitsTurn)) {
       sweepSoon();
     }
-  }
-
-  private static boolean isThin(MergeTask.Plan plan) {
-    List<Entry> fresh = plan.inputs().stream().filter(Entry::fresh).toList();
-    return !fresh.isEmpty() && Run.rowsOf(fresh) < THIN_ROWS;
   }
 
   private void sweepBackground() {
@@ -173,7 +176,7 @@ public final class MergeScheduler {
       List<MergeTask.Plan> planned = merges.background(team, this::isBusy, loop.nanos());
       background.add(merges.table(), background.addContested(merges.table(), planned));
     }
-    background.pump();
+    background.startInTurn();
   }
 
   private Team team() {
@@ -199,9 +202,17 @@ public final class MergeScheduler {
 
   private record TableBucket(long table, long start) {}
 
-  private record Waiting(TableView table, List<MergeTask.Plan> plans) {
-    boolean thin() {
-      return plans.stream().allMatch(MergeScheduler::isThin);
+  private record Waiting(
+      TableView table, List<MergeTask.Plan> plans, boolean thin, double urgency) {
+    static final Comparator<Waiting> IN_TURN =
+        Comparator.comparing(Waiting::thin).thenComparingDouble(task -> -task.urgency);
+
+    Waiting(TableView table, List<MergeTask.Plan> plans) {
+      this(
+          table,
+          plans,
+          plans.stream().allMatch(MergeTask.Plan::isThin),
+          plans.stream().mapToDouble(MergeTask.Plan::urgency).max().orElse(0));
     }
 
     List<Entry> inputs() {
@@ -209,9 +220,12 @@ public final class MergeScheduler {
     }
   }
 
-  /** One pool's tasks. Each sweep replaces those that have not started. */
+  /**
+   * One pool's tasks. Each sweep replaces those that have not started, which have grown more urgent
+   * meanwhile.
+   */
   private final class Queue {
-    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private final List<Waiting> waiting = new ArrayList<>();
     private final List<MergeTask> running = new ArrayList<>();
 
     /** Buckets whose last merge was refused, and took those of its object with it. */
@@ -258,11 +272,22 @@ public final class MergeScheduler {
       }
     }
 
-    void pump() {
+    void startInTurn() {
+      waiting.sort(Waiting.IN_TURN);
+      pump();
+    }
+
+    /** Thin merges come last, but for one task, so that neither kind can shut the other out. */
+    private void pump() {
+      startEach(next -> next.thin() && thinTasks.isEmpty());
+      startEach(next -> !next.thin() || hasRoomForThin());
+    }
+
+    private void startEach(Predicate<Waiting> mayStart) {
       for (Iterator<Waiting> all = waiting.iterator();
           all.hasNext() && running.size() - written.size() < maxTasks(); ) {
         Waiting next = all.next();
-        if (!next.thin() || hasRoomForThin()) {
+        if (mayStart.test(next)) {
           all.remove();
           if (next.inputs().stream().allMatch(entry -> !isBusy(entry))) {
             run(next);
@@ -286,7 +311,7 @@ public final class MergeScheduler {
     private void run(Waiting task) {
       List<Entry> inputs = task.inputs();
       inputs.forEach(entry -> busyOrigins.add(entry.origin()));
-      long thin = task.plans().stream().filter(MergeScheduler::isThin).count();
+      long thin = task.plans().stream().filter(MergeTask.Plan::isThin).count();
       thinDueAt = Math.max(thinDueAt, lastSweep) + thin * GAP_PER_THIN_MERGE.toNanos();
       MergeTask merge = new MergeTask(context, warmWait, task.table(), task.plans());
       running.add(merge);

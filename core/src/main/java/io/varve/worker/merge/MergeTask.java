@@ -45,8 +45,20 @@ final class MergeTask {
   /** Half the time for which an upload may wait. A quicker merge expires only with its session. */
   private static final Duration SLOW = Duration.ofMinutes(5);
 
-  /** The entries of one bucket that are to become one run, in so many groups of slots. */
-  record Plan(long bucket, List<Entry> inputs, int groups) {
+  /**
+   * The entries of one bucket that are to become one run, in so many groups of slots.
+   *
+   * @param urgency grows without bound while it waits, so that every plan comes first in the end
+   */
+  record Plan(long bucket, List<Entry> inputs, int groups, double urgency) {
+    /** A merge of fewer new rows costs little but its fixed price: a new file on every store. */
+    private static final int THIN_ROWS = 2_048;
+
+    boolean isThin() {
+      List<Entry> fresh = inputs.stream().filter(Entry::fresh).toList();
+      return !fresh.isEmpty() && Run.rowsOf(fresh) < THIN_ROWS;
+    }
+
     long weight(Capacity capacity) {
       return capacity.weight(Run.rowsOf(inputs), inputs.size());
     }

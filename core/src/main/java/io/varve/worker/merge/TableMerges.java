@@ -14,7 +14,9 @@ import io.varve.worker.env.Team;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -37,6 +39,9 @@ final class TableMerges {
   /** Appends that {@link Capacity#weight weigh} less than this share of an output are a trickle. */
   private static final int TRICKLE_SHARE = 1_024;
 
+  private static final Comparator<MergeTask.Plan> MOST_URGENT_FIRST =
+      Comparator.comparingDouble(plan -> -plan.urgency());
+
   /** When a bucket last took an append, that append's commit, and whether it was a large one. */
   private record Appended(long nanos, long commit, boolean bulk) {}
 
@@ -50,6 +55,10 @@ final class TableMerges {
 
   private final Capacity capacity;
   private final Map<Long, Appended> restless = new TreeMap<>();
+
+  /** For each plan of the last background sweep, by its oldest origin, how many it has been in. */
+  private Map<Long, Integer> sweepsWaited = Map.of();
+
   private final MergePace pace;
   private TableView table;
   private Timeline timeline = Timeline.EMPTY;
@@ -116,11 +125,24 @@ final class TableMerges {
         if (round == rounds.size()) {
           rounds.add(new ArrayList<>());
         }
-        rounds.get(round).add(plan(due.bucket(), merges.get(round), grouping));
+        List<Entry> inputs = merges.get(round);
+        rounds.get(round).add(plan(due.bucket(), inputs, grouping, urgencyOfAppends(inputs)));
       }
     }
-    // The latest buckets first: they are the ones that dashboards watch.
-    return rounds.stream().map(List::reversed).toList();
+    // Among equals the latest buckets come first: they are the ones that dashboards watch.
+    return rounds.stream()
+        .map(round -> round.reversed().stream().sorted(MOST_URGENT_FIRST).toList())
+        .toList();
+  }
+
+  /**
+   * The oldest one's wait, times the root of their number. Commits measure the wait, since all
+   * tables share them and they outlast a worker.
+   */
+  private double urgencyOfAppends(List<Entry> inputs) {
+    LongSummaryStatistics commits =
+        inputs.stream().filter(Entry::fresh).mapToLong(Entry::lastCommit).summaryStatistics();
+    return (timeline.commit() - commits.getMin() + 1) * Math.sqrt((double) commits.getCount());
   }
 
   /** The buckets that have appends for this worker. */
@@ -176,11 +198,12 @@ final class TableMerges {
     return new Grouping(table.schema(), table.width(), capacity, team);
   }
 
-  /** Merges of older segments, cheapest first. */
+  /** Merges of older segments, by their wait over the root of their cost. */
   List<MergeTask.Plan> background(Team team, Predicate<Entry> busy, long now) {
     Grouping grouping = groupingFor(team);
     MergePolicy policy = new MergePolicy(grouping);
     List<MergeTask.Plan> plans = new ArrayList<>();
+    Map<Long, Integer> waited = new HashMap<>();
     restless
         .entrySet()
         .removeIf(watched -> {
@@ -195,10 +218,17 @@ final class TableMerges {
               .map(side -> policy.background(free(bucket, side, grouping, busy), sinceAppend, bulk))
               .filter(inputs -> !inputs.isEmpty())
               .findFirst()
-              .ifPresent(inputs -> plans.add(plan(bucket, inputs, grouping)));
+              .ifPresent(inputs -> {
+                long oldest = inputs.stream().mapToLong(Entry::origin).min().orElseThrow();
+                int sweeps = sweepsWaited.getOrDefault(oldest, 0) + 1;
+                waited.put(oldest, sweeps);
+                double cost = (double) capacity.weight(Run.rowsOf(inputs), inputs.size());
+                plans.add(plan(bucket, inputs, grouping, sweeps / Math.sqrt(cost)));
+              });
           return false;
         });
-    plans.sort(Comparator.comparingLong(plan -> plan.weight(capacity)));
+    sweepsWaited = waited;
+    plans.sort(MOST_URGENT_FIRST);
     return plans;
   }
 
@@ -220,9 +250,10 @@ final class TableMerges {
             lock.table().equals(table.name()) && lock.hasInInput(bucket.start(), side.getFirst()));
   }
 
-  private static MergeTask.Plan plan(Bucket bucket, List<Entry> inputs, Grouping grouping) {
+  private static MergeTask.Plan plan(
+      Bucket bucket, List<Entry> inputs, Grouping grouping, double urgency) {
     return new MergeTask.Plan(
-        bucket.start(), inputs, grouping.groupsFor(inputs, bucket.committed()));
+        bucket.start(), inputs, grouping.groupsFor(inputs, bucket.committed()), urgency);
   }
 
   /** The entries that are this worker's to merge, and that nothing else is using. */

@@ -49,6 +49,9 @@ final class PushThrottle {
   /** Stores that are far behind lose their sessions, and then need the rest most. */
   private static final Duration WITHOUT_SESSION = Duration.ofSeconds(15);
 
+  /** Or else a producer that pauses between its batches would never be refused. */
+  private static final Duration STRAIN_WATCHED = Duration.ofMinutes(1);
+
   private static final int MIN_SPACINGS = 8;
   private static final int MAX_SPACINGS = 40;
 
@@ -106,7 +109,12 @@ final class PushThrottle {
     boolean inTurn =
         rate.allowsBatch(loop.nanos())
             || coveredBy(anchors, status -> !status.epochs().ingestionMustYield());
-    if (!hasRoom || !inTurn || isBehind()) {
+    if (!hasRoom) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED,
+          "Stores are behind with the rows of table %s, as too many rows or small segments wait for merges: retry shortly"
+              .formatted(table.name()));
+    } else if (!inTurn || isBehind()) {
       throw new VarveException(
           ErrorCode.OVERLOADED,
           "Stores are behind with the rows of table %s: retry shortly".formatted(table.name()));
@@ -163,9 +171,12 @@ final class PushThrottle {
     }
     waitedNanos = unshown.isEmpty() ? 0 : askedAtNanos - unshown.getFirst().atNanos;
     lagging = Math.max(lastLagNanos, waitedNanos) > SOME_LAG.toNanos();
-    boolean wantsNews = !unshown.isEmpty() || usedAtNanos - askedAtNanos >= 0;
+    boolean strained =
+        now - usedAtNanos < STRAIN_WATCHED.toNanos()
+            && statuses.values().stream().anyMatch(it -> it.epochs().strainedTables().length > 0);
+    boolean wantsNews = strained || !unshown.isEmpty() || usedAtNanos - askedAtNanos >= 0;
     askedAtNanos = now;
-    watching = !unshown.isEmpty() || now - usedAtNanos < MAX_LAG.toNanos();
+    watching = strained || !unshown.isEmpty() || now - usedAtNanos < MAX_LAG.toNanos();
     if (!watching) {
       statuses.clear();
       lastLagNanos = 0;

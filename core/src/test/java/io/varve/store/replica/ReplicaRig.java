@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
+import io.varve.cluster.MergeBacklog;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.LiveChunk;
@@ -140,7 +141,14 @@ abstract class ReplicaRig implements Rpc {
     HeapCopies copies = new HeapCopies(objects);
     var bounds =
         new StoreEnv.Bounds(
-            ROOMY, ROOMY, ROOMY, TailBlock.FINAL_ROWS, ROOMY, new MemoryPool(ROOMY), 0);
+            ROOMY,
+            ROOMY,
+            ROOMY,
+            TailBlock.FINAL_ROWS,
+            ROOMY,
+            new MemoryPool(ROOMY),
+            0,
+            MergeBacklog.MAX_SEGMENTS);
     var env =
         new StoreEnv(
             loop,
@@ -160,7 +168,15 @@ abstract class ReplicaRig implements Rpc {
     var cache = new SegmentCache(copies, loop, loop, ROOMY);
     var storage = new StorageReads(env, () -> true, () -> {});
     var context =
-        new ReplicaContext(env, cache, tailMemory, storage, new Intake(new SlotMeter()), () -> {});
+        new ReplicaContext(
+            env,
+            cache,
+            tailMemory,
+            storage,
+            new Intake(new SlotMeter()),
+            new MergeBacklog(),
+            0,
+            () -> {});
     return new TableReplica(
         context, new FollowedShards(schema.keyColumn(), ShardRange.whole(slots)));
   }

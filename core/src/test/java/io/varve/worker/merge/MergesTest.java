@@ -126,6 +126,20 @@ class MergesTest {
   }
 
   @Test
+  void everyHourGetsItsTurnWhileAppendsToAllOfThemGoOn() {
+    int[] hours = IntStream.range(0, 300).toArray();
+    rig.readTime = Duration.ofMillis(100);
+    rig.startWorker();
+    for (int second = 0; second < 40; second++) {
+      rig.append(1, hours);
+      rig.loop.run(1000);
+    }
+
+    assertThat(IntStream.of(hours).map(hour -> rig.bucket(hour).committed().size()).max().orElse(0))
+        .isLessThan(20);
+  }
+
+  @Test
   void anHourWhoseMergesKeepBeingRefusedHoldsUpNoOther() {
     rig.startWorker();
     rig.storesAnswer = false;
