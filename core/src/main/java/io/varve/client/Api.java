@@ -66,6 +66,7 @@ public final class Api {
   private final @Nullable SSLSocketFactory trust;
   private final Duration patience;
   private volatile boolean reached;
+  private volatile boolean waited;
 
   /**
    * A client of the router at this URL.
@@ -213,9 +214,15 @@ public final class Api {
             || System.nanoTime() - deadline > 0) {
           throw failure;
         }
+        waited = true;
         LockSupport.parkNanos(pause);
       }
     }
+  }
+
+  /** Whether any request has had to be repeated, or has met a router without a quorum. */
+  boolean hasWaited() {
+    return waited;
   }
 
   private Reply exchange(
@@ -234,7 +241,11 @@ public final class Api {
       if (status != 200) {
         throw refusal(status, http.getErrorStream());
       }
-      return read(http, maxBytes);
+      Reply reply = read(http, maxBytes);
+      if (reply.stale()) {
+        waited = true;
+      }
+      return reply;
     } catch (SSLHandshakeException e) {
       throw VarveException.badInput(
           "TLS with "

@@ -95,6 +95,7 @@ public record Backfill(
    * meanwhile. Rows that it would hide stop it, unless told to overwrite them.
    */
   public void over(Interval interval, Consent consent) {
+    var first = new FirstTry(api, table, interval, files.stream().sorted().toList());
     FileBatches batches = batchesFor(interval);
     var checked = new FileStamps(files);
     TableNow now = TableNow.of(api, table);
@@ -105,11 +106,7 @@ public record Backfill(
       Lock held = Lock.resume(api, lockFile, table, interval);
       Lock ended = held == null && Files.exists(lockFile) ? Lock.read(lockFile) : null;
       String lastTitle = String.valueOf(log.title());
-      Lock lock =
-          held != null
-              ? held
-              : Lock.takeForFiles(
-                  api, table, interval, LEASE, !consent.ignoreStreams(), consent.reopen());
+      Lock lock = held != null ? held : lock(first, ended, interval, consent);
       // A lock is right only for the files, and the wait for streams, that it was taken for.
       String unread = lock + " unread " + Disk.digestOf(files, checked, consent.ignoreStreams());
       if (held == null) {
@@ -147,8 +144,23 @@ public record Backfill(
       }
       var _ = releasing(lock, () -> guardAndReplace(lock, consent, earlier, checked, batches, log));
     }
+    first.forget();
     Disk.delete(lockFile);
     Disk.delete(Path.of(lockFile + ".sent"));
+  }
+
+  /** A run goes on from the first, unless that has committed or was ended on purpose. */
+  private Lock lock(FirstTry first, @Nullable Lock ended, Interval interval, Consent consent) {
+    String end = ended == null ? "" : ended.end(api);
+    if (consent.again()) {
+      first.forget();
+    } else if (ended != null && (Lock.isCommit(end) || Lock.isGivenUp(end))) {
+      first.forgetUnlessAfter(ended.id());
+    } else if (ended != null) {
+      first.wasNoLaterThan(ended.id());
+    }
+    return Lock.takeForFiles(
+        first, table, interval, LEASE, !consent.ignoreStreams(), consent.reopen());
   }
 
   /** What the files hold, and the digest of each. */

@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,9 @@ public record LakeBackfill(
       throw new VarveException(
           ErrorCode.CONFLICT, lock.end(api) + ", and this run replaced nothing");
     }
-    run(Map.of("replace", lock.id()));
+    Map<String, Object> request = requestFor(Map.of("replace", lock.id()));
+    request.put("requestId", UUID.randomUUID().toString());
+    run(() -> api.patiently(() -> api.send("POST", path(), request)).json(), () -> {});
   }
 
   public void over(Interval interval, Backfill.Consent consent) {
@@ -55,10 +59,21 @@ public record LakeBackfill(
     if (consent.reopen()) {
       target.put("reopen", true);
     }
-    run(target);
+    Map<String, Object> request = requestFor(target);
+    Map<String, Object> subject = new TreeMap<>(request);
+    subject.keySet().removeAll(List.of("again", "caughtUp"));
+    var first = new FirstTry(api, table, interval, subject);
+    if (consent.again()) {
+      first.forget();
+    }
+    run(() -> first.send(path(), request, "requestId"), first::forget);
   }
 
-  private void run(Map<String, ?> target) {
+  private String path() {
+    return Api.tablePath(table) + "/backfills";
+  }
+
+  private Map<String, Object> requestFor(Map<String, ?> target) {
     Map<String, Object> request = new HashMap<>(target);
     request.put("uri", uri);
     if (skipReaders) {
@@ -68,15 +83,19 @@ public record LakeBackfill(
       request.put("rows", rows.spelling());
     }
     request.put("allowEmpty", allowed.emptyFiles());
-    request.put("allowNull", List.copyOf(allowed.nullColumns()));
-    request.put("requestId", UUID.randomUUID().toString());
+    request.put("allowNull", allowed.nullColumns().stream().sorted().toList());
+    return request;
+  }
+
+  private void run(Supplier<Json> submit, Runnable ended) {
     try {
-      report(
-          await(
-              api.patiently(() -> api.send("POST", Api.tablePath(table) + "/backfills", request))
-                  .json()
-                  .get("job")
-                  .number()));
+      long id = submit.get().get("job").number();
+      Json job = await(id);
+      ended.run();
+      if (job.get("state").text().equals("failed")) {
+        throw VarveException.badInput("Job " + id + " failed: " + job.get("error").text());
+      }
+      report(job);
     } catch (VarveException refusal) {
       throw new VarveException(
           refusal.code(),
@@ -89,14 +108,10 @@ public record LakeBackfill(
     output.note("Job " + id + " reads the files, and goes on if this command is stopped.");
     while (true) {
       Json job = api.get("/v1/jobs/" + id);
-      switch (job.get("state").text()) {
-        case "succeeded" -> {
-          return job;
-        }
-        case "failed" ->
-            throw VarveException.badInput("Job " + id + " failed: " + job.get("error").text());
-        default -> LockSupport.parkNanos(POLL.toNanos());
+      if (List.of("succeeded", "failed").contains(job.get("state").text())) {
+        return job;
       }
+      LockSupport.parkNanos(POLL.toNanos());
     }
   }
 

@@ -14,9 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,43 +28,52 @@ public record Lock(long id, String table, Interval interval) {
 
   /** For an export, which takes its rows from the lock. */
   static Lock take(Api api, String table, Interval interval, Duration lease, boolean reopen) {
-    return take(api, table, interval, lease, reopen, Map.of("caughtUp", false));
-  }
-
-  /**
-   * For files that exist already, so the lock hides no row that comes while it waits. With {@code
-   * caughtUp}, the table's streams first commit all that Kafka holds.
-   */
-  static Lock takeForFiles(
-      Api api, String table, Interval interval, Duration lease, boolean caughtUp, boolean reopen) {
     return take(
-        api,
         table,
         interval,
         lease,
+        false,
         reopen,
-        Map.of("caughtUp", caughtUp, "backfillId", UUID.randomUUID().toString()));
+        (path, request) -> api.patiently(() -> api.send("POST", path, request)).json());
   }
 
-  private static Lock take(
-      Api api,
+  /**
+   * For files that exist already, so the lock hides no row that has come since the first try. With
+   * {@code caughtUp}, the table's streams first commit all that Kafka holds.
+   */
+  static Lock takeForFiles(
+      FirstTry first,
       String table,
       Interval interval,
       Duration lease,
+      boolean caughtUp,
+      boolean reopen) {
+    return take(
+        table,
+        interval,
+        lease,
+        caughtUp,
+        reopen,
+        (path, request) -> first.send(path, request, "backfillId"));
+  }
+
+  private static Lock take(
+      String table,
+      Interval interval,
+      Duration lease,
+      boolean caughtUp,
       boolean reopen,
-      Map<String, ?> options) {
-    Map<String, Object> request = new TreeMap<>(options);
+      BiFunction<String, Map<String, ?>, Json> send) {
+    Map<String, Object> request = new TreeMap<>();
     if (reopen) {
       request.put("reopen", true);
     }
+    request.put("caughtUp", caughtUp);
     request.put("interval", interval.toString());
     request.put("leaseSeconds", lease.toSeconds());
     try {
       return new Lock(
-          api.patiently(() -> api.send("POST", Api.tablePath(table) + "/replaces", request))
-              .json()
-              .get("id")
-              .number(),
+          send.apply(Api.tablePath(table) + "/replaces", request).get("id").number(),
           table,
           interval);
     } catch (VarveException refusal) {
@@ -76,7 +85,7 @@ public record Lock(long id, String table, Interval interval) {
             refusal.code(), refusal.getMessage().replace(NOT_CAUGHT_UP, "--ignore-streams"));
       }
       throw refusal.code() == ErrorCode.CONFLICT
-              && !refusal.getMessage().startsWith("No lock was taken")
+              && refusal.getMessage().matches("Replace \\d+ holds .*")
           ? new VarveException(
               ErrorCode.CONFLICT,
               refusal.getMessage() + ". Wait for it, or end it with: varve unlock ID")
@@ -229,6 +238,10 @@ public record Lock(long id, String table, Interval interval) {
 
   static boolean isCommit(String end) {
     return end.endsWith("is already committed");
+  }
+
+  static boolean isGivenUp(String end) {
+    return end.endsWith("it was given up");
   }
 
   String path(String step) {

@@ -15,8 +15,20 @@ import java.util.Map;
  */
 record TableNow(String cluster, long id, long commit, long openFrom) {
   static TableNow of(Api api, String table) {
-    return api.patiently(
-        () -> of(api.get(Api.tablePath(table) + "/timeline?interval=" + new Interval(0, 1))));
+    return api.patiently(() -> of(api.get(pathOf(table))));
+  }
+
+  /** The router's own view, even without a quorum. Its commit is 0 if it had to be waited for. */
+  static TableNow lastKnown(Api api, String table) {
+    return api.patiently(() -> {
+      boolean waited = api.hasWaited();
+      TableNow seen = of(api.send("GET", pathOf(table), null).json());
+      return waited ? new TableNow(seen.cluster, seen.id, 0, seen.openFrom) : seen;
+    });
+  }
+
+  private static String pathOf(String table) {
+    return Api.tablePath(table) + "/timeline?interval=" + new Interval(0, 1);
   }
 
   private static TableNow of(Json shown) {

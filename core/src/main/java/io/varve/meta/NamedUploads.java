@@ -43,8 +43,9 @@ record NamedUploads(ObjectStore objects) {
           case Command.CommitAppend append -> append.rejectedFile();
           case Command.RewriteRejects rewrite -> rewrite.output();
           case Command.SubmitJob job -> job.spec().request();
-          case Command.Define(_, _, _, Command.Once once)
-              when once.changes().size() > 1
+          case Command.Define define
+              when define.change().bare() instanceof Command.Once once
+                  && once.changes().size() > 1
                   && once.changes().getLast().bare() instanceof Command.SubmitJob job ->
               job.spec().request();
           default -> null;

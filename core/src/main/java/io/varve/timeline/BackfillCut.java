@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Since;
 
 /**
@@ -14,6 +15,8 @@ import io.varve.base.Since;
  *     end it.
  * @param filledAt the commit that filled it, or 0
  * @param lock the lock from outside that cuts there, or 0
+ * @param late whether it was found so long after its request that early rows may be younger
+ * @param gained whether streams have given it early rows
  */
 @Since(6)
 public record BackfillCut(
@@ -22,20 +25,38 @@ public record BackfillCut(
     long beganMillis,
     long holdsUntil,
     long filledAt,
-    long lock) {
+    long lock,
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean late,
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gained) {
+  /** It is late if it takes longer than this to log its arrival, or then to log Kafka's ends. */
+  public static final long STEP_MILLIS = 1_000;
+
   public BackfillCut movedTo(long commit) {
-    return new BackfillCut(commit, awaitsStreams, beganMillis, holdsUntil, filledAt, lock);
+    return new BackfillCut(
+        commit, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, gained);
   }
 
   public BackfillCut holdingUntil(long time) {
-    return new BackfillCut(position, awaitsStreams, beganMillis, time, filledAt, lock);
+    return new BackfillCut(
+        position, awaitsStreams, beganMillis, time, filledAt, lock, late, gained);
   }
 
   public BackfillCut filledIn(long commit) {
-    return new BackfillCut(position, awaitsStreams, beganMillis, 0, commit, lock);
+    return new BackfillCut(position, awaitsStreams, beganMillis, 0, commit, lock, late, gained);
   }
 
   public BackfillCut lockedBy(long id) {
-    return new BackfillCut(position, awaitsStreams, beganMillis, holdsUntil, filledAt, id);
+    return new BackfillCut(
+        position, awaitsStreams, beganMillis, holdsUntil, filledAt, id, late, gained);
+  }
+
+  public BackfillCut foundLate() {
+    return new BackfillCut(
+        position, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, true, gained);
+  }
+
+  public BackfillCut withEarlyRows() {
+    return new BackfillCut(
+        position, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, true);
   }
 }

@@ -42,7 +42,7 @@ public final class BackfillCommand implements Runnable {
 
   @Option(
       names = "--again",
-      description = "With --overwrite: discard changes since an earlier backfill of these files.")
+      description = "With --overwrite: discard changes since an earlier run with these files.")
   boolean again;
 
   @Option(

@@ -231,7 +231,8 @@ public final class MetaClient implements Metadata, AutoCloseable {
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
     int finalized = node.identity().protocols().finalized();
-    Command known = finalized >= 6 ? command : command.beforeVersion6();
+    Command known = finalized >= 7 ? command : command.beforeVersion7();
+    known = finalized >= 6 ? known : known.beforeVersion6();
     known = finalized >= 5 ? known : known.beforeVersion5();
     byte[] bytes = Mappers.BINARY.writerFor(Command.class).writeValueAsBytes(known);
     if (bytes.length > MetaApi.MAX_COMMAND_BYTES) {

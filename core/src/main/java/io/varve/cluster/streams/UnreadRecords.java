@@ -133,6 +133,10 @@ public final class UnreadRecords {
 
     Optional<Behind> run() {
       advancedNanos = clock.nanos();
+      if (arrival != 0) {
+        // Its cut must not wait until the stream runs.
+        ends = askForEnds();
+      }
       while (true) {
         Optional<Behind> behind = look();
         if (behind.isEmpty()

@@ -49,6 +49,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,6 +230,19 @@ public final class SqlPlanner {
           throw SqlErrors.invalid(
               "A task must be a REPLACE statement, a DELETE, an UPDATE or a MERGE: send queries to POST /v1/sql");
     };
+  }
+
+  /** The name of the table that a job's statement would change, or "" if it names none. */
+  public static String targetOf(SqlQuery query, QueryMemory memory) {
+    SqlNode target =
+        switch (Parser.parse(
+            Lexed.ofJob(query).within(Limits.within(CHECKING_TIME).chargedTo(memory)))) {
+          case Statement.Replace replace -> replace.target();
+          case Statement.Edit edit ->
+              edit.target() instanceof SqlCall alias ? alias.operand(0) : edit.target();
+          default -> null;
+        };
+    return target instanceof SqlIdentifier name ? name.names.getLast() : "";
   }
 
   /** See {@link ViewBinder#bind}. */

@@ -13,11 +13,13 @@ public final class ApiRoutes {
       NodeContext node, MetaClient meta, QueryRunner queries, UnreadRecords unread) {
     SampleRoutes.install(node.routes());
     var catalog = new CatalogLink(meta, meta.feed(), queries);
+    var firstTries = new FirstTries(catalog);
     new TableRoutes(catalog).addTo(node.routes());
     new TimelineRoutes(catalog, node.identity()).addTo(node.routes());
     new JobRoutes(catalog).addTo(node.routes());
     new BackfillRoutes(
             catalog,
+            firstTries,
             unread,
             node.config().lake(),
             meta.session(),
@@ -26,7 +28,8 @@ public final class ApiRoutes {
         .addTo(node.routes());
     new HistoryRoutes(catalog, meta).addTo(node.routes());
     new SnapshotRoutes(catalog, unread).addTo(node.routes());
-    new ReplaceRoutes(catalog, new Arrivals(catalog, unread, node.identity().protocols()))
+    new ReplaceRoutes(
+            catalog, firstTries, new Arrivals(catalog, unread, node.identity().protocols()))
         .addTo(node.routes());
     new PartRoutes(
             catalog,

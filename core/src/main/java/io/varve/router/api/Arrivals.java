@@ -9,8 +9,10 @@ import io.varve.cluster.metadata.Repeats;
 import io.varve.cluster.streams.UnreadRecords;
 import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.RequestKey;
 import io.varve.transport.Protocols;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +26,6 @@ record Arrivals(CatalogLink catalog, UnreadRecords unread, Protocols protocols) 
   /**
    * A request that replaces some hours.
    *
-   * @param contents a digest by which its retries are known, or 0
    * @param awaitsStreams whether it replaces all that Kafka holds, or only what has been read
    * @param refusal for a stream that stays behind, with a place for the reason
    * @param abandoned completes if its client hangs up
@@ -32,15 +33,12 @@ record Arrivals(CatalogLink catalog, UnreadRecords unread, Protocols protocols) 
   record Request(
       TableView table,
       Interval hours,
-      long contents,
+      FirstTries.Try sending,
       boolean awaitsStreams,
       String refusal,
       CompletableFuture<Void> abandoned) {
-    /**
-     * A client that has hung up learns of no refusal, and so expects its retry to have this cut.
-     */
-    boolean awaitsRetryAfter(Throwable failure) {
-      return contents != 0 && (abandoned.isDone() || Repeats.invitesARetry(failure));
+    long contents() {
+      return sending.key() == null ? 0 : sending.key().contents();
     }
   }
 
@@ -50,7 +48,7 @@ record Arrivals(CatalogLink catalog, UnreadRecords unread, Protocols protocols) 
   }
 
   /**
-   * Withdraws the arrival if the work fails, unless a retry will be known by its contents.
+   * Withdraws the arrival if the work fails, unless a retry with its id is to be expected.
    *
    * @param work gets the arrival, and the id of its flush once the early rows are committed
    */
@@ -63,24 +61,51 @@ record Arrivals(CatalogLink catalog, UnreadRecords unread, Protocols protocols) 
             CatalogLink.newRequest(),
             name,
             request.hours,
-            request.contents,
+            request.contents(),
             cuts && !request.awaitsStreams);
-    return catalog
-        .metadata()
-        .submit(announce.meantFor(request.table), Outcome.Done.class)
-        .thenApply(Outcome.Done::commit)
+    return step(request, announce)
         .thenCompose(arrival -> {
           if (!cuts && !request.awaitsStreams && !request.table.schema().hasIdentity()) {
             unread.tellEnds(arrival, request.table);
           }
-          return work.apply(arrival, earlyRows(request, arrival))
+          CompletableFuture<?> doubted =
+              request.sending.isLate() && protocols.finalized() >= 7
+                  ? step(request, new Command.DoubtCut(name, arrival, request.sending.commit()))
+                  : completedFuture(true);
+          CompletableFuture<Long> early = earlyRows(request, arrival);
+          return work.apply(arrival, doubted.thenCompose(_ -> early))
               .whenComplete((_, failure) -> {
-                if (failure != null && !request.awaitsRetryAfter(failure)) {
-                  var withdraw = new Command.WithdrawBackfill(name, arrival, request.contents);
+                if (failure != null && !awaitsRetry(request, failure, early)) {
+                  var withdraw = new Command.WithdrawBackfill(name, arrival, request.contents());
                   var _ = catalog.metadata().submit(withdraw);
                 }
               });
         });
+  }
+
+  private CompletableFuture<Long> step(Request request, Command step) {
+    return catalog
+        .metadata()
+        .submit(step.meantFor(request.table).asTryOf(request.sending.key()), Outcome.Done.class)
+        .thenApply(Outcome.Done::commit);
+  }
+
+  /**
+   * A client that has hung up learns of no refusal. One that met a stalled stream or another lock
+   * may wait for that to pass.
+   */
+  private boolean awaitsRetry(Request request, Throwable failure, CompletableFuture<Long> early) {
+    RequestKey key = request.sending.key();
+    if (key == null) {
+      return false;
+    }
+    if (request.abandoned.isDone() || Repeats.invitesARetry(failure)) {
+      return true;
+    }
+    Timeline now = catalog.feed().current();
+    boolean rival = now != null && now.lockOver(request.table.name(), request.hours) != null;
+    return VarveException.of(failure).code() == ErrorCode.CONFLICT
+        && (early.isCompletedExceptionally() || (rival && key.kind() == RequestKey.Kind.LOCK));
   }
 
   /**

@@ -8,7 +8,6 @@ import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.cluster.FileCheck;
 import io.varve.cluster.api.BackfillRequest;
-import io.varve.cluster.metadata.Repeats;
 import io.varve.cluster.metadata.Session;
 import io.varve.cluster.streams.UnreadRecords;
 import io.varve.http.Access;
@@ -30,6 +29,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.RequestKey;
 import io.varve.transport.Protocols;
 import java.util.HashSet;
 import java.util.List;
@@ -38,17 +38,22 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Starts jobs that read files of the lake. */
 record BackfillRoutes(
     CatalogLink catalog,
+    FirstTries firstTries,
     UnreadRecords unread,
     Lake lake,
     Session session,
     ObjectStore objects,
     Protocols protocols) {
   private static final String STREAM_BEHIND =
+      "No job was started. %s What it has yet to read would be added to the files' rows. If those hold none of it, give \"caughtUp\": false. That makes it a new request, which also replaces the rows that have come since this one.";
+
+  private static final String APPEND_BEHIND =
       "No job was started. %s What it has yet to read would be added to the files' rows. If those hold none of it, give \"caughtUp\": false.";
 
   private record Asked(
@@ -66,10 +71,12 @@ record BackfillRoutes(
       @Nullable Boolean skipReaders,
       @Nullable String rows,
       @Nullable Boolean allowChanged,
-      @Nullable Boolean reopen) {
+      @Nullable Boolean reopen,
+      @Nullable Long firstTriedAt) {
     /** A request that was first sent to an earlier release must still be known as the same. */
     String contents() {
       return toString()
+          .replace(", firstTriedAt=" + firstTriedAt + "]", "]")
           .replace(", reopen=null]", "]")
           .replace(", allowChanged=null]", "]")
           .replace(", skipReaders=null", "")
@@ -146,23 +153,30 @@ record BackfillRoutes(
   private CompletableFuture<HttpResponse> submit(HttpRequest http) {
     String table = http.path("table");
     Asked asked = http.json(Asked.class);
-    long contents = asked.requestId() == null ? 0 : Digests.of("backfill", table, asked.contents());
+    String id = asked.requestId();
+    RequestKey key =
+        id == null
+            ? null
+            : RequestKey.inTable(
+                RequestKey.Kind.JOB, table, id, Digests.of("backfill", table, asked.contents()));
     // A repeat gets its job whatever has become of the files, the lock and the streams.
     CompletableFuture<Long> job =
-        Repeats.unlessKnown(
-            catalog.metadata(),
-            asked.requestId(),
-            contents,
-            () ->
+        firstTries.once(
+            key,
+            asked.firstTriedAt(),
+            sending ->
                 catalog
                     .latest()
                     .thenCompose(timeline ->
-                        start(asked, contents, timeline, timeline.requireTable(table), http)));
+                        start(asked, sending, timeline, timeline.requireTable(table), http)),
+            Function.identity());
     return job.thenApply(id -> HttpResponse.json(Map.of("job", id)));
   }
 
   private CompletableFuture<Long> start(
-      Asked asked, long contents, Timeline timeline, TableView table, HttpRequest http) {
+      Asked asked, FirstTries.Try sending, Timeline timeline, TableView table, HttpRequest http) {
+    RequestKey key = sending.key();
+    long contents = key == null ? 0 : key.contents();
     var _ = asked.checkedUri();
     BiFunction<Long, CompletableFuture<Long>, CompletableFuture<Long>> queue =
         (arrival, flushed) ->
@@ -174,7 +188,10 @@ record BackfillRoutes(
                             CatalogLink.newRequest(), spec, contents, List.of(), flush, arrival)))
                 .thenCompose(submit ->
                     catalog.write(
-                        submit.meantFor(table).reopeningIf(asked.reopen(), http.askedBy())));
+                        submit
+                            .meantFor(table)
+                            .reopeningIf(asked.reopen(), http.askedBy())
+                            .asTryOf(key)));
     boolean waits = asked.awaitsStreams(table.schema(), arrivals().haveCuts());
     if (asked.interval() == null || Boolean.TRUE.equals(asked.dryRun())) {
       return queue.apply(0L, waits ? requireNoLag(table) : CompletableFuture.completedFuture(0L));
@@ -182,7 +199,7 @@ record BackfillRoutes(
     Interval hours = Intervals.parse(asked.interval());
     return arrivals()
         .announce(
-            new Arrivals.Request(table, hours, contents, waits, STREAM_BEHIND, http.abandoned()),
+            new Arrivals.Request(table, hours, sending, waits, STREAM_BEHIND, http.abandoned()),
             queue);
   }
 
@@ -194,7 +211,7 @@ record BackfillRoutes(
   private CompletableFuture<Long> requireNoLag(TableView table) {
     return unread
         .findLagging(List.of(table))
-        .thenAccept(found -> Arrivals.require(found, STREAM_BEHIND))
+        .thenAccept(found -> Arrivals.require(found, APPEND_BEHIND))
         .thenApply(_ -> 0L);
   }
 

@@ -12,6 +12,7 @@ import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.RequestKey;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -47,7 +48,16 @@ record ColumnChanges(
         contents(table.name()));
   }
 
-  long contents(String table) {
+  @Nullable RequestKey key(String table) {
+    if (requestId != null && (requestId.isEmpty() || requestId.length() > MAX_ID_LENGTH)) {
+      throw badInput("'requestId' must have 1 to " + MAX_ID_LENGTH + " characters");
+    }
+    return requestId == null
+        ? null
+        : RequestKey.inTable(RequestKey.Kind.COLUMNS, table, requestId, contents(table));
+  }
+
+  private long contents(String table) {
     return Digests.of("columns", table, Mappers.JSON.writeValueAsString(this));
   }
 
@@ -55,9 +65,6 @@ record ColumnChanges(
     List<@Nullable Step> given = changes;
     if (given == null || given.isEmpty() || given.size() > MAX_CHANGES) {
       throw badInput("'changes' must list 1 to " + MAX_CHANGES + " changes");
-    }
-    if (requestId != null && (requestId.isEmpty() || requestId.length() > MAX_ID_LENGTH)) {
-      throw badInput("'requestId' must have 1 to " + MAX_ID_LENGTH + " characters");
     }
     return IntStream.range(0, given.size())
         .mapToObj(index -> changeOf(given.get(index), "changes[" + index + "]"))

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
+import io.varve.cluster.metadata.Repeats;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
@@ -13,6 +14,7 @@ import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.RequestKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,8 +48,13 @@ record JobRoutes(CatalogLink catalog) {
             null,
             request.askedBy(),
             List.of());
-    return catalog
-        .write(new Command.SubmitJob(CatalogLink.newRequest(), spec))
+    var submit = new Command.SubmitJob(CatalogLink.newRequest(), spec);
+    String requestId = asked.requestId();
+    RequestKey key =
+        requestId == null
+            ? null
+            : RequestKey.inTable(RequestKey.Kind.JOB, spec.table(), requestId, submit.contents());
+    return Repeats.once(catalog.metadata(), key, () -> catalog.write(submit.asTryOf(key)))
         .thenApply(id -> HttpResponse.json(Map.of("job", id)));
   }
 

@@ -38,32 +38,34 @@ record PartRoutes(
     if (part == null) {
       throw VarveException.badInput("Number each part with ?part=, so that a repeat counts once");
     }
-    InputFormat format = InputFormat.ofContentType(head.header("Content-Type"));
-    RowKind rows = RowKind.toPassOn(head.query("rows"), protocols.finalized());
     long owner = session.id();
     if (owner == Session.NONE) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "This router cannot reach the metadata leader");
     }
-    var upload =
-        new Upload(new Command.BeginPart(CatalogLink.newRequest(), lock, part, owner), format);
+    var upload = new Upload(new Command.BeginPart(CatalogLink.newRequest(), lock, part, owner));
     var _ = head.abandoned().thenRun(upload::abandonUnlessWhole);
-    return whole -> upload.stage(whole.body(), rows);
+    try {
+      InputFormat format = InputFormat.ofContentType(head.header("Content-Type"));
+      RowKind rows = RowKind.toPassOn(head.query("rows"), protocols.finalized());
+      return whole -> upload.stage(whole.body(), format, rows);
+    } catch (VarveException refusal) {
+      // The catalog must know of every part that was refused.
+      return _ -> upload.abandonAndFail(refusal);
+    }
   }
 
   private final class Upload {
     private final Command.BeginPart begin;
-    private final InputFormat format;
     private final CompletableFuture<Outcome> begun;
     private volatile boolean whole;
 
-    Upload(Command.BeginPart begin, InputFormat format) {
+    Upload(Command.BeginPart begin) {
       this.begin = begin;
-      this.format = format;
       this.begun = catalog.metadata().submit(begin, Outcome.class);
     }
 
-    CompletableFuture<HttpResponse> stage(byte[] body, @Nullable RowKind rows) {
+    CompletableFuture<HttpResponse> stage(byte[] body, InputFormat format, @Nullable RowKind rows) {
       whole = true;
       var part =
           new WorkerApi.Part(begin.lock(), begin.part(), begin.request(), format, body, rows);

@@ -18,6 +18,7 @@ import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.RequestKey;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +28,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Locks, commits, renews and gives up replaces whose rows come from outside. */
-record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
+record ReplaceRoutes(CatalogLink catalog, FirstTries firstTries, Arrivals arrivals) {
   private static final Duration DEFAULT_LEASE = Duration.ofMinutes(5);
 
   /**
@@ -36,7 +37,7 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
    * rows, can do without the wait.
    */
   private static final String STREAM_BEHIND =
-      "No lock was taken. %s What it has yet to read would be added to this replace's rows. If those hold none of it, give \"caughtUp\": false.";
+      "No lock was taken. %s What it has yet to read would be added to this replace's rows. If those hold none of it, give \"caughtUp\": false. That makes it a new request, which also replaces the rows that have come since this one.";
 
   /** Less than clients and proxies usually wait. They are then told to ask again. */
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(50);
@@ -49,10 +50,24 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
       @Nullable Boolean caughtUp,
       @Nullable String keep,
       @Nullable String backfillId,
-      @Nullable Boolean reopen) {
+      @Nullable Boolean reopen,
+      @Nullable Long firstTriedAt) {
     /** A request that was first sent to an earlier release must still be known as the same. */
-    String contents() {
-      return toString().replace(", reopen=null]", "]");
+    private String contents() {
+      return toString()
+          .replace(", firstTriedAt=" + firstTriedAt + "]", "]")
+          .replace(", reopen=null]", "]");
+    }
+
+    @Nullable RequestKey key(String table) {
+      if (backfillId == null) {
+        return null;
+      }
+      if (exportedAt != null) {
+        throw VarveException.badInput("Give 'backfillId' or 'exportedAt', and not both");
+      }
+      return RequestKey.inTable(
+          RequestKey.Kind.LOCK, table, backfillId, Digests.of("lock", table, contents()));
     }
 
     boolean keepsUnmatched() {
@@ -82,19 +97,22 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
 
   private CompletableFuture<HttpResponse> lock(HttpRequest request) {
     LockRequest asked = request.json(LockRequest.class);
-    return catalog
-        .latest()
-        .thenCompose(
-            timeline -> lock(timeline.requireTable(request.path("table")), asked, request));
+    String table = request.path("table");
+    return firstTries.once(
+        asked.key(table),
+        asked.firstTriedAt(),
+        sending ->
+            catalog
+                .latest()
+                .thenCompose(now -> lock(now.requireTable(table), asked, sending, request)),
+        _ -> {
+          throw new IllegalStateException("Only a refusal ends the request for a lock");
+        });
   }
 
   private CompletableFuture<HttpResponse> lock(
-      TableView table, LockRequest asked, HttpRequest request) {
+      TableView table, LockRequest asked, FirstTries.Try sending, HttpRequest request) {
     Interval interval = Intervals.parse(asked.interval());
-    boolean retried = asked.backfillId() != null;
-    if (retried && asked.exportedAt() != null) {
-      throw VarveException.badInput("Give 'backfillId' or 'exportedAt', and not both");
-    }
     boolean keepsUnmatched = asked.keepsUnmatched();
     BiFunction<Long, CompletableFuture<Long>, CompletableFuture<HttpResponse>> take =
         (arrival, flushed) ->
@@ -109,7 +127,8 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
                         flush,
                         keepsUnmatched,
                         arrival))
-                .thenCompose(command -> take(command, table, asked.reopen(), request))
+                .thenCompose(
+                    command -> take(command, table, asked.reopen(), sending.key(), request))
                 .thenApply(HttpResponse::json);
     if (asked.exportedAt() != null) {
       // An earlier export's input is fixed already, so no stream could add to it.
@@ -119,24 +138,28 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
         new Arrivals.Request(
             table,
             interval,
-            retried ? Digests.of("lock", table.name(), asked.contents()) : 0,
+            sending,
             Objects.requireNonNullElse(asked.caughtUp(), !keepsUnmatched),
             STREAM_BEHIND,
             request.abandoned());
-    return arrivals.haveCuts() || (retried && !table.schema().hasIdentity())
+    return arrivals.haveCuts() || (sending.key() != null && !table.schema().hasIdentity())
         ? arrivals.announce(wanted, take)
         : take.apply(0L, arrivals.earlyRows(wanted, 0));
   }
 
   /** A lock whose id never reaches the client would only block its next attempt. */
   private CompletableFuture<Locked> take(
-      Command.LockReplace command, TableView table, @Nullable Boolean reopen, HttpRequest request) {
+      Command.LockReplace command,
+      TableView table,
+      @Nullable Boolean reopen,
+      @Nullable RequestKey key,
+      HttpRequest request) {
     if (request.abandoned().isDone()) {
       // To take the lock and give it up would end it for a retry that shares it.
       throw new VarveException(ErrorCode.UNAVAILABLE, "The client has hung up");
     }
     return catalog
-        .write(command.meantFor(table).reopeningIf(reopen, request.askedBy()))
+        .write(command.meantFor(table).reopeningIf(reopen, request.askedBy()).asTryOf(key))
         .thenCompose(id ->
             catalog
                 .metadata()
@@ -177,6 +200,9 @@ record ReplaceRoutes(CatalogLink catalog, Arrivals arrivals) {
     Integer parts = request.json(CommitRequest.class).parts();
     if (parts != null && parts < 0) {
       throw VarveException.badInput("'parts' must not be negative");
+    }
+    if (parts == null && arrivals.protocols().finalized() >= 7) {
+      parts = Command.CommitReplace.ALL_SENT;
     }
     long deadline = Clock.SYSTEM.nanos() + COMMIT_WAIT.toNanos();
     return asClient(id, new Command.CommitReplace(id, parts))

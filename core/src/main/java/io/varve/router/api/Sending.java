@@ -2,12 +2,10 @@ package io.varve.router.api;
 
 import io.varve.base.Digests;
 import io.varve.base.VarveException;
-import io.varve.cluster.metadata.Metadata;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.timeline.command.Command;
-import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.RequestKey;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,20 +26,16 @@ public record Sending(@Nullable String requestId, long contents) {
     return new Sending(requestId, Digests.of("statement", requestId, timeless.toJson()));
   }
 
-  /** The command that makes some changes unless an earlier sending has. */
-  public Command once(Command... changes) {
-    long id = requestId == null ? 0 : Digests.of("statement", requestId) | 1;
-    return new Command.Once(id, contents, List.of(changes));
+  public @Nullable RequestKey key() {
+    return requestId == null
+        ? null
+        : new RequestKey(
+            RequestKey.Kind.STATEMENT, Digests.of("statement", requestId) | 1, contents);
   }
 
-  /** Waits for the commit of an earlier sending, if there was one. */
-  public OptionalLong recalled(Metadata metadata) {
-    if (requestId == null) {
-      return OptionalLong.empty();
-    }
-    Outcome first = metadata.submit(once()).join();
-    return first instanceof Outcome.Refused no && no.reason() == Outcome.Reason.NOT_FOUND
-        ? OptionalLong.empty()
-        : OptionalLong.of(first.expect(Outcome.Done.class).commit());
+  /** The command that makes some changes unless an earlier sending has an outcome. */
+  public Command once(Command... changes) {
+    RequestKey key = key();
+    return new Command.Once(key == null ? 0 : key.id(), contents, List.of(changes)).asTryOf(key);
   }
 }

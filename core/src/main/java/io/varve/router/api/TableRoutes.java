@@ -5,6 +5,7 @@ import io.varve.base.Futures;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.DefinitionChange;
+import io.varve.cluster.metadata.Repeats;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
@@ -15,6 +16,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.RequestKey;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -119,13 +121,21 @@ record TableRoutes(CatalogLink catalog) {
   }
 
   CompletableFuture<Long> alter(String name, ColumnChanges asked, String askedBy) {
+    RequestKey key = asked.key(name);
     Function<Timeline, Command> change =
         timeline ->
-            asked.commandFor(timeline.requireTable(name)).reopeningIf(asked.reopen(), askedBy);
-    return catalog
-        .latest()
-        .thenCompose(timeline -> defineOrHandOver(timeline.requireTable(name), change))
-        .exceptionallyCompose(failure -> recall(asked, name, VarveException.of(failure)))
+            asked
+                .commandFor(timeline.requireTable(name))
+                .reopeningIf(asked.reopen(), askedBy)
+                .asTryOf(key);
+    return Repeats.once(
+            catalog.metadata(),
+            key,
+            () ->
+                catalog
+                    .latest()
+                    .thenCompose(timeline -> defineOrHandOver(timeline.requireTable(name), change)))
+        .thenCompose(catalog::observe)
         .thenCompose(commit -> awaitStreams(name, commit));
   }
 
@@ -140,19 +150,6 @@ record TableRoutes(CatalogLink catalog) {
                     && refused.reason() == Outcome.Reason.NOT_READY
                 ? handOverUnless(false, table).thenCompose(_ -> catalog.define(table.name(), meant))
                 : catalog.observe(outcome.expect(Outcome.Done.class).commit()));
-  }
-
-  /** A change seldom fits the table that it has made, so its repeat is refused at first. */
-  private CompletableFuture<Long> recall(ColumnChanges asked, String name, VarveException failure) {
-    if (asked.requestId() == null || failure.code().httpStatus() >= 500) {
-      return CompletableFuture.failedFuture(failure);
-    }
-    return catalog
-        .write(new Command.RecallJob(asked.contents(name)))
-        .exceptionally(unknown -> {
-          VarveException why = VarveException.of(unknown);
-          throw why.code().httpStatus() >= 500 ? why : failure;
-        });
   }
 
   private CompletableFuture<Long> awaitStreams(String name, long commit) {

@@ -18,9 +18,7 @@ import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -52,27 +50,43 @@ public final class TableStatements {
     }
   }
 
-  /** A change seldom fits what it has made, so a repeat is looked for before it and after it. */
-  private long once(Sending sending, Supplier<CompletableFuture<Long>> change) {
-    OptionalLong commit = sending.recalled(catalog.metadata());
-    try {
-      if (commit.isEmpty()) {
-        return change.get().join();
-      }
-    } catch (CompletionException failure) {
-      commit = Repeats.invitesARetry(failure) ? commit : sending.recalled(catalog.metadata());
-      if (commit.isEmpty() && failure.getCause() instanceof Needless needless) {
-        commit = OptionalLong.of(needless.commit);
-      }
-      if (commit.isEmpty()) {
-        throw failure;
-      }
+  /**
+   * How a statement has ended.
+   *
+   * @param changed false if it found nothing to do
+   */
+  public record Ended(long commit, boolean changed) {
+    static Ended of(Outcome.Recalled first) {
+      return new Ended(first.commit(), first.rows() == null);
     }
-    return catalog.observe(commit.orElseThrow()).join();
+  }
+
+  private Ended once(Sending sending, Supplier<CompletableFuture<Long>> change) {
+    Ended ended =
+        Repeats.once(
+                catalog.metadata(),
+                sending.key(),
+                null,
+                () ->
+                    change
+                        .get()
+                        .thenApply(commit -> new Ended(commit, true))
+                        .exceptionallyCompose(failure -> unlessNeedless(sending, failure)),
+                Ended::of)
+            .join();
+    long _ = catalog.observe(ended.commit()).join();
+    return ended;
+  }
+
+  private CompletableFuture<Ended> unlessNeedless(Sending sending, Throwable failure) {
+    return failure.getCause() instanceof Needless needless
+        ? Repeats.endUnchanged(catalog.metadata(), sending.key(), needless.commit)
+            .thenApply(first -> first.map(Ended::of).orElse(new Ended(needless.commit, false)))
+        : CompletableFuture.failedFuture(failure);
   }
 
   private long define(String name, Sending sending, Function<Timeline, Command> change) {
-    return once(sending, () -> catalog.define(name, change.andThen(sending::once)));
+    return once(sending, () -> catalog.define(name, change.andThen(sending::once))).commit();
   }
 
   /**
@@ -81,7 +95,7 @@ public final class TableStatements {
    * @param columns gives those that the table is to have
    * @param filling gives the command that queues its first job, or null
    */
-  public long create(
+  public Ended create(
       Ddl.CreateTable table,
       Sending sending,
       Function<Timeline, List<Ddl.Field>> columns,
@@ -143,7 +157,7 @@ public final class TableStatements {
         });
   }
 
-  /** Drops a table whose first job has failed, unless somebody has begun to use it. */
+  /** Under version 6, drops a table whose first job has failed, unless it has come into use. */
   public void dropUnused(String name, long id) {
     long _ =
         define(
@@ -178,7 +192,7 @@ public final class TableStatements {
           SqlPlanner.checkTransform(schema).accept(current);
           return sending.once(new Command.PutTable(CatalogLink.newRequest(), add.table(), schema));
         };
-    return once(sending, () -> routes.put(add.table(), _ -> false, change));
+    return once(sending, () -> routes.put(add.table(), _ -> false, change)).commit();
   }
 
   public long alter(Ddl.AlterColumns alter, Sending sending, boolean reopen, String askedBy) {
@@ -209,8 +223,9 @@ public final class TableStatements {
               CatalogLink.newRequest(), rename.to(), timeline.commit(), sending.once(command));
         };
     return once(
-        sending,
-        () -> whenReady(rename.table(), change, System.nanoTime() + SEAL_PATIENCE.toNanos()));
+            sending,
+            () -> whenReady(rename.table(), change, System.nanoTime() + SEAL_PATIENCE.toNanos()))
+        .commit();
   }
 
   /** A unique table is ready between one seal and its next batch. */

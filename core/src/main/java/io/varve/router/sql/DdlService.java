@@ -58,11 +58,20 @@ record DdlService(
           "refuseMarked",
           JdbcMeta.REFUSE_STALE);
 
-  /** {@code rows} is null for the repeat of an INSERT. */
-  record Changed(@Nullable Long rows, long commit) {
+  /**
+   * What a change has done.
+   *
+   * @param rows null if version 6 of the protocol took the first try
+   * @param repeated whether it is an INSERT whose rows an earlier try wrote
+   */
+  record Changed(@Nullable Long rows, long commit, boolean repeated) {
+    Changed(long rows, long commit) {
+      this(rows, commit, false);
+    }
+
     SqlResult asResult() {
       var row = new RowBatchBuilder(CHANGED.stream().map(Column::type).toList());
-      if (rows == null) {
+      if (rows == null || repeated) {
         row.putNull(0);
       } else {
         row.putLong(0, rows);
@@ -104,10 +113,10 @@ record DdlService(
     }
     Sending sending = call.sending();
     return switch (statement) {
-      case Ddl.Insert insert -> inserts.insert(insert, call);
+      case Ddl.Insert insert -> inserts.insert(insert, call, tasks.protocols().finalized());
       case Ddl.CreateTable table when table.query() != null -> createAs(table, table.query(), call);
       case Ddl.CreateTable table ->
-          defined(tables.create(table, sending, _ -> table.columns(), null));
+          defined(tables.create(table, sending, _ -> table.columns(), null).commit());
       case Ddl.CreateView view ->
           defined(tables.create(view, sending, now -> bound(view, call, now)));
       case Ddl.Drop drop -> defined(tables.drop(drop, sending));
@@ -150,26 +159,30 @@ record DdlService(
             .withSql(
                 "REPLACE INTO \"%s\" OVERWRITE ALL %s"
                     .formatted(table.name().replace("\"", "\"\""), query));
-    long id =
+    TableStatements.Ended ended =
         tables.create(
             table,
             call.sending(),
             timeline -> fieldsOf(call.query().withSql(query), timeline),
             (created, timeline) ->
                 tasks.filling(created, replace, call.context(), timeline, call.grant().name()));
-    Job job = awaitJob(id, deadline, call);
+    long id = ended.commit();
+    Job job = ended.changed() ? awaitJob(id, deadline, call) : null;
     if (job == null) {
       return defined(id);
     }
     if (job.state() == Job.State.FAILED) {
-      tables.dropUnused(table.name(), id);
+      if (tasks.protocols().finalized() < 7) {
+        tables.dropUnused(table.name(), id);
+      }
+      runner.awaitVisible(tasks.metadata().latestCommit().join()).join();
       throw VarveException.badInput("Job " + id + " could not fill the table: " + job.error());
     }
     runner.awaitVisible(job.commit()).join();
     return new Changed(Objects.requireNonNull(job.figures()).after().rows(), job.commit());
   }
 
-  /** Null if the commit queued no job, or that has long ended. */
+  /** Null if it has long ended. */
   private @Nullable Job awaitJob(long id, long deadline, DdlCall call) {
     Timeline timeline = tasks.metadata().latest(tasks.feed()).join();
     Job job = timeline.job(id);

@@ -39,6 +39,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.RequestKey;
 import io.varve.transport.Protocols;
 import java.util.HexFormat;
 import java.util.List;
@@ -94,10 +95,13 @@ record ExportEndpoint(
         requestId == null
             ? 0
             : Digests.of("export", requestId, request.uri(), body.toQuery(0).toJson());
-    return Repeats.unlessKnown(
+    RequestKey key =
+        requestId == null
+            ? null
+            : new RequestKey(RequestKey.Kind.EXPORT, Digests.of(requestId), contents);
+    return Repeats.once(
             metadata,
-            requestId,
-            contents,
+            key,
             () ->
                 metadata
                     .latest(feed)
@@ -121,7 +125,8 @@ record ExportEndpoint(
                                     http)
                                 .meantFor(planned.tables()),
                         Thread::startVirtualThread)
-                    .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
+                    .thenCompose(
+                        command -> metadata.submit(command.asTryOf(key), Outcome.Done.class))
                     .thenApply(Outcome.Done::commit))
         .thenApply(job -> HttpResponse.json(Map.of("job", job)));
   }

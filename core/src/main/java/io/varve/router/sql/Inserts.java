@@ -23,10 +23,13 @@ import io.varve.segment.column.Vector;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.RequestKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out an INSERT as one append of stored rows, whose producer stands for the request. */
 record Inserts(
@@ -36,18 +39,45 @@ record Inserts(
   private static final int MAX_BYTES = 64 << 20;
 
   /** Waits until this router's queries see the rows. */
-  DdlService.Changed insert(Ddl.Insert insert, DdlCall call) {
+  DdlService.Changed insert(Ddl.Insert insert, DdlCall call, int protocol) {
+    RequestKey key = call.sending().key();
     String producer =
-        call.requestId() == null ? null : Command.Once.producerOf(call.sending().contents());
-    if (call.sending().recalled(metadata).isPresent()) {
-      return repeated();
+        key == null ? null : Command.Once.producerOf(protocol >= 7 ? key.id() : key.contents());
+    Supplier<DdlService.Changed> write =
+        () -> {
+          try {
+            return write(insert, call, producer);
+          } catch (CompletionException | VarveException failure) {
+            if (protocol < 7 && producer != null && !Repeats.invitesARetry(failure)) {
+              requireNoneUnsealed(insert, call, producer);
+            }
+            throw failure;
+          }
+        };
+    DdlService.Changed changed =
+        Repeats.once(
+                metadata,
+                key,
+                null,
+                () -> CompletableFuture.supplyAsync(write, Thread::startVirtualThread),
+                Inserts::repeated)
+            .join();
+    if (changed.repeated()) {
+      queries.awaitVisible(changed.commit()).join();
     }
+    return changed;
+  }
+
+  private DdlService.Changed write(Ddl.Insert insert, DdlCall call, @Nullable String producer) {
     try (QueryMemory account = memory.open()) {
       Timeline latest = metadata.latest(feed).join();
       List<Column> targets = targetsOf(insert, latest);
       RowBatch rows = rowsOf(insert, call, targets, latest, account);
       if (rows.rows() == 0) {
-        return new DdlService.Changed(0L, latest.commit());
+        return Repeats.endUnchanged(metadata, call.sending().key(), latest.commit())
+            .join()
+            .map(Inserts::repeated)
+            .orElse(new DdlService.Changed(0, latest.commit()));
       }
       var append =
           new WriterApi.Append(
@@ -60,33 +90,22 @@ record Inserts(
               0,
               RowKind.STORED);
       WriterApi.Appended ack = appends.send(append, call.abandoned()).join();
-      return new DdlService.Changed(ack.duplicate() ? null : ack.rows(), ack.commit());
-    } catch (CompletionException | VarveException failure) {
-      if (producer == null || Repeats.invitesARetry(failure)) {
-        throw failure;
-      }
-      boolean sent = hasSent(insert, producer);
-      if (call.sending().recalled(metadata).isPresent()) {
-        return repeated();
-      }
-      if (sent) {
-        throw new VarveException(
-            ErrorCode.UNAVAILABLE, "This INSERT's rows are being checked for repeats: try again");
-      }
-      throw failure;
+      return new DdlService.Changed(ack.rows(), ack.commit(), ack.duplicate());
     }
   }
 
-  private DdlService.Changed repeated() {
-    long commit = metadata.latestCommit().join();
-    queries.awaitVisible(commit).join();
-    return new DdlService.Changed(null, commit);
+  private static DdlService.Changed repeated(Outcome.Recalled first) {
+    return new DdlService.Changed(first.rows(), first.commit(), true);
   }
 
-  /** An earlier sending may have given other rows, or have met other columns. */
-  private boolean hasSent(Ddl.Insert insert, String producer) {
+  /** Version 6 recalls only a sealed batch, and an earlier try may have given other rows. */
+  private void requireNoneUnsealed(Ddl.Insert insert, DdlCall call, String producer) {
     Outcome known = metadata.submit(new Command.RecallBatch(insert.table(), producer, 0, 0)).join();
-    return !(known instanceof Outcome.Refused no) || no.reason() == Outcome.Reason.CONFLICT;
+    if ((!(known instanceof Outcome.Refused no) || no.reason() == Outcome.Reason.CONFLICT)
+        && metadata.submit(call.sending().once()).join() instanceof Outcome.Refused) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "This INSERT's rows are being checked for repeats: try again");
+    }
   }
 
   private static List<Column> targetsOf(Ddl.Insert insert, Timeline timeline) {

@@ -11,7 +11,6 @@ import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.ColumnType;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -66,7 +65,12 @@ final class JdbcDdl {
   }
 
   static Meta.ExecuteResult counted(Meta.StatementHandle statement, DdlService.Changed change) {
-    long rows = Objects.requireNonNullElse(change.rows(), 0L);
+    Long rows = change.rows();
+    if (rows == null) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "This INSERT has taken effect, but its answer was lost with its count. Do not repeat it");
+    }
     return new Meta.ExecuteResult(
         List.of(Meta.MetaResultSet.count(statement.connectionId, statement.id, rows)));
   }

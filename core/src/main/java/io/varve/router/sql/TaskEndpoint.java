@@ -35,6 +35,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.RequestKey;
 import io.varve.transport.Protocols;
 import java.util.List;
 import java.util.Map;
@@ -82,9 +83,24 @@ record TaskEndpoint(
     String queryId =
         Objects.requireNonNullElseGet(request.queryContext().queryId(), QueryEndpoint::newQueryId);
     SqlQuery query = request.toQuery(System.currentTimeMillis());
-
     String requestId = request.givenRequestId();
-    long contents = contentsOf(request, requestId);
+    CompletableFuture<Long> job =
+        requestId == null
+            ? queue(request, query, minCommit, null, http)
+            : CompletableFuture.supplyAsync(() -> keyOf(request, query, requestId), pool)
+                .thenCompose(key ->
+                    Repeats.once(metadata, key, () -> queue(request, query, minCommit, key, http)));
+    return job.thenApply(id -> submitted(id, queryId));
+  }
+
+  private CompletableFuture<Long> queue(
+      SqlRequest request,
+      SqlQuery query,
+      long minCommit,
+      @Nullable RequestKey key,
+      HttpRequest http) {
+    String requestId = request.givenRequestId();
+    long contents = key == null ? 0 : key.contents();
     return metadata
         .latest(feed)
         .thenCompose(
@@ -99,13 +115,8 @@ record TaskEndpoint(
                     .meantFor(planned.tables())
                     .reopeningIf(request.queryContext().isOn("reopen"), http.askedBy()),
             Thread::startVirtualThread)
-        .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
-        .thenApply(Outcome.Done::commit)
-        .exceptionallyCompose(failure ->
-            requestId == null
-                ? CompletableFuture.failedFuture(failure)
-                : Repeats.recall(metadata, failure, new Command.RecallJob(contents)))
-        .thenApply(job -> submitted(job, queryId));
+        .thenCompose(command -> metadata.submit(command.asTryOf(key), Outcome.Done.class))
+        .thenApply(Outcome.Done::commit);
   }
 
   private CompletableFuture<Planned> checked(
@@ -196,15 +207,18 @@ record TaskEndpoint(
   }
 
   /** The same for each sending of a request, whenever it is made. */
-  private static long contentsOf(SqlRequest request, @Nullable String requestId) {
+  private RequestKey keyOf(SqlRequest request, SqlQuery query, String requestId) {
     QueryContext context = request.queryContext();
-    return requestId == null
-        ? 0
-        : Digests.of(
+    long contents =
+        Digests.of(
             requestId,
             request.toQuery(0).toJson(),
             Boolean.toString(context.isOn("dryRun")),
             Boolean.toString(context.isOn("final")));
+    try (QueryMemory account = memory.open()) {
+      String table = SqlPlanner.targetOf(query, account);
+      return RequestKey.inTable(RequestKey.Kind.JOB, table, requestId, contents);
+    }
   }
 
   private static HttpResponse submitted(long job, String queryId) {

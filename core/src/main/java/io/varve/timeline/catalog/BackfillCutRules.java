@@ -62,6 +62,11 @@ record BackfillCutRules(State state, JobRecords records) {
     return locks.grantAt(arrival.position(), positions, table, hours, leaseMillis);
   }
 
+  /** Fills a cut whose lock must wait for another, so that it holds up nobody meanwhile. */
+  void fill(TableView table, Arrival arrival, LockRules locks) {
+    arrivals().put(table.name(), filled(table, arrival.interval(), arrival.id(), "", locks));
+  }
+
   /** From this commit on, all that streams commit is late. */
   private Arrival filled(TableView table, Interval hours, long id, String lead, LockRules locks) {
     Arrival arrival = table.arrivalIndex().find(id);
@@ -76,6 +81,9 @@ record BackfillCutRules(State state, JobRecords records) {
     arrivals().makeWay(table.name(), hours::overlaps, arrival.id() - 1);
     if (!arrival.fills()) {
       return arrival;
+    }
+    if (cutOf(arrival).late() && cutOf(arrival).gained()) {
+      throw Refusal.conflict(lead + LateCutRules.EVENTS_SINCE);
     }
     LockPositions then = requireNonNull(state.lockPositions.find(arrival.id()));
     BackfillRules.keepPositions(table, hours, locks);

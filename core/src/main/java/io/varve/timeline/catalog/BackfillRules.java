@@ -35,7 +35,7 @@ record BackfillRules(State state) {
   /** A little more than a router waits for streams. */
   static final long HOLD_MILLIS = Duration.ofSeconds(30).toMillis();
 
-  /** Bounds how long after its request a backfill may still replace what reaches Kafka. */
+  /** Under version 6, how long after its request a backfill may replace what reaches Kafka. */
   private static final long ENDS_DUE_MILLIS = 10_000;
 
   private static final String ENDS_OVERDUE =
@@ -46,7 +46,7 @@ record BackfillRules(State state) {
   /** In place of a table's id, for a first try that no longer counts. */
   private static final long NO_TABLE = -1;
 
-  /** A retry gets the first try's arrival even if that has ended, so it hides no row in between. */
+  /** For a request without an id, or of version 6, whose retry gets even an arrival that ended. */
   Outcome announce(Command.AnnounceBackfill command, LockRules locks) {
     TableView table = state.table(command.table());
     DimensionRules.refuseOutsideRows(table);
@@ -58,20 +58,31 @@ record BackfillRules(State state) {
       }
       state.firstArrivals = state.firstArrivals.with(command.contents(), table.id(), state.done());
     }
-    LockRules.requireWholeBuckets(table, hours);
-    begin(table, hours, !command.ignoresStreams(), locks);
+    begin(command, table, locks);
     return state.done();
+  }
+
+  void begin(Command.AnnounceBackfill command, TableView table, LockRules locks) {
+    DimensionRules.refuseOutsideRows(table);
+    LockRules.requireWholeBuckets(table, command.interval());
+    begin(table, command.interval(), !command.ignoresStreams(), locks);
   }
 
   /** Renews a first try's cut. One that has ended with nothing to keep gives way to a new one. */
   private boolean resumes(TableView table, Interval hours, Outcome first) {
     long id = first.expect(Outcome.Done.class).commit();
+    return renew(table, id)
+        || !state.rules.since(Rules.V6)
+        || state.failedFlushes.find(id) != null
+        || hasChangedSince(id, table, hours)
+        || table.buckets(hours).stream().anyMatch(each -> !each.pending().isEmpty());
+  }
+
+  /** Gives an arrival the time for another try, unless it has ended. */
+  boolean renew(TableView table, long id) {
     Arrival arrival = table.arrivalIndex().find(id);
     if (arrival == null) {
-      return !state.rules.since(Rules.V6)
-          || state.failedFlushes.find(id) != null
-          || hasChangedSince(id, table, hours)
-          || table.buckets(hours).stream().anyMatch(each -> !each.pending().isEmpty());
+      return false;
     }
     BackfillCut cut = arrival.cut();
     if (cut != null) {
@@ -82,6 +93,14 @@ record BackfillRules(State state) {
               .with(arrival.fills() ? cut.holdingUntil(state.now + HOLD_MILLIS) : cut));
     }
     return true;
+  }
+
+  /** The arrival of a first try from before {@link RequestRules}, or 0. */
+  long cutOfVersion6(Command.AnnounceBackfill command, TableView table) {
+    Memory.Memo first = state.firstArrivals.find(command.contents());
+    return first != null && first.seq() == table.id()
+        ? first.outcome().expect(Outcome.Done.class).commit()
+        : 0;
   }
 
   /** Adds an arrival of this commit. */
@@ -115,7 +134,14 @@ record BackfillRules(State state) {
     TableView table = state.table(name);
     var cut =
         new BackfillCut(
-            arrival.id(), awaitsStreams, state.wallMillis, state.now + HOLD_MILLIS, 0, 0);
+            arrival.id(),
+            awaitsStreams,
+            state.wallMillis,
+            state.now + HOLD_MILLIS,
+            0,
+            0,
+            false,
+            false);
     // A unique table shows no row before its seal.
     if (table.streams().isEmpty() || (!awaitsStreams && table.schema().hasIdentity())) {
       return arrival.with(cut.filledIn(state.commit));
@@ -163,10 +189,14 @@ record BackfillRules(State state) {
       put(name, ending(named, name, topicId, command.offsets()));
     } else if (named.fills()) {
       Predicate<Arrival> lacksThem = each -> each.id() <= named.id() && !each.divides(topicId);
-      var _ = endFilling(name, lacksThem.and(this::isOverdue), ENDS_OVERDUE);
+      if (!state.rules.since(Rules.V7)) {
+        var _ = endFilling(name, lacksThem.and(it -> took(it) > ENDS_DUE_MILLIS), ENDS_OVERDUE);
+      }
       for (Arrival each : state.table(name).arrivals()) {
         if (each.fills() && lacksThem.test(each)) {
-          put(name, ending(each, name, topicId, command.offsets()));
+          boolean late = state.rules.since(Rules.V7) && took(each) > BackfillCut.STEP_MILLIS;
+          Arrival judged = late ? each.with(requireNonNull(each.cut()).foundLate()) : each;
+          put(name, ending(judged, name, topicId, command.offsets()));
         }
       }
       // A task that does not hear of them is replaced.
@@ -175,8 +205,8 @@ record BackfillRules(State state) {
     return state.done();
   }
 
-  private boolean isOverdue(Arrival arrival) {
-    return state.wallMillis - requireNonNull(arrival.cut()).beganMillis() > ENDS_DUE_MILLIS;
+  private long took(Arrival arrival) {
+    return state.wallMillis - requireNonNull(arrival.cut()).beganMillis();
   }
 
   /** No end lies before what is committed, or before that of an earlier cut of the same hours. */
@@ -196,6 +226,9 @@ record BackfillRules(State state) {
 
   /** A task may pass an arrival's ends before it hears of them, and so moves them. */
   void noteAppend(String name, Task task, Command.CommitAppend command) {
+    if (state.rules.since(Rules.V7)) {
+      new LateCutRules(state).noteAppend(name, command);
+    }
     TableView table = state.table(name);
     StreamView stream = table.stream(task.stream());
     String topicId = stream == null ? null : stream.topicId();

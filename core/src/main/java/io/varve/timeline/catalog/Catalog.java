@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
 import io.varve.timeline.Delta;
+import io.varve.timeline.Job;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
@@ -165,7 +166,10 @@ public final class Catalog {
   }
 
   private Outcome attempt(Command command) {
-    return state.attempt(() -> decide(command));
+    Index<Long, Job> earlier = state.jobs;
+    Outcome outcome = state.attempt(() -> decide(command));
+    jobs.unfilledSince(earlier).forEach(table -> state.attempt(() -> tables.drop(table)));
+    return outcome;
   }
 
   private Outcome decide(Command command) {
@@ -182,6 +186,9 @@ public final class Catalog {
       case Command.PutView put -> new ViewRules(state).put(put.view());
       case Command.DropView drop -> new ViewRules(state).drop(drop.view());
       case Command.Once once -> repeats.once(once, this::decide);
+      case Command.RecallRequest recall -> new RequestRules(state).recall(recall);
+      case Command.Try step -> new RequestRules(state).attempt(step, locks, this::decide);
+      case Command.DoubtCut doubt -> new LateCutRules(state).doubt(doubt);
       case Command.PutStream put ->
           tables.define(() -> streams.put(put.table(), put.stream(), put.spec()));
       case Command.DeleteStream delete -> streams.delete(delete.table(), delete.stream());

@@ -320,6 +320,9 @@ record InboxRules(State state, FileRules files) {
     }
     if (append.sent() != null) {
       state.receipts = state.receipts.with(append.sent().ticket(), repeated, outcome);
+      if (outcome instanceof Outcome.Done) {
+        new InsertRules(state).stored(append.sent().producer(), append.rows());
+      }
     }
     state.put(table.with(inbox));
     files.hideUnseen(append.entries());

@@ -12,6 +12,9 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.WaitingBackfill;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.index.Index;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -175,6 +178,32 @@ final class JobRules {
   /** Whether it is the job of a CREATE TABLE AS, which must hide none of the table's rows. */
   private static boolean cameWith(TableView table, Job job) {
     return job.id() == table.id() && job.spec().kind() == JobSpec.Kind.REPLACE;
+  }
+
+  /** The tables whose CREATE TABLE AS has just failed, unless somebody has begun to use them. */
+  @SuppressWarnings("ReferenceEquality")
+  List<String> unfilledSince(Index<Long, Job> earlier) {
+    if (earlier == state.jobs || !state.rules.since(Rules.V7)) {
+      return List.of();
+    }
+    List<String> names = new ArrayList<>();
+    for (Job was : earlier) {
+      Job job = was.finished() ? null : state.jobs.find(was.id());
+      if (job != null && job.state() == Job.State.FAILED) {
+        TableView table = state.tables.find(job.spec().table());
+        if (table != null && cameWith(table, job) && isUnused(table)) {
+          names.add(table.name());
+        }
+      }
+    }
+    return names;
+  }
+
+  private boolean isUnused(TableView table) {
+    return table.buckets().isEmpty()
+        && table.streams().isEmpty()
+        && table.inbox().appends().isEmpty()
+        && state.locks.stream().noneMatch(lock -> lock.table().equals(table.name()));
   }
 
   /** The refusal is returned and not thrown, because the failure must stay. */

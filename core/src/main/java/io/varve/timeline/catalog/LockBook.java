@@ -40,7 +40,7 @@ record LockBook(
 
   record Part(long number, long rows, long hash, long sending) {}
 
-  /** A part that some node is receiving. */
+  /** A part that some node is receiving, or that is missing if that session is 0 or has ended. */
   record Arrival(long request, long part, long session) {}
 
   record Balance(long bucket, Totals totals) {}

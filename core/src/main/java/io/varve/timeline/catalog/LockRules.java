@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import static io.varve.timeline.command.Command.CommitReplace.ALL_SENT;
+
 import io.varve.base.Interval;
 import io.varve.schema.Granularity;
 import io.varve.timeline.Arrival;
@@ -109,6 +111,24 @@ final class LockRules {
     return backfills.applyTo(state.table(command.table()), command.arrival())
         ? backfills.lock(command, leaseMillis, this)
         : new StrandingRules(state, jobs).lock(command, leaseMillis, this);
+  }
+
+  /** Keeps the cut of a request that was refused for its repeat, if another lock is in its way. */
+  void awaitRival(Command.LockReplace command) {
+    TableView table = state.tables.find(command.table());
+    Arrival arrival = table == null ? null : table.arrivalIndex().find(command.arrival());
+    if (table != null
+        && arrival != null
+        && arrival.fills()
+        && state.lockPositions.has(arrival.id())
+        && state.failedFlushes.find(command.flush()) == null
+        && state.timeline().lockOver(table.name(), command.interval()) != null) {
+      var _ =
+          state.attempt(() -> {
+            new BackfillCutRules(state, jobs).fill(table, arrival, this);
+            return state.done();
+          });
+    }
   }
 
   /** Grants a lock from outside at a cut that is filled. */
@@ -360,7 +380,16 @@ final class LockRules {
     if (!arriving.isEmpty()) {
       throw Refusal.conflict("Part " + arriving.getFirst().part() + " is still arriving");
     }
-    if (expected != null && expected != book.parts().size()) {
+    if (expected != null && expected == ALL_SENT && state.rules.since(Rules.V7)) {
+      if (!book.arrivals().isEmpty()) {
+        throw Refusal.conflict(
+            "Part %d was refused or broken off. Send it again, or give the number of 'parts' to commit without it"
+                .formatted(book.arrivals().getFirst().part()));
+      }
+      if (book.parts().isEmpty()) {
+        throw Refusal.conflict("No part has come. To empty the interval, give \"parts\": 0");
+      }
+    } else if (expected != null && expected != book.parts().size()) {
       throw Refusal.conflict("The replace has " + book.parts().size() + " parts, not " + expected);
     }
   }

@@ -67,7 +67,7 @@ final class PushRules {
       if (id != null
           && (batch.seq() != (known == null ? 0 : known.nextSeq())
               || !seen.add(id)
-              || new InsertRules(state).wentElsewhere(id))) {
+              || new InsertRules(state).commitsAlone(id))) {
         outOfTurn.add(i);
       }
     }
@@ -117,7 +117,11 @@ final class PushRules {
       new InsertRules(state).requireFirst(id);
       advance(table, id, known, batch);
     }
-    if (state.table(table).schema().hasIdentity()) {
+    boolean unique = state.table(table).schema().hasIdentity();
+    if (!unique || batch.segments().isEmpty()) {
+      new InsertRules(state).stored(id, rows);
+    }
+    if (unique) {
       new InboxRules(state, files).addSent(table, batch);
       return new Outcome.Pushed(state.commit, rows, false);
     }

@@ -67,6 +67,12 @@ final class ReplaceRules {
               new Arrival(
                   command.request(), command.part(), state.node(command.session()).session()));
           Refusal.limit(arrivals.size(), MAX_ARRIVING_PARTS, "parts arriving at once");
+          if (state.rules.since(Rules.V7)) {
+            book.arrivals().stream()
+                .filter(each -> !state.nodes.has(each.session()) && each.part() != command.part())
+                .limit(MAX_ARRIVING_PARTS)
+                .forEach(arrivals::add);
+          }
           locks.put(book.withArrivals(arrivals));
           return state.done();
         });
@@ -76,11 +82,15 @@ final class ReplaceRules {
     return under(
         command.lock(),
         (_, book) -> {
-          locks.put(
-              book.withArrivals(
-                  book.arrivals().stream()
-                      .filter(arrival -> arrival.request() != command.begun())
-                      .toList()));
+          List<Arrival> arrivals = new ArrayList<>();
+          for (Arrival each : book.arrivals()) {
+            if (each.request() != command.begun()) {
+              arrivals.add(each);
+            } else if (state.rules.since(Rules.V7)) {
+              arrivals.add(new Arrival(each.request(), each.part(), 0));
+            }
+          }
+          locks.put(book.withArrivals(arrivals));
           return state.done();
         });
   }

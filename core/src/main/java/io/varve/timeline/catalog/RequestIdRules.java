@@ -9,8 +9,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the repeat of a job from a new one with a used {@code requestId}. Each job leaves two
- * memos, which outlive its record: one under its contents, and one under its table and id.
+ * How the versions before {@link RequestRules} tell a repeat from a new request with a used {@code
+ * requestId}. Each leaves two memos: one under its contents, and one under its table and id.
  */
 final class RequestIdRules {
   static final int REMEMBERED_MEMOS = 2 * 65_536;

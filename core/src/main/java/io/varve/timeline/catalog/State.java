@@ -13,6 +13,7 @@ import io.varve.timeline.TakenFiles;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.View;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.RequestKey;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
 import java.util.Objects;
@@ -119,7 +120,9 @@ final class State {
   /** For a digest of each table's name, the latest {@code Define} of it. */
   Memory definitions = Memory.of(REMEMBERED_ENDINGS);
 
-  /** For a backfill's contents, its table's id and its first try's arrival. */
+  Index<RequestKey.Kind, RequestBook> requestBooks = Index.empty(RequestBook.ORDER);
+
+  /** This and the next two are what version 6 kept in place of {@link #requestBooks}. */
   Memory firstArrivals = Memory.of(REMEMBERED_ENDINGS);
 
   Memory requestIds = Memory.of(RequestIdRules.REMEMBERED_MEMOS);
@@ -185,6 +188,7 @@ final class State {
     definitions = other.definitions;
     firstArrivals = other.firstArrivals;
     requestIds = other.requestIds;
+    requestBooks = other.requestBooks;
     droppedInserts = other.droppedInserts;
     takenFiles = other.takenFiles;
     files.become(other.files);

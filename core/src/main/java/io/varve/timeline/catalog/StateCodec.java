@@ -141,6 +141,9 @@ final class StateCodec {
       state.formerNames = channel.index(state.formerNames, RenameRules.FormerNames.class);
       state.droppedInserts = channel.value(state.droppedInserts, Memory.class);
     }
+    if (state.rules.since(Rules.V7)) {
+      state.requestBooks = channel.index(state.requestBooks, RequestBook.class);
+    }
     return state;
   }
 

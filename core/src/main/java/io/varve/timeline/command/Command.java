@@ -60,6 +60,11 @@ public sealed interface Command {
     return this;
   }
 
+  /** The same, for version 7. */
+  default Command beforeVersion7() {
+    return this;
+  }
+
   default Command meantFor(TableView table) {
     return meantFor(List.of(table));
   }
@@ -71,9 +76,14 @@ public sealed interface Command {
     return new ForTables(ids, this);
   }
 
-  /** This command, in a {@link Reopen} if its sender has asked for that. Call it last. */
+  /** This command, in a {@link Reopen} if asked for. Call it after {@link #meantFor}. */
   default Command reopeningIf(@Nullable Boolean asked, String askedBy) {
     return Boolean.TRUE.equals(asked) ? new Reopen(askedBy, this) : this;
+  }
+
+  /** This command, as a step of a request that may have an id. Call it last. */
+  default Command asTryOf(@Nullable RequestKey key) {
+    return key == null ? this : new Try(key, this);
   }
 
   /** Carries out a command, unless one of the names now belongs to a table with another id. */
@@ -92,7 +102,12 @@ public sealed interface Command {
    * for a table of that name has come since the commit that the sender had seen. {@link
    * Outcome.Done}.
    */
-  record Define(long request, String table, long seen, Command change) implements Identified {}
+  record Define(long request, String table, long seen, Command change) implements Identified {
+    @Override
+    public Command beforeVersion7() {
+      return new Define(request, table, seen, change.beforeVersion7());
+    }
+  }
 
   /** Creates or alters a table. {@link Outcome.Done}. */
   record PutTable(long request, String table, TableSchema schema) implements Identified {}
@@ -704,7 +719,7 @@ public sealed interface Command {
    * Switches the lock's buckets, and marks its job succeeded. {@link Outcome.Done}, with the first
    * commit on a repeat. The new version is the lock's id.
    *
-   * @param parts how many parts there must be, or null
+   * @param parts how many parts there must be, or {@link #ALL_SENT}, or null for any
    * @param oldCarries for each column, how many times 2^64 the sum of a job's hidden rows is
    *     greater than their summaries say, or null if none is
    * @param round the last that its carry has finished, so that a late copy cannot end the next
@@ -722,6 +737,9 @@ public sealed interface Command {
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) Tombstones.@Nullable Left erased,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> restated)
       implements Command {
+    /** From version 7 on: at least one part, and every one whose upload has begun. */
+    public static final int ALL_SENT = -1;
+
     public CommitReplace(
         long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries, int round) {
       this(lock, parts, oldCarries, round, null, null, null);
@@ -1030,9 +1048,14 @@ public sealed interface Command {
   record Once(long id, long contents, List<Command> changes) implements Command {
     private static final String PRODUCERS = "varve-sql-insert:";
 
-    /** The producer of an INSERT's one batch, by which that statement is recalled. */
-    public static String producerOf(long contents) {
-      return PRODUCERS + Long.toHexString(contents);
+    /** The producer of an INSERT's one batch. Version 6 names it by its contents, not its id. */
+    public static String producerOf(long id) {
+      return PRODUCERS + Long.toHexString(id);
+    }
+
+    /** The reverse. */
+    public static long idOf(String producer) {
+      return Long.parseUnsignedLong(producer.substring(PRODUCERS.length()), 16);
     }
 
     /** No append may give such a name. */
@@ -1040,6 +1063,50 @@ public sealed interface Command {
       return producer != null && producer.startsWith(PRODUCERS);
     }
   }
+
+  /**
+   * Binds a request's id to its contents. It gives {@link Outcome.Recalled} if the request had an
+   * outcome, and otherwise {@code NOT_FOUND}.
+   *
+   * @param firstTriedAt a commit from before an earlier try that may not have been logged, or null
+   * @param ending becomes its outcome, if it had none
+   */
+  @Since(7)
+  record RecallRequest(
+      RequestKey key, @Nullable Long firstTriedAt, Outcome.@Nullable Recalled ending)
+      implements Command {
+    @Override
+    public Command beforeVersion7() {
+      return key.kind() == RequestKey.Kind.STATEMENT
+          ? new Once(key.id(), key.contents(), List.of())
+          : new RecallJob(key.contents());
+    }
+  }
+
+  /**
+   * Takes a step of a request, unless that has its outcome. An {@link AnnounceBackfill} gives the
+   * first try's cut, and a {@link LockReplace} its lock. Any other change that succeeds is the
+   * outcome. {@link Outcome.Done}.
+   */
+  @Since(7)
+  record Try(RequestKey key, Command step) implements Command {
+    @Override
+    public Command bare() {
+      return step.bare();
+    }
+
+    @Override
+    public Command beforeVersion7() {
+      return step.beforeVersion7();
+    }
+  }
+
+  /**
+   * Tells an arrival that its request came well before it, just after an earlier commit. It ends if
+   * it would hide rows that may have come since. {@link Outcome.Done}.
+   */
+  @Since(7)
+  record DoubtCut(String table, long arrival, long firstTriedAt) implements Command {}
 
   /**
    * Gives a table another name. Send it in a {@link Define} for each of the two. {@link

@@ -85,6 +85,15 @@ public sealed interface Outcome {
     }
   }
 
+  /**
+   * How an earlier try of a request ended. A refusal's text is not kept, since it may quote rows.
+   *
+   * @param rows those of an INSERT, and 0 for any statement that found nothing to do
+   */
+  @Since(7)
+  record Recalled(long commit, @Nullable Long rows, @Nullable ErrorCode refusal)
+      implements Outcome {}
+
   /** Why a command was refused. */
   enum Reason {
     INVALID(ErrorCode.BAD_INPUT),

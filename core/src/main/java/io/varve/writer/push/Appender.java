@@ -18,6 +18,7 @@ import io.varve.segment.EncodedSegment;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.Receipts;
 import io.varve.writer.env.WriterEnv;
@@ -226,7 +227,9 @@ public final class Appender {
     ParsedBatch batch =
         new BatchIntake(table, groups, share, memory.capacity())
             .read(append, timeline.commit(), window);
-    if (!batch.scattered(scatteredBuckets) || table.schema().hasIdentity()) {
+    if (!batch.scattered(scatteredBuckets)
+        || table.schema().hasIdentity()
+        || Command.Once.isProducer(append.producer())) {
       return commitAlone(batch, table, share);
     }
     return other

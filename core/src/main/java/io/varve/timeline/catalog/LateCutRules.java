@@ -1,0 +1,86 @@
+package io.varve.timeline.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.base.Interval;
+import io.varve.timeline.Arrival;
+import io.varve.timeline.BackfillCut;
+import io.varve.timeline.BackfillCuts;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * A cut that was found well after its request came stands only if it makes no difference: its hours
+ * have gained no row in between, and gain none from a stream while it fills.
+ */
+record LateCutRules(State state) {
+  static final String ROWS_SINCE =
+      "The interval has got rows or changed since the request was first sent, and its cut of then is not known. To replace those rows too, start anew with another id";
+
+  static final String EVENTS_SINCE =
+      "Where Kafka ended was not known in time, so events that came after the request might have been replaced. To replace those too, start anew with another id";
+
+  /** For an arrival that this commit has made. */
+  void requireNoneSince(String name, long id, long since) {
+    Arrival arrival = requireNonNull(state.table(name).arrivalIndex().find(id));
+    if (hasRowsSince(state.table(name), arrival, since)) {
+      throw Refusal.conflict(ROWS_SINCE);
+    }
+    markLate(name, arrival);
+  }
+
+  Outcome doubt(Command.DoubtCut command) {
+    TableView table = state.table(command.table());
+    Arrival arrival = table.arrivalIndex().find(command.arrival());
+    if (arrival == null || arrival.taken() || arrival.id() <= command.firstTriedAt()) {
+      return state.done();
+    }
+    if (hasRowsSince(table, arrival, command.firstTriedAt())) {
+      new BackfillRules(state).end(table.name(), arrival, ROWS_SINCE);
+    } else {
+      markLate(table.name(), arrival);
+    }
+    return state.done();
+  }
+
+  private boolean hasRowsSince(TableView table, Arrival arrival, long since) {
+    Interval hours = arrival.interval();
+    return new BackfillRules(state).isReplacedSince(since, table, hours)
+        || new BackfillCuts(table).haveRowsBetween(hours, since, arrival.position())
+        || table.inbox().appends().stream()
+            .filter(append -> append.read() != null && append.commit() > since)
+            .flatMap(append -> append.entries().stream())
+            .anyMatch(entry -> hours.contains(entry.stored().summary().minTime()));
+  }
+
+  private void markLate(String name, Arrival arrival) {
+    if (arrival.fills()) {
+      new BackfillRules(state).put(name, arrival.with(requireNonNull(arrival.cut()).foundLate()));
+    }
+  }
+
+  /** Notes the cuts to which a stream's commit gives early rows. */
+  void noteAppend(String name, Command.CommitAppend command) {
+    List<Long> lateFor = Objects.requireNonNullElse(command.lateFor(), List.of());
+    for (Arrival arrival : state.table(name).arrivals()) {
+      if (arrival.fills()
+          && !lateFor.contains(arrival.id())
+          && segmentsOf(command)
+              .anyMatch(segment -> arrival.interval().contains(segment.summary().minTime()))) {
+        BackfillCut cut = requireNonNull(arrival.cut());
+        new BackfillRules(state).put(name, arrival.with(cut.withEarlyRows()));
+      }
+    }
+  }
+
+  private static Stream<StoredSegment> segmentsOf(Command.CommitAppend command) {
+    return Stream.concat(
+        command.segments().stream().map(Command.Sealed::data),
+        Stream.ofNullable(command.backlog()).flatMap(List::stream));
+  }
+}
