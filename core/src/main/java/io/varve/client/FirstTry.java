@@ -30,7 +30,9 @@ final class FirstTry {
     this.api = api;
     TableNow seen = TableNow.lastKnown(api, table);
     now = seen.commit();
-    file = Path.of(Disk.stateFile("backfill", seen.cluster(), table, interval, subject) + ".first");
+    file =
+        Path.of(
+            Disk.stateFile("backfill", seen.cluster(), seen.id(), interval, subject) + ".first");
     String[] noted = Files.exists(file) ? SentLog.titleOf(file).orElse("").split(" ") : null;
     if (noted != null && noted.length == 2) {
       id = noted[0];

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.base.Interval;
 import io.varve.timeline.Arrival;
+import io.varve.timeline.BackfillCut;
 import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Positions;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.RequestKey;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,6 +35,11 @@ final class CutRequest {
   private Map<Integer, Long> endsBefore = Map.of();
   private @Nullable Map<Integer, Long> endsAfterFirstStep;
   private long filledAt;
+
+  /** The arrival of a first try that came to nothing, and where Kafka ended well after that. */
+  private long firstArrival = Long.MAX_VALUE;
+
+  private @Nullable Map<Integer, Long> endsAfterFirstTry;
 
   /** Null unless they were sent to the catalog. No record below them may count as late. */
   private @Nullable Map<Integer, Long> notedEnds;
@@ -60,11 +67,45 @@ final class CutRequest {
     waiting = true;
     awaitsStreams = world.chance(0.7);
     endsBefore = awaitsStreams ? kafkasEnds() : Map.of();
-    deadline = world.now() + PATIENCE_MILLIS * World.MILLI;
+    if ((Math.abs(world.seed) & Simulation.REPEATING) == 0) {
+      announce(null, then);
+      return;
+    }
+    var key = new RequestKey(RequestKey.Kind.LOCK, request(), request());
     send(
-        new Command.AnnounceBackfill(request(), Table.NAME, hours, 0, !awaitsStreams),
+        announcement(key),
         id -> {
-          arrival = id;
+          firstArrival = id;
+          boolean withdrawn = world.chance(0.6);
+          if (withdrawn) {
+            send(new Command.WithdrawBackfill(Table.NAME, id, 0), _ -> {});
+          }
+          world.afterMillis(
+              (int) BackfillCut.STEP_MILLIS + world.between(100, 1_000),
+              () -> {
+                // A cut that ignores streams has had its ends all along.
+                endsAfterFirstTry = awaitsStreams ? kafkasEnds() : null;
+                world.afterMillis(world.between(0, 500), () -> announce(key, then));
+              });
+        });
+  }
+
+  private Command announcement(@Nullable RequestKey key) {
+    return new Command.AnnounceBackfill(request(), Table.NAME, hours, 0, !awaitsStreams)
+        .asTryOf(key);
+  }
+
+  private void announce(@Nullable RequestKey key, LongConsumer then) {
+    deadline = world.now() + PATIENCE_MILLIS * World.MILLI;
+    cluster.clientMetadata.settle(
+        announcement(key),
+        outcome -> {
+          if (key != null && outcome instanceof Outcome.Refused) {
+            world.count("repeats that would have moved their cut");
+            waiting = false;
+            return;
+          }
+          arrival = outcome.expect(Outcome.Done.class).commit();
           if (awaitsStreams) {
             world.afterMillis(world.between(0, 300), () -> catchUp(() -> flush(then)));
           } else {
@@ -164,6 +205,9 @@ final class CutRequest {
 
   /** Takes the commit that gave it its job or its lock. */
   void taken(long commit) {
+    if (firstArrival <= arrival) {
+      world.count("repeats that took their cut");
+    }
     arrival = arrival == 0 ? commit : arrival;
     filledAt = awaitsStreams || !Repeats.areIn(world) ? commit : arrival;
   }
@@ -191,6 +235,12 @@ final class CutRequest {
   /** The request of a cut that does not wait for streams notes no ends. */
   private boolean isPastTheEnds(int source, long position) {
     return notedEnds == null ? !awaitsStreams : position >= notedEnds.getOrDefault(source, 0L);
+  }
+
+  private boolean cameAfterFirstTry(int source, long position, long committedAt) {
+    return source >= Row.FIRST_PRODUCER
+        ? committedAt > firstArrival
+        : endsAfterFirstTry != null && position >= endsAfterFirstTry.getOrDefault(source, 0L);
   }
 
   private long positionOf(int source) {
@@ -222,6 +272,8 @@ final class CutRequest {
         && endsAfterFirstStep != null
         && position >= endsAfterFirstStep.getOrDefault(source, 0L)) {
       broken = "hides what was sent after its first step: ";
+    } else if (!late && cameAfterFirstTry(source, position, committedAt)) {
+      broken = "hides what was sent after its first try: ";
     }
     if (broken != null) {
       world.broken(Promise.BACKFILLS_CUT_AT_THEIR_REQUEST, "cut " + arrival + " " + broken + row);

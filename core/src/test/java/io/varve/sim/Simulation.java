@@ -47,6 +47,9 @@ final class Simulation {
    */
   static final long CUTTING = 1L << 34;
 
+  /** And with this, a request's first try comes to nothing, and it is repeated with its id. */
+  static final long REPEATING = 1L << 27;
+
   /** With this added to any seed, the run is long, and has {@link Delays}. */
   static final long DELAYING = 1L << 37;
 

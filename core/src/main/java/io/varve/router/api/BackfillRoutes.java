@@ -153,12 +153,15 @@ record BackfillRoutes(
   private CompletableFuture<HttpResponse> submit(HttpRequest http) {
     String table = http.path("table");
     Asked asked = http.json(Asked.class);
-    String id = asked.requestId();
+    String requestId = asked.requestId();
     RequestKey key =
-        id == null
+        requestId == null
             ? null
             : RequestKey.inTable(
-                RequestKey.Kind.JOB, table, id, Digests.of("backfill", table, asked.contents()));
+                RequestKey.Kind.JOB,
+                table,
+                requestId,
+                Digests.of("backfill", table, asked.contents()));
     // A repeat gets its job whatever has become of the files, the lock and the streams.
     CompletableFuture<Long> job =
         firstTries.once(

@@ -94,6 +94,98 @@ final class RepeatsTest extends ApiSetting {
     assertThat(sum()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE IF EXISTS #", "DROP TABLE #", "DELETE FROM #"})
+  void aStatementThatMetNoTableLeavesALaterOneAlone(String sql) throws IOException {
+    ok("DELETE " + table, "");
+    String request = sql.startsWith("DROP") ? "POST /v1/sql" : "POST /v1/sql/task";
+    int first = ask(request, statement(sql)).status();
+    createTable();
+    append(0, "1,1\n");
+
+    assertThat(ask(request, statement(sql)).status()).isEqualTo(first);
+    assertThat(sum()).isEqualTo(1);
+  }
+
+  @Test
+  void anInsertOfNoRowsIsRemembered() throws IOException {
+    ok("POST /v1/sql", statement("INSERT INTO # SELECT * FROM #"));
+    append(0, "1,1\n");
+
+    ok("POST /v1/sql", statement("INSERT INTO # SELECT * FROM #"));
+
+    assertThat(sum()).isEqualTo(1);
+  }
+
+  @Test
+  void anInsertWithAUsedRequestIdIsRefused() throws IOException {
+    String insert = "INSERT INTO # SELECT MILLIS_TO_TIMESTAMP(0), %d, NULL";
+    JsonNode first = ok("POST /v1/sql", statement(insert.formatted(1)));
+
+    assertThat(ok("POST /v1/sql", statement(insert.formatted(1))).at("/0/commit"))
+        .isEqualTo(first.at("/0/commit"));
+    assertRefused(409, "requestId", "POST /v1/sql", statement(insert.formatted(2)));
+    assertThat(sum()).isEqualTo(1);
+  }
+
+  @Test
+  void aNeedlessCreateTableAsTakesNoOtherJobForItsOwn() throws IOException {
+    String lock = lockFirstHour();
+    for (int round = 0; round < 3; round++) {
+      ok("POST /v1/sql/task", "{'query': 'UPDATE " + name + " SET n = 1'}");
+      ok(
+          "POST /v1/sql",
+          "{'query': 'CREATE TABLE IF NOT EXISTS # AS SELECT * FROM #', 'context': {'timeout': 3000}}"
+              .replace("#", name));
+    }
+    ok("DELETE " + lock, "");
+  }
+
+  @Test
+  void aLockKeepsItsCutThroughARivalAndItsCommit() throws IOException {
+    String request = FIRST_HOUR.replace("}", ", 'backfillId': 'a'}");
+    String rival = lockFirstHour();
+    assertRefused(409, "holds", "POST " + table + "/replaces", request);
+    append(0, "1,7\n");
+    ok("DELETE " + rival, "");
+
+    assertRefused(
+        409,
+        "also replaces",
+        "POST " + table + "/replaces",
+        request.replace("}", ", 'caughtUp': false}"));
+    String lock = "POST /v1/replaces/" + ok("POST " + table + "/replaces", request).path("id");
+    ok(lock + "/data?part=0", "ts,n\n1,100\n", CSV);
+    ok(lock + "/commit", "");
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertRefused(409, "already committed", "POST " + table + "/replaces", request);
+    }
+    assertThat(sum()).isEqualTo(107);
+  }
+
+  @Test
+  void aCommitWithoutPartsNeedsAllThatWereSent() throws IOException {
+    append(0, "1,7\n");
+    String lock = "POST " + lockFirstHour();
+    assertRefused(409, "No part", lock + "/commit", "");
+    assertRefused(400, "Bad row", lock + "/data?part=1", "ts,n\n1,x\n", CSV);
+    assertRefused(400, "Content-Type", lock + "/data?part=2", "", "Content-Type: image/png");
+    ok(lock + "/data?part=0", "ts,n\n1,100\n", CSV);
+
+    for (int part = 1; part <= 2; part++) {
+      assertRefused(409, "Part " + part, lock + "/commit", "");
+      ok(lock + "/data?part=" + part, "ts,n\n1,1\n", CSV);
+    }
+    ok(lock + "/commit", "");
+
+    assertThat(sum()).isEqualTo(102);
+  }
+
+  private String statement(String sql) {
+    return "{'query': '%s', 'requestId': '#'}".formatted(sql).replace("#", name);
+  }
+
   private String delete(int n) {
     return "{'query': 'DELETE FROM %s WHERE n = ?', 'parameters': [{'type': 'BIGINT', 'value': %d}], 'requestId': 'a'}"
         .formatted(name, n);

@@ -186,11 +186,13 @@ final class BackfillCutRulesTest extends BackfillCases {
 
   @Test
   void aRetryDoesNotCutWhereKafkaEndsLongAfterTheFirstTry() {
-    stream();
+    FakeWriter writer = stream();
     long arrival = announceRetried();
-    world.pass(Duration.ofSeconds(11));
+    world.pass(Duration.ofSeconds(2));
 
-    world.done(new Command.NoteEnds(TABLE, announceRetried(), World.TOPIC_ID, Map.of(0, 0L)));
+    world.done(new Command.NoteEnds(TABLE, announceRetried(), World.TOPIC_ID, Map.of(0, 2L)));
+    writer.read(H, 2);
+    writer.commit();
 
     assertThat(world.refuses(lockOf(THE_HOUR, arrival), Reason.CONFLICT)).contains("Kafka");
   }
