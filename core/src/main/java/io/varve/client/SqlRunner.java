@@ -6,6 +6,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import java.net.URLEncoder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,6 +24,12 @@ public final class SqlRunner {
   }
 
   private static final String REQUEST_ID = "requestId";
+
+  /** Settings that a script has for its other statements, and without which these do the same. */
+  private static final Set<String> NOT_FOR_JOBS =
+      Set.of("timeout", "refuseMarked", "live", "fastPaths");
+
+  private static final Set<String> NOT_FOR_CHANGES = Set.of("final");
 
   private final Api api;
   private final Output output;
@@ -59,14 +66,18 @@ public final class SqlRunner {
 
   /** Runs each statement in the text, up to the first that fails. */
   public void runAll(String text) {
-    Statements.split(text).all().forEach(this::run);
+    List<String> all = Statements.split(text).all();
+    all.forEach(sql -> run(sql, all.size() > 1));
   }
 
-  private void run(String sql) {
+  private void run(String sql, boolean amongOthers) {
     String id = "cli-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     Map<String, String> settings = new HashMap<>(context);
     String given = settings.remove(REQUEST_ID);
     if (Statements.isWrite(sql) || Statements.isChange(sql)) {
+      if (amongOthers) {
+        settings.keySet().removeAll(Statements.isWrite(sql) ? NOT_FOR_JOBS : NOT_FOR_CHANGES);
+      }
       writes++;
       String request = given == null ? id : writes == 1 ? given : given + "-" + writes;
       Map<String, ?> body = Map.of("query", sql, "context", settings, REQUEST_ID, request);

@@ -203,7 +203,7 @@ class UnreadRecordsTest extends OnStreams {
       hung.abortTransaction();
       long lock = reply.join().orThrow().json().path("id").asLong();
       assertThat(rows(Map.of("replace", lock))).isEqualTo(10);
-      varve.send("POST", "/v1/replaces/" + lock + "/commit", "{}").orThrow();
+      varve.send("POST", "/v1/replaces/" + lock + "/commit", "{\"parts\": 0}").orThrow();
     }
     Processes.await("the later rows", PATIENCE, () -> ids().equals(List.of(11L, 500L)));
   }
@@ -343,7 +343,9 @@ class UnreadRecordsTest extends OnStreams {
   }
 
   private void commit(JsonNode lock) {
-    varve.send("POST", "/v1/replaces/" + lock.path("id").asLong() + "/commit", "{}").orThrow();
+    varve
+        .send("POST", "/v1/replaces/" + lock.path("id").asLong() + "/commit", "{\"parts\": 0}")
+        .orThrow();
   }
 
   private static void send(Producer<String, String> producer, String topic, String value) {

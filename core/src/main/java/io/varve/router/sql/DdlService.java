@@ -43,7 +43,10 @@ record DdlService(
   static final List<Column> CHANGED =
       List.of(new Column("rows", ColumnType.LONG), new Column("commit", ColumnType.LONG));
 
-  /** The settings that every change takes. Those of queries bear only on an INSERT's. */
+  /**
+   * Every change takes these, also a permission that it does not need. Those of queries bear only
+   * on an INSERT's.
+   */
   private static final Set<String> KEYS =
       Set.of(
           "sqlTimeZone",
@@ -56,6 +59,8 @@ record DdlService(
           "fastPaths",
           "maxAgeMillis",
           "refuseMarked",
+          "reopen",
+          "acceptLoss",
           JdbcMeta.REFUSE_STALE);
 
   /**
@@ -132,9 +137,7 @@ record DdlService(
     if (statement instanceof Ddl.Insert insert && !insert.values()) {
       keys.add("snapshot");
     } else if (statement instanceof Ddl.CreateTable table && table.query() != null) {
-      keys.addAll(List.of("acceptLoss", "caughtUp"));
-    } else if (statement instanceof Ddl.AlterColumns) {
-      keys.add("reopen");
+      keys.add("caughtUp");
     }
     return keys;
   }

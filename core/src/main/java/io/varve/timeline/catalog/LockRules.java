@@ -384,7 +384,11 @@ final class LockRules {
       if (!book.arrivals().isEmpty()) {
         throw Refusal.conflict(
             "Part %d was refused or broken off. Send it again, or give the number of 'parts' to commit without it"
-                .formatted(book.arrivals().getFirst().part()));
+                .formatted(
+                    book.arrivals().stream()
+                        .mapToLong(LockBook.Arrival::part)
+                        .min()
+                        .orElseThrow()));
       }
       if (book.parts().isEmpty()) {
         throw Refusal.conflict("No part has come. To empty the interval, give \"parts\": 0");

@@ -7,6 +7,7 @@ import { count, exact } from "./format.js";
 
 const MAX_SHOWN_ROWS = 1000;
 const DRAFT = "varve-sql";
+const CHANGE = /^(?:\s|--.*\n|\/\*[^]*?\*\/)*(?:CREATE|ALTER|DROP|INSERT)\b/i;
 const LIVE = "varve-live";
 
 const byHour = (table) => `SELECT TIME_FLOOR(__time, 'PT1H') AS "hour", COUNT(*) AS "rows"
@@ -105,11 +106,13 @@ export function sqlPage() {
     fill(button, "Cancel");
     fill(output);
     const began = performance.now();
+    const text = editor.value;
     try {
-      const result = await query(editor.value, { live: live.checked }, running.signal);
+      const result = await query(text, { live: live.checked }, running.signal);
       showResult(output, result, Math.round(performance.now() - began));
     } catch (error) {
-      fill(output, running.signal.aborted ? note("Cancelled.") : html("pre", { class: "card error" }, error.message));
+      const stopped = CHANGE.test(text) ? "Stopped waiting. The statement may still take effect." : "Cancelled.";
+      fill(output, running.signal.aborted ? note(stopped) : html("pre", { class: "card error" }, error.message));
     } finally {
       running = null;
       fill(button, "Run");

@@ -113,7 +113,8 @@ final class ApiTest extends ApiSetting {
       assertRefused(409, "arriving", "POST " + replace + "/commit", "");
     }
 
-    await(() -> ask("POST " + replace + "/commit", "").status(), status -> status == 200);
+    await(
+        () -> ask("POST " + replace + "/commit", "{'parts': 0}").status(), status -> status == 200);
   }
 
   @Test
@@ -123,7 +124,7 @@ final class ApiTest extends ApiSetting {
 
     assertRefused(400, "outside", "POST " + replace + "/data?part=0", "ts,n\n3600,1\n", CSV);
     assertRefused(400, "part=", "POST " + replace + "/data", "ts,n\n1,1\n", CSV);
-    ok("POST " + replace + "/commit", "");
+    ok("POST " + replace + "/commit", "{'parts': 0}");
 
     assertThat(ok("GET " + table + "/timeline", "").path("segments")).isEmpty();
   }
@@ -169,7 +170,7 @@ final class ApiTest extends ApiSetting {
   void theConsoleKeepsAReplaceFromOutsideThatEmptiedItsHour() throws Exception {
     append(0, "1,1\n");
     String lock = lockFirstHour();
-    ok("POST " + lock + "/commit", "");
+    ok("POST " + lock + "/commit", "{'parts': 0}");
 
     Callable<JsonNode> shown = () -> ok("GET /console/timeline/" + name, "").path("replaces");
     assertThat(await(shown, replaces -> !replaces.at("/0/running").asBoolean(false))).hasSize(1);
@@ -188,7 +189,7 @@ final class ApiTest extends ApiSetting {
       Thread.sleep(100);
     }
 
-    ok("POST /v1/replaces/" + id + "/commit", "");
+    ok("POST /v1/replaces/" + id + "/commit", "{'parts': 0}");
   }
 
   @Test
