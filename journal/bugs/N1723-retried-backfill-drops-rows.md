@@ -17,6 +17,6 @@
 
 **Cost.** For up to two minutes after such a 503, replays into the interval are held back, and a compaction of it fails if it has later rows. A retry after those minutes can get 409.
 
-**Left.** A try that reaches no router, or no quorum, leaves no arrival.
+**Left.** A try that reaches no router, or no quorum, leaves no arrival. [N4001](N4001-repeat-after-an-unlogged-try.md) ends that.
 
 **Tests.** `UnreadRecordsTest.aRetryKeepsWhatCameSinceTheFirstTry` and `BackfillRulesTest.aRetryWhoseArrivalHasLapsedIsRefusedOnceIfRowsHaveCome`.

@@ -17,6 +17,8 @@ import io.varve.base.Since;
  * @param lock the lock from outside that cuts there, or 0
  * @param late whether it was found so long after its request that early rows may be younger
  * @param gained whether streams have given it early rows
+ * @param heardLate whether a task has been slow to hear of its ends, and may have read far past
+ *     them
  */
 @Since(6)
 public record BackfillCut(
@@ -27,36 +29,43 @@ public record BackfillCut(
     long filledAt,
     long lock,
     @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean late,
-    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gained) {
-  /** It is late if it takes longer than this to log its arrival, or then to log Kafka's ends. */
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gained,
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean heardLate) {
+  /** It is late if it takes longer than this to log its arrival, or then Kafka's ends. */
   public static final long STEP_MILLIS = 1_000;
 
   public BackfillCut movedTo(long commit) {
     return new BackfillCut(
-        commit, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, gained);
+        commit, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, gained, heardLate);
   }
 
   public BackfillCut holdingUntil(long time) {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, time, filledAt, lock, late, gained);
+        position, awaitsStreams, beganMillis, time, filledAt, lock, late, gained, heardLate);
   }
 
   public BackfillCut filledIn(long commit) {
-    return new BackfillCut(position, awaitsStreams, beganMillis, 0, commit, lock, late, gained);
+    return new BackfillCut(
+        position, awaitsStreams, beganMillis, 0, commit, lock, late, gained, heardLate);
   }
 
   public BackfillCut lockedBy(long id) {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, holdsUntil, filledAt, id, late, gained);
+        position, awaitsStreams, beganMillis, holdsUntil, filledAt, id, late, gained, heardLate);
   }
 
   public BackfillCut foundLate() {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, true, gained);
+        position, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, true, gained, heardLate);
   }
 
   public BackfillCut withEarlyRows() {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, true);
+        position, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, true, heardLate);
+  }
+
+  public BackfillCut withSlowTask() {
+    return new BackfillCut(
+        position, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, gained, true);
   }
 }

@@ -234,7 +234,9 @@ final class CutRequest {
 
   /** The request of a cut that does not wait for streams notes no ends. */
   private boolean isPastTheEnds(int source, long position) {
-    return notedEnds == null ? !awaitsStreams : position >= notedEnds.getOrDefault(source, 0L);
+    // A first try's cut may have taken another's ends, before its repeat noted its own.
+    Map<Integer, Long> ends = arrival == firstArrival ? endsBefore : notedEnds;
+    return ends == null ? !awaitsStreams : position >= ends.getOrDefault(source, 0L);
   }
 
   private boolean cameAfterFirstTry(int source, long position, long committedAt) {

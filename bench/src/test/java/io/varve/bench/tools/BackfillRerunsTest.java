@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +108,30 @@ final class BackfillRerunsTest extends Reruns {
     }
 
     assertThat(row(TOTALS + "remade")).isEqualTo(totalsOf(MANY + 1));
+  }
+
+  @Test
+  void aLaterRunReplacesNoRowThatCameSinceTheFirst() throws Exception {
+    createTable("later", "millis");
+    ids("later.csv", 3);
+    String[] backfill = {"backfill", "later", "later.csv", "--interval=" + INTERVAL, "--overwrite"};
+    String interval = "{\"interval\": \"" + INTERVAL + "\"}";
+    var rival = client.send("POST", "/v1/tables/later/replaces", interval).json().get("id");
+    assertThat(varve(backfill).failed()).contains("holds");
+    client.append("later", "{\"ts\": " + HOUR + "}");
+    client.send("DELETE", "/v1/replaces/" + rival, "").orThrow();
+
+    // Other options make another request, of which the cluster knows no first try.
+    assertThat(varve(with(backfill, "--ignore-streams")).failed()).contains("--again");
+    varve(backfill).succeeded();
+    assertThat(row("SELECT COUNT(*) FROM later")).isEqualTo("[4]");
+
+    varve(with(backfill, "--again")).succeeded();
+    assertThat(row(TOTALS + "later")).isEqualTo(totalsOf(3));
+  }
+
+  private static String[] with(String[] arguments, String option) {
+    return Stream.concat(Stream.of(arguments), Stream.of(option)).toArray(String[]::new);
   }
 
   @Test

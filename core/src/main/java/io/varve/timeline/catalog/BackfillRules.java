@@ -226,12 +226,12 @@ record BackfillRules(State state) {
 
   /** A task may pass an arrival's ends before it hears of them, and so moves them. */
   void noteAppend(String name, Task task, Command.CommitAppend command) {
+    StreamView stream = state.table(name).stream(task.stream());
+    String topicId = stream == null ? null : stream.topicId();
     if (state.rules.since(Rules.V7)) {
-      new LateCutRules(state).noteAppend(name, command);
+      new LateCutRules(state).noteAppend(name, task, topicId, command);
     }
     TableView table = state.table(name);
-    StreamView stream = table.stream(task.stream());
-    String topicId = stream == null ? null : stream.topicId();
     for (Arrival arrival : table.arrivals()) {
       if (topicId == null || !arrival.divides(topicId)) {
         continue;

@@ -8,11 +8,13 @@ import io.varve.timeline.BackfillCut;
 import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cut that was found well after its request came stands only if it makes no difference: its hours
@@ -64,18 +66,41 @@ record LateCutRules(State state) {
     }
   }
 
+  /** Call it when a task confirms a notice, or commits without having done so. */
+  void noteUnheard(String name) {
+    for (Arrival arrival : state.table(name).arrivals()) {
+      BackfillCut cut = arrival.cut();
+      if (cut != null
+          && arrival.fills()
+          && state.rules.since(Rules.V7)
+          && state.wallMillis - cut.beganMillis() > 2 * BackfillCut.STEP_MILLIS) {
+        new BackfillRules(state).put(name, arrival.with(cut.withSlowTask()));
+      }
+    }
+  }
+
   /** Notes the cuts to which a stream's commit gives early rows. */
-  void noteAppend(String name, Command.CommitAppend command) {
+  void noteAppend(String name, Task task, @Nullable String topicId, Command.CommitAppend command) {
+    if (task.notice() != null) {
+      noteUnheard(name);
+    }
     List<Long> lateFor = Objects.requireNonNullElse(command.lateFor(), List.of());
     for (Arrival arrival : state.table(name).arrivals()) {
       if (arrival.fills()
           && !lateFor.contains(arrival.id())
           && segmentsOf(command)
               .anyMatch(segment -> arrival.interval().contains(segment.summary().minTime()))) {
-        BackfillCut cut = requireNonNull(arrival.cut());
-        new BackfillRules(state).put(name, arrival.with(cut.withEarlyRows()));
+        BackfillCut cut = requireNonNull(arrival.cut()).withEarlyRows();
+        boolean late = cut.heardLate() && topicId != null && passes(command, arrival, topicId);
+        new BackfillRules(state).put(name, arrival.with(late ? cut.foundLate() : cut));
       }
     }
+  }
+
+  private static boolean passes(Command.CommitAppend command, Arrival arrival, String topicId) {
+    return arrival.divides(topicId)
+        && command.advances().stream()
+            .anyMatch(each -> each.to().offset() > arrival.endOf(topicId, each.partition()));
   }
 
   private static Stream<StoredSegment> segmentsOf(Command.CommitAppend command) {

@@ -107,6 +107,7 @@ final class TaskRules {
     Task task = task(book);
     if (task.notice() != null && task.notice().commit() <= commit) {
       put(book.table(), task.withNotice(null));
+      new LateCutRules(state).noteUnheard(book.table());
     }
     return state.done();
   }

@@ -182,6 +182,15 @@ final class RepeatsTest extends ApiSetting {
     assertThat(sum()).isEqualTo(102);
   }
 
+  @Test
+  void aChangeTakesAPermissionThatItDoesNotNeed() throws IOException {
+    String insert = statement("INSERT INTO # SELECT MILLIS_TO_TIMESTAMP(0), 1, NULL");
+
+    ok("POST /v1/sql", insert.replace("}", ", 'context': {'reopen': true}}"));
+
+    assertThat(sum()).isEqualTo(1);
+  }
+
   private String statement(String sql) {
     return "{'query': '%s', 'requestId': '#'}".formatted(sql).replace("#", name);
   }

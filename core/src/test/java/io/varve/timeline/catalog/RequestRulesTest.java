@@ -119,6 +119,20 @@ final class RequestRulesTest {
     assertThat(world.submit(lock(arrival)) instanceof Outcome.Refused).isEqualTo(ofThoseHours);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aSlowTaskMattersOnlyIfItHasReadPastTheEnds(int read) {
+    FakeWriter writer = stream();
+    long arrival = announce();
+    long noted = world.done(new Command.NoteEnds(TABLE, arrival, World.TOPIC_ID, Map.of(0, 2L)));
+    world.pass(Duration.ofSeconds(3));
+    writer.read(H, read);
+    world.done(new Command.ConfirmDefinition(world.taskOf(0).id(), noted));
+    writer.commit();
+
+    assertThat(world.submit(lock(arrival)) instanceof Outcome.Refused).isEqualTo(read > 2);
+  }
+
   @Test
   void anIdIsBoundToItsContentsBeforeItHasAnOutcome() {
     world.refuses(recall(STATEMENT, null), Reason.NOT_FOUND);
