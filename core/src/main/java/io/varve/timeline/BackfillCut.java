@@ -34,6 +34,11 @@ public record BackfillCut(
   /** It is late if it takes longer than this to log its arrival, or then Kafka's ends. */
   public static final long STEP_MILLIS = 1_000;
 
+  public static BackfillCut begun(
+      long commit, boolean awaitsStreams, long millis, long holdsUntil) {
+    return new BackfillCut(commit, awaitsStreams, millis, holdsUntil, 0, 0, false, false, false);
+  }
+
   public BackfillCut movedTo(long commit) {
     return new BackfillCut(
         commit, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, gained, heardLate);

@@ -133,15 +133,7 @@ record BackfillRules(State state) {
     }
     TableView table = state.table(name);
     var cut =
-        new BackfillCut(
-            arrival.id(),
-            awaitsStreams,
-            state.wallMillis,
-            state.now + HOLD_MILLIS,
-            0,
-            0,
-            false,
-            false);
+        BackfillCut.begun(arrival.id(), awaitsStreams, state.wallMillis, state.now + HOLD_MILLIS);
     // A unique table shows no row before its seal.
     if (table.streams().isEmpty() || (!awaitsStreams && table.schema().hasIdentity())) {
       return arrival.with(cut.filledIn(state.commit));

@@ -62,7 +62,7 @@ final class RepeatedWritesTest extends ApiSetting {
   @ParameterizedTest
   @MethodSource("cases")
   void aRepeatDoesNoMoreThanOneTry(Write write, Fate fate) throws Exception {
-    var random = new Random(Long.getLong("varve.seed", 0) + write.ordinal());
+    var random = new Random(write.ordinal());
     try (var delayed = new RawClient(cluster.routerPort())) {
       switch (fate) {
         case ANSWERED -> send(write, 3);
