@@ -53,14 +53,14 @@ record RequestBook(
    * How far the tries have come.
    *
    * @param commit whatever was committed after it may have come after the first try
-   * @param millis the leader's calendar then, or 0 if that was longer ago than is known
+   * @param millis the leader's calendar then, or the least number if that is not known
    * @param arrival the commit of its cut, or 0
    * @param lock the lock from outside that it was granted, or 0
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record Start(long commit, long millis, long arrival, long lock) {
     Start backdatedTo(long earlier) {
-      return new Start(Math.min(commit, earlier), 0, arrival, lock);
+      return new Start(Math.min(commit, earlier), Long.MIN_VALUE, arrival, lock);
     }
 
     Start holding(long otherArrival, long otherLock) {

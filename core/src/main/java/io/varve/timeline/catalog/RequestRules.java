@@ -110,7 +110,7 @@ record RequestRules(State state) {
       return first;
     }
     arrivals.begin(command, table, locks);
-    if (first != 0 || state.wallMillis - start.millis() > BackfillCut.STEP_MILLIS) {
+    if (first != 0 || start.millis() < state.wallMillis - BackfillCut.STEP_MILLIS) {
       long since = first == 0 ? start.commit() : Math.min(first, start.commit());
       new LateCutRules(state).requireNoneSince(table.name(), state.commit, since);
     }
