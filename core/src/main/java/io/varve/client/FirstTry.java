@@ -2,6 +2,7 @@ package io.varve.client;
 
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.input.BackfillGuards;
 import io.varve.timeline.command.RequestKey;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,14 +89,14 @@ final class FirstTry {
               })
           .json();
     } catch (VarveException refusal) {
-      if (RequestKey.Kind.LOCK.endsAt(refusal.code())) {
+      String why = refusal.getMessage();
+      boolean guarded = !BackfillGuards.Advice.forCommand(why).equals(why);
+      if (guarded || RequestKey.Kind.LOCK.endsAt(refusal.code())) {
         forget();
       }
       throw new VarveException(
           refusal.code(),
-          refusal
-              .getMessage()
-              .replace(ANEW, "run it with --overwrite --again")
+          why.replace(ANEW, "run it with --overwrite --again")
               .replaceFirst(" That makes it a new request, .*", ""));
     }
   }

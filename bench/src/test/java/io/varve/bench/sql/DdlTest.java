@@ -272,11 +272,13 @@ class DdlTest {
     assertThat(values(admin, "SELECT n FROM again UNION ALL SELECT n FROM again_too"))
         .isEqualTo("[[1]]");
 
-    admin.sql("DROP TABLE again", first).orThrow();
+    assertThat(admin.sql("DROP TABLE again", first).status()).isEqualTo(409);
+    Map<String, String> second = Map.of("requestId", "second");
+    admin.sql("DROP TABLE again", second).orThrow();
     run("ALTER TABLE again_too RENAME TO again");
-    admin.sql("DROP TABLE again", first).orThrow();
+    admin.sql("DROP TABLE again", second).orThrow();
     assertThat(values(admin, "SELECT n FROM again")).isEqualTo("[[1]]");
-    assertThat(admin.sql("DROP TABLE IF EXISTS again", first).status()).isEqualTo(409);
+    assertThat(admin.sql("DROP TABLE IF EXISTS again", second).status()).isEqualTo(409);
     assertThat(admin.sql("ALTER TABLE again SWAP WITH guarded", Map.of()).status()).isEqualTo(400);
   }
 

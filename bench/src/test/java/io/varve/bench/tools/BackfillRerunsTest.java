@@ -124,7 +124,7 @@ final class BackfillRerunsTest extends Reruns {
     // Other options make another request, of which the cluster knows no first try.
     assertThat(varve(with(backfill, "--ignore-streams")).failed()).contains("--again");
     varve(backfill).succeeded();
-    assertThat(row("SELECT COUNT(*) FROM later")).isEqualTo("[4]");
+    assertThat(row("SELECT COUNT(*) FROM later")).isEqualTo("4");
 
     varve(with(backfill, "--again")).succeeded();
     assertThat(row(TOTALS + "later")).isEqualTo(totalsOf(3));
