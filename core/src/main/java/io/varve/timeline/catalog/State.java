@@ -135,6 +135,8 @@ final class State {
   Index<Long, ClosingRules.Permit> permits = Index.empty(Order.byLong(ClosingRules.Permit::id));
   Index<Long, Reopening> reopenings = Index.empty(Order.byLong(Reopening::commit));
 
+  Index<Long, Lineage.Break> breaks = Index.empty(Lineage.ORDER);
+
   final FileBook files = new FileBook();
 
   State copy() {
@@ -191,6 +193,7 @@ final class State {
     requestBooks = other.requestBooks;
     droppedInserts = other.droppedInserts;
     takenFiles = other.takenFiles;
+    breaks = other.breaks;
     files.become(other.files);
   }
 

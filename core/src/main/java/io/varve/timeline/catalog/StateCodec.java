@@ -142,6 +142,7 @@ final class StateCodec {
       state.droppedInserts = channel.value(state.droppedInserts, Memory.class);
     }
     if (state.rules.since(Rules.V7)) {
+      state.breaks = channel.index(state.breaks, Lineage.Break.class);
       state.requestBooks = channel.index(state.requestBooks, RequestBook.class);
     }
     return state;

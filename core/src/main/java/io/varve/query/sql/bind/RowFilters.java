@@ -10,6 +10,7 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.operator.Operator.Scan;
 import io.varve.query.sql.operator.Subquery;
 import io.varve.query.sql.parse.ExprSize;
@@ -19,13 +20,9 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
-import io.varve.schema.ColumnPast;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import io.varve.schema.FilterNames;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -92,27 +89,13 @@ record RowFilters(Binding query) {
     }
   }
 
-  /**
-   * Nothing says when a filter was written. So a name means the only column that ever had it, and
-   * one that several have had needs its generation.
-   */
   private static Scope scopeOf(List<Column> columns) {
-    Iterator<Expr> live = Scope.of(List.of(), columns).exprs().iterator();
-    Map<String, Expr> meanings = new LinkedHashMap<>();
-    Set<String> unusable = new HashSet<>();
-    for (Column column : columns) {
-      Expr reference = column.dropped() ? Exprs.NULL : live.next();
-      for (ColumnPast.Name name : column.names()) {
-        for (String spelling : List.of(name.text(), name.numbered())) {
-          Expr other = meanings.put(spelling, reference);
-          if (column.dropped() || (other != null && !other.equals(reference))) {
-            unusable.add(spelling);
-          }
-        }
-      }
-    }
-    meanings.keySet().removeAll(unusable);
-    return new Scope(List.of(), List.copyOf(meanings.keySet()), List.copyOf(meanings.values()));
+    Map<String, Integer> meanings = FilterNames.meaningsIn(columns);
+    meanings.values().removeIf(id -> id == FilterNames.UNUSABLE);
+    return new Scope(
+        List.of(),
+        List.copyOf(meanings.keySet()),
+        meanings.values().stream().map(id -> Typed.reference(id, columns.get(id))).toList());
   }
 
   /** The caller chooses a query's zone and its current time, so neither may bear on a filter. */
