@@ -23,7 +23,7 @@ import tools.jackson.databind.JsonNode;
 final class RepeatedWritesTest extends ApiSetting {
   private static final int LATER = 1_000;
 
-  private enum Write {
+  enum Write {
     INSERT("INSERT INTO # (__time, n) SELECT MILLIS_TO_TIMESTAMP(0), 1"),
     COPY("INSERT INTO # (__time, n) SELECT __time, 1 FROM # WHERE n >= " + LATER),
     DROP("DROP TABLE IF EXISTS #"),
@@ -44,7 +44,7 @@ final class RepeatedWritesTest extends ApiSetting {
     }
   }
 
-  private enum Fate {
+  enum Fate {
     ANSWERED,
     NO_TABLE,
     RIVAL_LOCK,
