@@ -1,5 +1,8 @@
 package io.varve.cluster;
 
+import io.varve.schema.Column;
+import io.varve.schema.TableSchema;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -35,12 +38,14 @@ import java.util.stream.IntStream;
  *
  * <p>Each cell has a quick hash, and one by SHA-256, which few rows need. The catalog keeps their
  * {@link RowSums}, so the formulas may not change.
+ *
+ * @param schema today's definition, or null if the digests have all its columns
  */
-public record ErasedRows(List<Tombstones> all) {
-  public static final ErasedRows NONE = new ErasedRows(List.of());
+public record ErasedRows(List<Tombstones> all, @Nullable TableSchema schema) {
+  public static final ErasedRows NONE = new ErasedRows(List.of(), null);
 
   public static final String DOUBT =
-      "it may be an erased row with other values: it has the time of one, and the final erasure's statement matches it. Leave it out. To store such rows, and erased ones too, DELETE the table's /tombstones";
+      "it may be an erased row with other values: it has the time of one, and cannot be told from its event. Leave it out. To store such rows, and erased ones too, DELETE the table's /tombstones";
 
   private static final LoadingCache<Tombstones, long[]> SORTED =
       Caffeine.newBuilder()
@@ -52,7 +57,7 @@ public record ErasedRows(List<Tombstones> all) {
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(ErasedKeys::in);
 
   public static ErasedRows of(TableView table) {
-    return new ErasedRows(table.tombstones());
+    return new ErasedRows(table.tombstones(), table.schema());
   }
 
   /** For a statement that hands on the table's own rows, which were checked when they came. */
@@ -111,11 +116,12 @@ public record ErasedRows(List<Tombstones> all) {
     }
     for (Tombstones tombstones : all) {
       Scope scope = tombstones.form().scope();
-      if (scope == Scope.ROW) {
-        verdict.erased.or(find(tombstones, rows));
-      } else if (scope == Scope.ANY_INPUT) {
-        OlderRecords older = Objects.requireNonNull(tombstones.older());
-        find(tombstones, rows).stream()
+      if (scope == Scope.ROW || scope == Scope.ANY_INPUT) {
+        OlderRecords older = Objects.requireNonNullElse(tombstones.older(), OlderRecords.NONE);
+        BitSet found = find(tombstones, rows);
+        BitSet certain = certainOf(found, tombstones, rows);
+        verdict.erased.or(certain);
+        found.stream()
             .filter(row -> !verdict.erased.get(row))
             .forEach(
                 row -> (records.isAmong(older, row) ? verdict.erased : verdict.doubtful).set(row));
@@ -136,10 +142,43 @@ public record ErasedRows(List<Tombstones> all) {
             ErrorCode.BAD_INPUT,
             "A row has values that a final UPDATE has erased: make that change in the input too");
       }
-      (scope == Scope.ROW ? verdict.erased : verdict.doubtful).or(found);
+      verdict.erased.or(certainOf(found, tombstones, rows));
+      verdict.doubtful.or(found);
     }
     verdict.doubtful.andNot(verdict.erased);
     return verdict.requireCertain(rows);
+  }
+
+  /**
+   * Of the rows that fit some digests, those that are the erased ones in all that the table keeps.
+   * A column that a digest lacks was null in its row. Version 6 also left out the restated ones.
+   */
+  private BitSet certainOf(BitSet found, Tombstones tombstones, Block rows) {
+    Tombstones.Form form = tombstones.form();
+    if (form.scope() != Scope.ROW || found.isEmpty()) {
+      return new BitSet();
+    }
+    if (schema == null || hasIdentity(form, schema)) {
+      return found;
+    }
+    BitSet lacked = EventColumns.telling(schema);
+    form.columns().forEach(lacked::clear);
+    List<Column> columns = schema.columns();
+    BitSet certain = new BitSet();
+    if (tombstones.older() != null
+        || lacked.stream().noneMatch(id -> columns.get(id).history().restated())) {
+      found.stream()
+          .filter(row -> lacked.stream().allMatch(id -> id >= rows.width() || rows.isNull(id, row)))
+          .forEach(certain::set);
+    }
+    return certain;
+  }
+
+  /** A unique table has one event of each identity. */
+  private static boolean hasIdentity(Tombstones.Form form, TableSchema schema) {
+    return schema.hasIdentity()
+        && !schema.keyed()
+        && IntStream.of(schema.identityColumns()).allMatch(form.columns()::contains);
   }
 
   /** Rows that are only taken would share their dictionaries, with the erased strings in them. */

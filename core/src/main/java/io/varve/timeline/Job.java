@@ -101,6 +101,12 @@ public record Job(
       return new Erasure(done, holding, rejectedRecords, withoutTombstone);
     }
 
+    /** Nothing tells whose records those are, since they could not be read. */
+    public static String wouldDestroyRejectsOf(String stream) {
+      return "Nothing was changed: a final erasure destroys all rejected records, whoever's they are, and stream %s has some. Replay or discard them first, or give \"acceptLoss\": true in the context"
+          .formatted(stream);
+    }
+
     public Erasure lacking(long tombstones) {
       return new Erasure(complete, snapshots, rejectedRecords, tombstones);
     }

@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
  */
 @Since(6)
 public record OlderRecords(long millis, Map<String, List<Long>> offsets) {
+  public static final OlderRecords NONE = new OlderRecords(Long.MIN_VALUE, Map.of());
+
   public OlderRecords {
     offsets = Collections.unmodifiableMap(new TreeMap<>(offsets));
   }

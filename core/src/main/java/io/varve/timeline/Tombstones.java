@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.base.Since;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param buckets all of the rows lie in these
  * @param sums each row's {@link RowSums}, oldest row first. Its first sum is its digest.
- * @param older the records that came before the erasure, if the scope {@link Scope#dropsOlder}
+ * @param older the records that came before the erasure, if the scope {@link Scope#dropsOlder}.
+ *     From version 7 on, those of {@link Scope#ROW} have them too.
  */
 @Since(6)
 @SuppressWarnings("ArrayRecordComponent") // It has its own equals.
@@ -37,7 +39,10 @@ public record Tombstones(
 
   /** What is known of a row that fits a digest, and so what becomes of it. */
   public enum Scope {
-    /** It is the erased row, and is dropped. */
+    /**
+     * It is the erased row, and is dropped. If it has a value in a column that the digest lacks,
+     * it only may be, as for {@link #ANY_INPUT}.
+     */
     ROW,
 
     /**
@@ -47,8 +52,8 @@ public record Tombstones(
     REPLACES,
 
     /**
-     * The same, but the erased row had come from a replace itself, so this may be its event. An
-     * older record is dropped, and any other input refused.
+     * It may be the erased row's event, since a replace, a correction or another definition has set
+     * the two apart. An older record is dropped, and any other input refused.
      */
     ANY_INPUT,
 
@@ -94,6 +99,7 @@ public record Tombstones(
   /** A key may get a row between two erasures, so each must keep its own older records. */
   public boolean canJoin(Tombstones others) {
     return form.equals(others.form)
+        && (older == null) == (others.older == null)
         && (form.scope != Scope.OLDER_RECORDS || Objects.equals(older, others.older));
   }
 
@@ -170,6 +176,29 @@ public record Tombstones(
         older);
   }
 
+  /**
+   * For the same events under a definition that reads some of the columns otherwise. Each takes a
+   * spare. Without a deciding one, a row that the statement spared may fit, so none is dropped.
+   */
+  public Tombstones doubting(List<Integer> columns) {
+    Tombstones fewer = this;
+    for (int column : columns) {
+      fewer = fewer.without(column);
+    }
+    Form left = fewer.form;
+    return new Tombstones(
+        new Form(
+            left.columns,
+            left.deciding.stream().filter(left.columns::contains).toList(),
+            left.changed,
+            left.dropped,
+            left.spares,
+            Scope.ANY_INPUT),
+        buckets,
+        fewer.sums,
+        older == null || !Collections.disjoint(columns, form.deciding) ? OlderRecords.NONE : older);
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof Tombstones that
@@ -193,6 +222,15 @@ public record Tombstones(
    * What one erasure leaves.
    *
    * @param omitted how many more rows it took than it has digests for
+   * @param acceptsLoss whether it may leave those out, take the room of earlier tombstones, and
+   *     destroy the table's rejected records
    */
-  public record Left(List<Tombstones> tombstones, long omitted) {}
+  public record Left(
+      List<Tombstones> tombstones,
+      long omitted,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acceptsLoss) {
+    public Left(List<Tombstones> tombstones, long omitted) {
+      this(tombstones, omitted, false);
+    }
+  }
 }

@@ -47,7 +47,7 @@ final class ColumnRules {
     requireNoFilesMisread(table.name(), schema);
     new ClosingRules(state).redefined(table, schema);
     new ViewRules(state).requireColumnsKept(table, schema);
-    state.put(TombstoneRules.fitted(table, schema));
+    schema = TombstoneRules.notingAlteration(state, table, schema);
     if (!command.changes().stream().allMatch(ColumnChange.Rename.class::isInstance)) {
       // A record that was rejected for a column's value may now be a row.
       tables.endTasks(table, false);

@@ -121,7 +121,7 @@ final class TableRules {
       TableSchema schema =
           Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(state, old));
       if (state.rules.since(Rules.V6)) {
-        schema = TombstoneRules.notingOtherSources(old.schema(), schema);
+        schema = TombstoneRules.notingOtherSources(state, old, schema);
         ArchiveRules.requireFit(old, schema);
         schema = new ArchiveRules(state).refusingRepeats(old, schema);
         new ClosingRules(state).redefined(old, schema);

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import java.util.BitSet;
 import io.varve.base.Interval;
 import io.varve.schema.Column;
 import io.varve.schema.InputField;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps what final erasures leave, so that writers and workers know the erased rows again. */
 record TombstoneRules(State state, TaskRules tasks) {
-  /** Sums, of all tables. Every node holds them, in 8 MB, and those that check rows a copy. */
-  static final int MAX_TOMBSTONES = 1_000_000;
+  private static final String TO_GO_AHEAD =
+      "To go ahead, and let erased rows be stored if they are sent again, first DELETE the table's /tombstones";
 
   /** Takes every {@code CommitReplace}. {@code plain} commits the rows. */
   Outcome commit(Command.CommitReplace command, Supplier<Outcome> plain) {
@@ -37,38 +38,86 @@ record TombstoneRules(State state, TaskRules tasks) {
     boolean isTrial = lock != null && isDryRun(lock);
     List<Integer> restated = command.restated();
     Interval foreign = lock == null || isTrial ? Interval.NONE : foreignTimesOf(lock, restated);
-    Outcome outcome = plain.get();
-    if (lock != null && outcome instanceof Outcome.Done) {
-      noteForeign(state.tables.find(lock.table()), foreign);
+    if (lock != null && (command.erased() == null || !command.erased().acceptsLoss())) {
+      requireNoRejectsLost(lock);
     }
-    if (restated != null && lock != null && !isTrial && outcome instanceof Outcome.Done) {
+    Outcome outcome = plain.get();
+    if (lock == null || !(outcome instanceof Outcome.Done)) {
+      return outcome;
+    }
+    noteForeign(state.tables.find(lock.table()), foreign);
+    if (command.erased() != null) {
+      keep(command.erased(), lock);
+    }
+    if (restated != null && !isTrial) {
       TableView table = state.table(lock.table());
       TableSchema schema = table.schema().restating(restated::contains);
       if (!schema.equals(table.schema())) {
         state.put(table.withSchema(schema));
       }
     }
-    Tombstones.Left left = command.erased();
-    if (left != null && lock != null && outcome instanceof Outcome.Done) {
-      Job job = Objects.requireNonNull(state.jobs.find(lock.job()));
-      Job.Erasure erasure = Objects.requireNonNull(job.erasure());
-      TableSchema schema = state.table(lock.table()).schema();
-      long omitted = left.omitted();
-      // A column may have been dropped while the job ran.
-      for (Tombstones each : left.tombstones()) {
-        if (obstacle(each.form(), schema) == null) {
-          Tombstones dated =
-              each.form().scope().dropsOlder() ? each.with(recordsSoFar(lock.table())) : each;
-          add(state.table(lock.table()), fitted(dated, schema));
-        } else if (each.form().scope() == Tombstones.Scope.ROW) {
-          omitted += each.rows();
+    return outcome;
+  }
+
+  /** A column may have been dropped, or read otherwise, while the job ran. */
+  private void keep(Tombstones.Left left, ReplaceLock lock) {
+    Job job = Objects.requireNonNull(state.jobs.find(lock.job()));
+    Job.Erasure erasure = Objects.requireNonNull(job.erasure());
+    TableSchema schema = state.table(lock.table()).schema();
+    boolean strict = state.rules.since(Rules.V7);
+    BitSet reread = strict ? restatedSince(lock.schema(), schema) : new BitSet();
+    long omitted = left.omitted();
+    for (Tombstones each : left.tombstones()) {
+      Tombstones.Scope scope = each.form().scope();
+      if (obstacle(each.form(), schema) == null) {
+        boolean isDated = scope.dropsOlder() || (strict && scope == Tombstones.Scope.ROW);
+        Tombstones dated = isDated ? each.with(recordsSoFar(lock.table())) : each;
+        following(fitted(dated, schema), reread, schema)
+            .forEach(some -> add(state.table(lock.table()), some));
+      } else if (scope == Tombstones.Scope.ROW) {
+        omitted += each.rows();
+      }
+    }
+    state.jobs = state.jobs.with(job.with(erasure.lacking(omitted)));
+    tasks.giveNotice(lock.table());
+    if (left.acceptsLoss() || !strict) {
+      new TombstoneRoom(state).make();
+    } else {
+      requireAllKnown(omitted);
+    }
+  }
+
+  private void requireNoRejectsLost(ReplaceLock lock) {
+    Job job = state.jobs.find(lock.job());
+    if (state.rules.since(Rules.V7) && job != null && job.spec().mode() == JobSpec.Mode.FINAL) {
+      for (RejectBook book : state.rejectBooks) {
+        if (book.table().equals(lock.table()) && !book.files().isEmpty()) {
+          throw Refusal.conflict(Job.Erasure.wouldDestroyRejectsOf(book.stream()));
         }
       }
-      state.jobs = state.jobs.with(job.with(erasure.lacking(omitted)));
-      tasks.giveNotice(lock.table());
-      makeRoom();
     }
-    return outcome;
+  }
+
+  private void requireAllKnown(long omitted) {
+    String orAccept = ", or give \"acceptLoss\": true in the context";
+    if (omitted > 0) {
+      throw Refusal.conflict(
+          "Nothing was changed: %d rows would get no tombstone, and could be stored again. Erase fewer at a time%s"
+              .formatted(omitted, orAccept));
+    }
+    new TombstoneRoom(state)
+        .require(
+            "The oldest would go, and their rows could be stored again. DELETE some table's /tombstones"
+                + orAccept);
+  }
+
+  private static BitSet restatedSince(TableSchema old, TableSchema schema) {
+    BitSet ids = new BitSet();
+    IntStream.of(old.liveIds())
+        .filter(id -> !old.columns().get(id).history().restated())
+        .filter(id -> !schema.isDropped(id) && schema.columns().get(id).history().restated())
+        .forEach(ids::set);
+    return ids;
   }
 
   /** Where a lock's output may have rows that are not the table's own. */
@@ -142,51 +191,90 @@ record TombstoneRules(State state, TaskRules tasks) {
     return job != null && job.spec().mode() == JobSpec.Mode.DRY_RUN;
   }
 
-  /** Marks the old columns that a new definition reads or computes otherwise. */
-  static TableSchema notingOtherSources(TableSchema old, TableSchema schema) {
-    Transform was = Objects.requireNonNullElse(old.transform(), Transform.NONE);
-    Transform now = Objects.requireNonNullElse(schema.transform(), Transform.NONE);
-    IntPredicate changed =
-        id -> {
-          String name = old.columns().get(id).name();
-          InputField before = InputField.of(old, id);
-          InputField after = InputField.of(schema, id);
-          return !Objects.equals(before.path(), after.path())
-              || !Objects.equals(before.field(), after.field())
-              || !Objects.equals(was.sqlOf(name), now.sqlOf(name));
-        };
-    int width = old.columns().size();
-    boolean operandsChanged =
-        !now.unstored().containsAll(was.unstored()) || IntStream.range(0, width).anyMatch(changed);
-    return schema.restating(id ->
-        id < width
-            && (changed.test(id)
-                || (operandsChanged && now.sqlOf(old.columns().get(id).name()) != null)));
+  /**
+   * Has a table's tombstones know their events under a new definition too, or refuses it. Gives the
+   * definition, with the columns marked that it reads or computes otherwise.
+   */
+  static TableSchema notingOtherSources(State state, TableView table, TableSchema schema) {
+    return state.rules.since(Rules.V7)
+        ? noting(state, table.name(), RereadColumns.between(table.schema(), schema), schema)
+        : schema.restating(RereadColumns.underVersion6(table.schema(), schema));
+  }
+
+  /** The same for renamed, dropped and widened columns. */
+  static TableSchema notingAlteration(State state, TableView table, TableSchema schema) {
+    state.put(fitted(table, schema));
+    return state.rules.since(Rules.V7)
+        ? noting(state, table.name(), RereadColumns.afterAlteration(table.schema(), schema), schema)
+        : schema;
+  }
+
+  private static TableSchema noting(State state, String name, BitSet reread, TableSchema schema) {
+    TableView table = state.table(name);
+    if (!reread.isEmpty() && !table.tombstones().isEmpty()) {
+      List<Tombstones> all = new ArrayList<>();
+      for (Tombstones each : table.tombstones()) {
+        for (Tombstones some : following(each, reread, schema)) {
+          join(all, all.stream().reduce(some, Tombstones::except));
+        }
+      }
+      state.put(withTombstones(table, all));
+      new TombstoneRoom(state).require(TO_GO_AHEAD);
+    }
+    return schema.restating(reread::get);
+  }
+
+  /** What is to stand for some tombstones, once some columns are read otherwise. */
+  private static List<Tombstones> following(Tombstones some, BitSet reread, TableSchema schema) {
+    Tombstones.Form form = some.form();
+    List<Integer> columns = form.columns().stream().filter(reread::get).toList();
+    boolean isWhole = form.scope() == Tombstones.Scope.ROW;
+    if (columns.isEmpty() || !(isWhole || form.scope() == Tombstones.Scope.ANY_INPUT)) {
+      return List.of(some);
+    }
+    if (columns.size() > form.spares() || !Collections.disjoint(columns, form.changed())) {
+      throw Refusal.conflict(
+          "The tombstones of a final erasure would not know its rows again if %s were read or computed otherwise. %s"
+              .formatted(
+                  columns.stream().map(id -> schema.columns().get(id).name()).toList(),
+                  TO_GO_AHEAD));
+    }
+    return isWhole ? List.of(some, some.doubting(columns)) : List.of(some.doubting(columns));
   }
 
   private void add(TableView table, Tombstones more) {
     List<Tombstones> all = new ArrayList<>(table.tombstones());
+    join(all, more);
+    state.put(withTombstones(table, all));
+  }
+
+  private static void join(List<Tombstones> all, Tombstones more) {
     Tombstones old = all.stream().filter(more::canJoin).findAny().orElse(null);
     all.remove(old);
     all.add(old == null ? more : old.followedBy(more));
-    state.put(withTombstones(table, all));
   }
 
   /** After a swap each table gets what is sent again to the other, so both need all tombstones. */
   void share(TableView one, TableView other) {
     copy(one, other.name());
     copy(other, one.name());
-    makeRoom();
+    new TombstoneRoom(state).require(TO_GO_AHEAD);
   }
 
   private void copy(TableView from, String to) {
     for (Tombstones each : from.tombstones()) {
       TableView table = state.table(to);
       requireSameColumns(each.form(), from, table);
-      Tombstones lacked = table.tombstones().stream().reduce(each, Tombstones::except);
-      if (lacked.rows() > 0) {
-        add(table, lacked);
-        tasks.giveNotice(to);
+      BitSet reread =
+          state.rules.since(Rules.V7)
+              ? RereadColumns.between(from.schema(), table.schema())
+              : new BitSet();
+      for (Tombstones some : following(each, reread, table.schema())) {
+        Tombstones lacked = state.table(to).tombstones().stream().reduce(some, Tombstones::except);
+        if (lacked.rows() > 0) {
+          add(state.table(to), lacked);
+          tasks.giveNotice(to);
+        }
       }
     }
   }
@@ -198,20 +286,19 @@ record TombstoneRules(State state, TaskRules tasks) {
       if (to.schema().indexOf(column.name()) != id
           || !ViewRules.readAlike(column, to.schema().columns().get(id))) {
         throw Refusal.conflict(
-            "The tombstones of table %s need its column %s in the same place in table %s. To go ahead, and let erased rows be stored if they are sent again, first DELETE the table's /tombstones"
-                .formatted(from.name(), column.name(), to.name()));
+            "The tombstones of table %s need its column %s in the same place in table %s. %s"
+                .formatted(from.name(), column.name(), to.name(), TO_GO_AHEAD));
       }
     }
   }
 
   /** Takes the columns that a definition drops out of a table's tombstones, or refuses it. */
-  static TableView fitted(TableView table, TableSchema schema) {
+  private static TableView fitted(TableView table, TableSchema schema) {
     for (Tombstones each : table.tombstones()) {
       String obstacle = obstacle(each.form(), schema);
       if (obstacle != null) {
         throw Refusal.conflict(
-            obstacle
-                + ". To go ahead, and let erased rows be stored if they are sent again, first DELETE the table's /tombstones");
+obstacle + ". " + TO_GO_AHEAD);
       }
     }
     return withTombstones(
@@ -250,58 +337,13 @@ record TombstoneRules(State state, TaskRules tasks) {
         : null;
   }
 
-  /**
-   * Spares and what only checks replaces give way first, and then the oldest rows, each in the
-   * table that has the most. A dropped table's are counted once it is back.
-   */
-  private void makeRoom() {
-    while (state.tables.stream().mapToLong(TombstoneRules::sums).sum() > MAX_TOMBSTONES) {
-      TableView most =
-          Collections.max(
-              state.tables,
-              Comparator.comparingLong(TombstoneRules::allSpares)
-                  .thenComparingLong(TombstoneRules::sums));
-      long excess = state.tables.stream().mapToLong(TombstoneRules::sums).sum() - MAX_TOMBSTONES;
-      List<Tombstones> all = new ArrayList<>(most.tombstones());
-      int at =
-          IntStream.range(0, all.size())
-              .boxed()
-              .max(Comparator.comparingLong(each -> spares(all.get(each))))
-              .orElseThrow();
-      Tombstones some = all.get(at);
-      all.set(
-          at,
-          some.form().spares() > 0
-              ? some.withSpares(some.form().spares() - 1)
-              : some.withoutOldest((int) Math.min(excess, some.rows())));
-      state.put(withTombstones(most, all));
-    }
-  }
-
-  private static long sums(TableView table) {
-    return table.tombstones().stream()
-        .mapToLong(
-            each -> each.sums().length + (each.older() == null ? 0L : each.older().partitions()))
-        .sum();
-  }
-
-  private static long allSpares(TableView table) {
-    return table.tombstones().stream().mapToLong(TombstoneRules::spares).sum();
-  }
-
-  private static long spares(Tombstones tombstones) {
-    return tombstones.form().scope() == Tombstones.Scope.REPLACES
-        ? tombstones.rows()
-        : (long) tombstones.rows() * tombstones.form().spares();
-  }
-
   Outcome drop(String table) {
     state.put(state.table(table).withTombstones(List.of()));
     tasks.giveNotice(table);
     return state.done();
   }
 
-  private static TableView withTombstones(TableView table, List<Tombstones> all) {
+  static TableView withTombstones(TableView table, List<Tombstones> all) {
     return table.withTombstones(all.stream().filter(each -> each.rows() > 0).toList());
   }
 }

@@ -245,7 +245,7 @@ final class JobAttempt {
                           staging.stage(
                               edit.outputs(),
                               part -> new Command.StageEdits(lock, part, List.of(edit))))
-                  .thenRun(() -> tombstones = editor.tombstones());
+                  .thenRun(() -> tombstones = editor.tombstones(work.acceptsLoss()));
             },
             context.loop());
   }

@@ -83,6 +83,7 @@ final class JobWork {
   private volatile boolean cancelled;
   private volatile boolean ranParts;
   private volatile boolean leavesTombstones;
+  private volatile boolean acceptsLoss;
   private volatile List<Integer> restated = List.of();
 
   /** {@code watched} counts what the context's threads for jobs allocate. */
@@ -223,6 +224,11 @@ final class JobWork {
   /** For the commit: the columns that its statement gives other values, or null if it has none. */
   @Nullable List<Integer> restated() {
     return restated.isEmpty() ? null : restated;
+  }
+
+  /** Whether its statement came with that, once it is planned. */
+  boolean acceptsLoss() {
+    return acceptsLoss;
   }
 
   private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
@@ -375,6 +381,7 @@ final class JobWork {
                   request.query(),
                   JobNames.tablesOf(request.names(), tables),
                   QueryMemory.UNCOUNTED);
+          acceptsLoss = request.acceptsLoss();
           if (request.usesTombstones()) {
             leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
             restated =

@@ -85,8 +85,8 @@ final class SegmentEditor {
   }
 
   /** For the commit, once it has run. */
-  Tombstones.@Nullable Left tombstones() {
-    return tombstones == null ? null : tombstones.finish();
+  Tombstones.@Nullable Left tombstones(boolean acceptsLoss) {
+    return tombstones == null ? null : tombstones.finish(acceptsLoss);
   }
 
   long rowsToSearch() {

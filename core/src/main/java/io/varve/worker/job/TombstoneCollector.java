@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.cluster.EventColumns;
 import io.varve.base.Interval;
 import io.varve.cluster.ErasedRows;
 import io.varve.query.exec.Limits;
@@ -37,18 +38,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects the tombstones of a final job. Any thread may add to it.
  *
- * <p>A row that may be older than the table's last columns is known without them, since its event
- * could fill them when it comes again. That holds only if the statement takes the row whatever is
- * in them. Nor does a column count that may be otherwise then, unless the statement read it. So no
- * tombstone fits a row that the statement would have spared.
+ * <p>Each row leaves a digest of its values. One that may be older than the table's last columns
+ * leaves those out, since its event could fill them when it comes again. That holds only if the
+ * statement takes the row whatever is in them. So no tombstone fits a row that the statement would
+ * have spared.
  *
- * <p>Most rows leave a second digest, of fewer columns, for copies with other values: see {@link
+ * <p>Most rows leave more digests, of fewer columns, for copies with other values: see {@link
  * Scope}.
  */
 final class TombstoneCollector {
   private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
 
-  private record Kind(Scope scope, int width) {}
+  /** What a digest is made of. */
+  private enum Kind {
+    WHOLE(Scope.ROW),
+    /** Without the restated columns, in which the row's event may have other values. */
+    STEADY(Scope.ANY_INPUT),
+    /** The time, and what the statement read. */
+    DECIDING(Scope.REPLACES),
+    /** The same, of a row that may have come from a replace. */
+    DECIDING_OF_FOREIGN(Scope.ANY_INPUT),
+    KEY(Scope.OLDER_RECORDS);
+
+    final Scope scope;
+
+    Kind(Scope scope) {
+      this.scope = scope;
+    }
+
+    boolean isWide() {
+      return this == WHOLE || this == STEADY;
+    }
+  }
+
+  private record Shape(Kind kind, int width) {}
 
   private final TableSchema schema;
   private final Interval foreignTimes;
@@ -65,10 +88,12 @@ final class TombstoneCollector {
 
   private final boolean deletes;
   private final BitSet deciding;
-  private final BitSet unsteady;
+  private final BitSet ofArrival;
+  private final BitSet restated = new BitSet();
+  private final int maxRows;
   private final BitSet changed = new BitSet();
-  private final Map<Kind, Group> groups =
-      new ConcurrentSkipListMap<>(Comparator.comparing(Kind::scope).thenComparingInt(Kind::width));
+  private final Map<Shape, Group> groups =
+      new ConcurrentSkipListMap<>(Comparator.comparing(Shape::kind).thenComparingInt(Shape::width));
   private long start = Long.MAX_VALUE;
   private long end = Long.MIN_VALUE;
   private long matched;
@@ -82,7 +107,7 @@ final class TombstoneCollector {
     matching = RowMapping.filtering(filter, schema.types(), params);
     deletes = plan.deletes();
     byIdentity = schema.hasIdentity() && !schema.keyed() && deletes;
-    unsteady = unsteadyColumns(schema);
+    ofArrival = EventColumns.ofArrival(schema);
     deciding = Exprs.columnsOf(filter);
     deciding.set(0);
     IntStream.of(schema.identityColumns()).forEach(deciding::set);
@@ -94,6 +119,12 @@ final class TombstoneCollector {
         deciding.or(Exprs.columnsOf(outputs.get(column)));
       }
     }
+    // Only these columns may tell a dimension table's later row from the erased one.
+    IntStream.of(schema.liveIds())
+        .filter(id -> !schema.keyed() && !byIdentity && !deciding.get(id))
+        .filter(id -> schema.columns().get(id).history().restated())
+        .forEach(restated::set);
+    maxRows = Tombstones.MAX_OF_AN_ERASURE * 2 / (restated.isEmpty() ? 2 : 3);
   }
 
   /** {@code SET price = price} only rewrites files. */
@@ -109,7 +140,13 @@ final class TombstoneCollector {
 
   /** Notes the rows of a segment that the job matches, as far as there is room. */
   void add(Interval bucket, Block segment, Limits limits) {
-    List<List<Group>> scopes = List.of(groupsFor(bucket, segment.width()), looserGroupsFor(bucket));
+    List<List<Group>> scopes =
+        List.of(
+            groupsFor(Kind.WHOLE, bucket, segment.width()),
+            restated.isEmpty() || isForeign(bucket)
+                ? List.of()
+                : groupsFor(Kind.STEADY, bucket, segment.width()),
+            looserGroupsFor(bucket));
     matching.run(
         List.of(BlockView.of(segment, schema.types())),
         limits,
@@ -129,14 +166,14 @@ final class TombstoneCollector {
   }
 
   /** Narrowest first. A merge widens a segment, and release 0.5.0 did not date added columns. */
-  private List<Group> groupsFor(Interval bucket, int storedWidth) {
+  private List<Group> groupsFor(Kind kind, Interval bucket, int storedWidth) {
     int width = schema.columns().size();
-    List<Group> some = new ArrayList<>(List.of(group(Scope.ROW, width)));
+    List<Group> some = new ArrayList<>(List.of(group(kind, width)));
     while (!byIdentity
         && (--width >= storedWidth
             || schema.isDropped(width)
             || schema.columns().get(width).history().mayBeLaterThan(bucket.start()))) {
-      some.addFirst(group(Scope.ROW, width));
+      some.addFirst(group(kind, width));
     }
     return some;
   }
@@ -147,76 +184,63 @@ final class TombstoneCollector {
       return List.of();
     }
     if (schema.keyed()) {
-      return List.of(group(Scope.OLDER_RECORDS, schema.columns().size()));
+      return List.of(group(Kind.KEY, schema.columns().size()));
     }
-    boolean foreign = !schema.hasIdentity() && foreignTimes.overlaps(bucket);
+    boolean foreign = isForeign(bucket);
     if (byIdentity || (!foreign && deciding.cardinality() == 1)) {
       return List.of();
     }
-    Scope scope = foreign ? Scope.ANY_INPUT : Scope.REPLACES;
-    return deciding.stream().mapToObj(column -> group(scope, column + 1)).toList();
+    Kind kind = foreign ? Kind.DECIDING_OF_FOREIGN : Kind.DECIDING;
+    return deciding.stream().mapToObj(column -> group(kind, column + 1)).toList();
   }
 
-  private Group group(Scope scope, int width) {
-    return groups.computeIfAbsent(new Kind(scope, width), _ -> new Group(scope, width));
+  private boolean isForeign(Interval bucket) {
+    return !schema.hasIdentity() && foreignTimes.overlaps(bucket);
+  }
+
+  private Group group(Kind kind, int width) {
+    return groups.computeIfAbsent(new Shape(kind, width), _ -> new Group(kind, width));
   }
 
   private synchronized int reserve(Interval bucket, int rows) {
     start = Math.min(start, bucket.start());
     end = Math.max(end, bucket.end());
-    int room = Math.clamp(Tombstones.MAX_OF_AN_ERASURE - matched, 0, rows);
+    int room = Math.clamp(maxRows - matched, 0, rows);
     matched += rows;
     return room;
   }
 
-  /** Null if the job has matched no row. The order of the digests tells nothing. */
-  synchronized Tombstones.@Nullable Left finish() {
+  /** The order of the digests tells nothing. */
+  synchronized Tombstones.Left finish(boolean acceptsLoss) {
     if (matched == 0) {
-      return null;
+      return new Tombstones.Left(List.of(), 0, acceptsLoss);
     }
     var buckets = new Interval(start, end);
     List<Tombstones> all = groups.values().stream().map(each -> each.finish(buckets)).toList();
     int rows =
-        all.stream()
-            .filter(each -> each.form().scope() == Scope.ROW)
-            .mapToInt(Tombstones::rows)
-            .sum();
-    int room = Tombstones.MAX_OF_AN_ERASURE / Math.max(1, rows) - 1;
+        all.stream().filter(each -> each.form().spares() > 0).mapToInt(Tombstones::rows).sum();
+    int room = Math.max(0, Tombstones.MAX_OF_AN_ERASURE / Math.max(1, rows) - 1);
     return new Tombstones.Left(
         all.stream()
             .filter(each -> each.rows() > 0)
             .map(each -> each.withSpares(Math.min(room, each.form().spares())))
             .toList(),
-        Math.max(0, matched - Tombstones.MAX_OF_AN_ERASURE));
+        Math.max(0, matched - maxRows),
+        acceptsLoss);
   }
 
-  /**
-   * Those that tell when an event reached Kafka, and those that were restated. A dimension table
-   * needs the latter, since only they may tell a later row from the erased one.
-   */
-  private static BitSet unsteadyColumns(TableSchema schema) {
-    BitSet columns = new BitSet();
-    int stamp = Transform.asInput(schema).kafkaTimestampColumn();
-    if (stamp >= 0) {
-      columns.set(stamp);
-      for (TransformStep step : SqlPlanner.planTransform(schema)) {
-        if (step.column() != TransformStep.WHERE
-            && Exprs.columnsOf(step.expr()).intersects(columns)) {
-          columns.set(step.column());
-        }
-      }
-    }
-    IntStream.of(schema.liveIds())
-        .filter(id -> !schema.keyed() && schema.columns().get(id).history().restated())
-        .forEach(columns::set);
-    return columns;
+  private boolean counts(Kind kind, int column) {
+    return deciding.get(column)
+        || (kind.isWide()
+            && !ofArrival.get(column)
+            && (kind == Kind.WHOLE || !restated.get(column)));
   }
 
   /** True of the matched rows that can be known by their first columns alone. */
-  private Expr knownBy(Scope scope, int width) {
+  private Expr knownBy(Kind kind, int width) {
     List<Expr> terms = new ArrayList<>(List.of(TRUE));
     IntStream.of(schema.liveIds())
-        .filter(column -> column >= width && (scope == Scope.ROW || deciding.get(column)))
+        .filter(column -> column >= width && (kind.isWide() || deciding.get(column)))
         .mapToObj(column -> new Expr.ColumnRef(column, schema.columns().get(column).type()))
         .forEach(column -> terms.add(new Expr.IsNull(column)));
     if (readsBeyond(width, filter)) {
@@ -248,13 +272,12 @@ final class TombstoneCollector {
     private final Long2ObjectMap<long[]> before = new Long2ObjectOpenHashMap<>();
     private final LongSet after = new LongOpenHashSet();
 
-    Group(Scope scope, int width) {
-      boolean ofKeys = scope == Scope.OLDER_RECORDS;
+    Group(Kind kind, int width) {
+      boolean ofKeys = kind == Kind.KEY;
       List<Integer> columns =
           IntStream.of(byIdentity || ofKeys ? schema.identityColumns() : schema.liveIds())
               .filter(column -> column < width)
-              .filter(
-                  column -> deciding.get(column) || (scope == Scope.ROW && !unsteady.get(column)))
+              .filter(column -> counts(kind, column))
               .boxed()
               .toList();
       List<Integer> needed = columns.stream().filter(deciding::get).toList();
@@ -265,14 +288,14 @@ final class TombstoneCollector {
               columns.stream().filter(changed::get).toList(),
               List.of(),
               Math.min(Tombstones.MAX_SPARES, columns.size() - needed.size()),
-              scope);
-      all = RowMapping.filtering(knownBy(scope, width), schema.types(), params);
+              kind.scope);
+      all = RowMapping.filtering(knownBy(kind, width), schema.types(), params);
       widest =
           RowMapping.filtering(
               new Expr.Case(
-                  List.of(knownBy(scope, width - 1)),
+                  List.of(knownBy(kind, width - 1)),
                   List.of(Exprs.FALSE),
-                  knownBy(scope, width),
+                  knownBy(kind, width),
                   ColumnType.BOOLEAN),
               schema.types(),
               params);

@@ -1,19 +1,12 @@
 package io.varve.worker.job;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.base.Interval;
-import io.varve.base.Mappers;
 import io.varve.cluster.ErasedRows;
-import io.varve.cluster.api.BackfillRequest;
-import io.varve.cluster.api.JobRequest;
-import io.varve.input.BackfillGuards;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
-import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
 import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
@@ -21,8 +14,6 @@ import io.varve.schema.Transform;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
-import io.varve.timeline.Job;
-import io.varve.timeline.JobSpec;
 import io.varve.timeline.JobSpec.Kind;
 import io.varve.timeline.JobSpec.Mode;
 import io.varve.timeline.TableView;
@@ -31,30 +22,16 @@ import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.Rig;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What comes back of rows that are sent again after a final erasure. */
-final class TombstonesTest {
+final class TombstonesTest extends OnATableWithErasures {
   private static final String PEOPLE = "ts,key,text\n1,7,ann\n1,7,\n1,8,bob\n";
-
-  @TempDir Path scratch;
-  private Rig rig;
-  private long requests;
-
-  @BeforeEach
-  void startAWorker() {
-    rig = new Rig(scratch);
-    rig.startWorker();
-  }
 
   @ParameterizedTest
   @ValueSource(
@@ -366,53 +343,5 @@ final class TombstonesTest {
     assertThat(read(Kind.LOAD, "ts,key,text,later\n1,7,ann,x\n").error())
         .contains("may be an erased row");
     assertThat(people()).containsExactly("1 8 bob");
-  }
-
-  private void addColumn(String name) {
-    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
-    List<Column> columns = new ArrayList<>(schema.columns());
-    columns.add(new Column(name, ColumnType.STRING));
-    rig.define(schema.withColumns(columns));
-  }
-
-  private Outcome drop(String column) {
-    List<ColumnChange> changes = List.of(new ColumnChange.Drop(column));
-    return rig.apply(new Command.AlterColumns(++requests, Rig.TABLE, changes, null, null, 0));
-  }
-
-  private List<String> people() {
-    return SampleRows.cells(rig.visible()).stream()
-        .map(row -> row.get(0) + " " + row.get(1) + " " + row.get(2))
-        .toList();
-  }
-
-  private void correct(String sql, Mode mode) {
-    run(sql.startsWith("UPDATE") ? Kind.UPDATE : Kind.REPLACE, mode, sql);
-  }
-
-  private void erase(Kind kind, String sql) {
-    run(kind, Mode.FINAL, sql);
-  }
-
-  private void run(Kind kind, Mode mode, String sql) {
-    var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
-    Job job = run(kind, mode, Interval.ALL, new JobRequest(query, false, true).toJson());
-    assertThat(job.error()).isNull();
-    assertThat(job.state()).isEqualTo(Job.State.SUCCEEDED);
-  }
-
-  private Job read(Kind kind, String csv) {
-    rig.lake.open("lake").put("a.csv", csv.getBytes(UTF_8));
-    var allowed = new BackfillGuards.Allowed(false, Set.of("text"));
-    var request =
-        new BackfillRequest("lake", rig.lake.open("lake").list(1), 0, true, null, allowed, false);
-    Interval hours = kind == Kind.LOAD ? Interval.NONE : Rig.hours(0, 1);
-    return run(kind, Mode.COMMIT, hours, Mappers.JSON.writeValueAsString(request));
-  }
-
-  private Job run(Kind kind, Mode mode, Interval hours, String request) {
-    var spec =
-        new JobSpec(Rig.TABLE, hours, request, null, kind, mode, null, null, null, List.of());
-    return rig.await(rig.done(new Command.SubmitJob(++requests, spec)));
   }
 }

@@ -92,7 +92,7 @@ final class OlderRecordsTest {
     int count = 2 * ChunkDecoder.MIN_SLICE_RECORDS;
     var older = new OlderRecords(count - 9, Map.of("first", List.of(0L)));
     decoder.leaveOut(
-        new ErasedRows(List.of(tombstones(Scope.ANY_INPUT, 7).with(older))), "its mirror");
+        new ErasedRows(List.of(tombstones(Scope.ANY_INPUT, 7).with(older)), null), "its mirror");
     List<String> values =
         List.of(WriterRig.row(1, 5), "no row", WriterRig.row(1, 7), WriterRig.row(1, 8));
 
