@@ -329,6 +329,7 @@ public record Backfill(
         .ifPresent(doubted -> guards(lock).requireNoneFiltered(() -> locked.count(doubted)));
     batches.warnOfGaps(output);
     LongAdder rows = new LongAdder();
+    LongAdder staged = new LongAdder();
     int parts;
     try (var progress = new Progress(output, "Uploading", FileBatches.size(files));
         var sending =
@@ -347,25 +348,27 @@ public record Backfill(
                       batch.body().length,
                       () -> {
                         log.sync();
-                        api.postRows(lock.path("data?part=" + part), batch.body());
+                        Json answer = api.postRows(lock.path("data?part=" + part), batch.body());
+                        staged.add(answer.get("rows").number());
                         return batch;
                       }));
       sending.finish();
     }
     beforeCommit.run();
     long commit = commit(lock, parts);
-    long stored = storedRows(lock, rows.sum());
+    long stored = storedRows(lock, staged.sum());
     output.result(
-        "Replaced %s of %s in %s with %s, at commit %d%s"
+        "Replaced %s of %s in %s with %s, at commit %d%s%s"
             .formatted(
                 BackfillGuards.described(hidden),
                 table,
                 lock.interval(),
                 Output.rows(stored),
                 commit,
-                stored == rows.sum()
+                stored == staged.sum()
                     ? ""
-                    : ". Dropped as repeats: " + Output.rows(rows.sum() - stored)));
+                    : ". Dropped as repeats: " + Output.rows(staged.sum() - stored),
+                Output.erased(rows.sum() - staged.sum())));
     return stored;
   }
 

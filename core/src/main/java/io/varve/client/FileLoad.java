@@ -58,6 +58,7 @@ final class FileLoad {
       LongAdder added,
       LongAdder present,
       LongAdder repeated,
+      LongAdder erased,
       Map<String, Begun> byFirstRow) {
     Marks marks() {
       return new Marks(api, table, batches);
@@ -539,7 +540,12 @@ final class FileLoad {
               .postRows(
                   job.marks().path(lane(producer, next.index() % LANES), next.index() / LANES),
                   next.batch().body());
-      count(next.batch(), answer.get("duplicate").text().equals("true"));
+      boolean present = answer.get("duplicate").text().equals("true");
+      count(next.batch(), present);
+      if (!present) {
+        job.added().add(-erasedBy(answer));
+        job.erased().add(erasedBy(answer));
+      }
       if (answer.get("repeated").value() != null) {
         job.repeated().add(answer.get("repeated").number());
       }
@@ -547,6 +553,11 @@ final class FileLoad {
     } finally {
       job.requests().release();
     }
+  }
+
+  /** The table's filter was applied before the rows were sent, so only tombstones drop any. */
+  static long erasedBy(Json appended) {
+    return appended.get("filtered").value() == null ? 0 : appended.get("filtered").number();
   }
 
   private void count(Batch batch, boolean present) {

@@ -57,6 +57,7 @@ public final class Load {
     LongAdder added = new LongAdder();
     LongAdder present = new LongAdder();
     LongAdder repeated = new LongAdder();
+    LongAdder erased = new LongAdder();
     try (var progress = new Progress(output, "Loading", FileBatches.size(files));
         var loading = new InFlight<FileLoad.Loaded>(FileBatches.filesAtATime(files), loaded::add)) {
       var job =
@@ -73,6 +74,7 @@ public final class Load {
               added,
               present,
               repeated,
+              erased,
               new ConcurrentHashMap<>());
       for (Path file : files) {
         loading.start(() -> FileLoad.run(job, file));
@@ -103,7 +105,8 @@ public final class Load {
                 : ", and skipped " + Output.rows(present.sum()) + " loaded before")
             + (repeated.sum() == 0
                 ? ""
-                : ". It is unique, and left out " + Output.rows(repeated.sum()) + " as repeated"));
+                : ". It is unique, and left out " + Output.rows(repeated.sum()) + " as repeated")
+            + Output.erased(erased.sum()));
     List<FileLoad.Loaded> gone =
         loaded.stream().filter(file -> isGone(file, repeated.sum())).toList();
     gone.forEach(each ->
@@ -129,6 +132,7 @@ public final class Load {
     String producer = "load-" + UUID.randomUUID();
     AtomicInteger seq = new AtomicInteger();
     LongAdder rows = new LongAdder();
+    LongAdder erased = new LongAdder();
     try (var progress = new Progress(output, "Loading", FileBatches.size(files))) {
       for (Path file : files) {
         batches.read(
@@ -136,8 +140,11 @@ public final class Load {
             1,
             batches.width(),
             batch -> {
-              var _ = api.postRows(marks.path(producer, seq.getAndIncrement()), batch.body());
-              rows.add(batch.rows());
+              long dropped =
+                  FileLoad.erasedBy(
+                      api.postRows(marks.path(producer, seq.getAndIncrement()), batch.body()));
+              rows.add(batch.rows() - dropped);
+              erased.add(dropped);
               progress.advance(batch.fileBytes(), batch.rows());
             });
       }
@@ -148,7 +155,8 @@ public final class Load {
             + Output.rows(rows.sum())
             + " into "
             + table
-            + ", which keeps the last row of each key");
+            + ", which keeps the last row of each key"
+            + Output.erased(erased.sum()));
     return rows.sum() > 0;
   }
 

@@ -21,4 +21,9 @@ public record Output(PrintStream results, PrintStream notes, boolean watched) {
   static String rows(long count) {
     return Texts.rows(count);
   }
+
+  /** The end of a report, for the rows that the table's tombstones have dropped. */
+  static String erased(long rows) {
+    return rows == 0 ? "" : ". Dropped as erased: " + rows(rows);
+  }
 }

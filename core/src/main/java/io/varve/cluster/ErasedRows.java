@@ -1,8 +1,5 @@
 package io.varve.cluster;
 
-import io.varve.schema.Column;
-import io.varve.schema.TableSchema;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -11,7 +8,9 @@ import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.TableSchema;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the rows that a table has {@link Tombstones} for from coming back. Any thread may use it.
@@ -45,7 +45,7 @@ public record ErasedRows(List<Tombstones> all, @Nullable TableSchema schema) {
   public static final ErasedRows NONE = new ErasedRows(List.of(), null);
 
   public static final String DOUBT =
-      "it may be an erased row with other values: it has the time of one, and cannot be told from its event. Leave it out. To store such rows, and erased ones too, DELETE the table's /tombstones";
+      "it may be an erased row with other values: it has the time of one, and nothing tells it from its event. Leave it out. To store such rows, and erased ones too, DELETE the table's /tombstones";
 
   private static final LoadingCache<Tombstones, long[]> SORTED =
       Caffeine.newBuilder()

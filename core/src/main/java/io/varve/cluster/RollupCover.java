@@ -69,6 +69,10 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
   private final Finder<R> finder;
   private final Choices<R, L> choices;
   private final LongUnaryOperator boundaryAfter;
+  private final boolean covers;
+
+  /** A stage with a double among its dimensions seeks no rollup, but an archive has no rows. */
+  private final boolean onlyArchives;
 
   private @Nullable KeyFilter keyFilter;
 
@@ -88,7 +92,9 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
     this.choices = choices;
     RollupNeed need = select.rollupNeed();
     sought = need == null ? List.of() : need.sought();
-    boundaryAfter = need == null ? LongUnaryOperator.identity() : select.timeCuts(params);
+    onlyArchives = need == null;
+    covers = need != null || schema.projections().stream().anyMatch(it -> it.retention() != null);
+    boundaryAfter = covers ? select.timeCuts(params) : LongUnaryOperator.identity();
   }
 
   /** The {@code window} is what {@link #windowOf} gives for the query's times. */
@@ -101,7 +107,7 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
       Choices<R, L> choices) {
     RollupCover<R, L> cover = new RollupCover<>(select, params, schema, finder, choices);
     cover.chosenUntil = window.start();
-    if (select.rollupNeed() != null) {
+    if (cover.covers) {
       cover.cover(MONTHS, window.start(), window.end());
     }
     cover.coverWithRows(MONTHS, cover.chosenUntil, window.end());
@@ -126,6 +132,9 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
     long first = Rollups.spanOf(from, Rollups.LENGTHS.get(level)).start();
     long at = from;
     for (R rollup : finder.startingIn(level, new Interval(first, to))) {
+      if (onlyArchives && !rollup.stored().isArchive()) {
+        continue;
+      }
       for (Interval span : partsOf(rollup, from, to)) {
         cover(level - 1, at, span.start());
         coverWith(rollup, level, span.start(), span.end());

@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A CSV file's header: the first row that names the time field. The separator is the one under
- * which such a row exists.
+ * A CSV file's header: the first row that names the time field, or the most columns of a dimension
+ * table. The separator is the one under which such a row exists.
  *
  * @param padded whether a space follows every separator, as people type it
  */
@@ -80,29 +80,42 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
 
   private static @Nullable CsvHeader find(
       String start, char separator, List<String> fieldNames, boolean keyed) {
-    List<CsvRecord> above = new ArrayList<>();
+    List<CsvRecord> rows = new ArrayList<>();
+    CsvHeader best = null;
+    int titles = 0;
     try {
       for (CsvRecord row : dialect(separator).ofCsvRecord(start)) {
-        int[] columns = ColumnNames.match(row.getFields(), fieldNames);
-        int timeCell = keyed ? firstKnown(columns) : IntList.of(columns).indexOf(0);
-        if (timeCell >= 0) {
-          above.forEach(title -> requireTitle(title, separator, columns, timeCell));
-          return new CsvHeader(
-              separator,
-              isPadded(row.getFields()),
-              row.getStartingLineNumber(),
-              row.getFields(),
-              timeCell);
+        CsvHeader header = of(row, separator, fieldNames, keyed);
+        if (header != null && (best == null || header.known(fieldNames) > best.known(fieldNames))) {
+          best = header;
+          titles = rows.size();
         }
-        above.add(row);
-        if (above.size() > MAX_TITLE_ROWS) {
+        rows.add(row);
+        // A title may begin with the name of a dimension table's column.
+        if (rows.size() > MAX_TITLE_ROWS || (best != null && !keyed)) {
           break;
         }
       }
     } catch (CsvParseException _) {
       // Quotes are misplaced under the wrong separator.
     }
-    return null;
+    if (best != null) {
+      int[] columns = ColumnNames.match(best.cells, fieldNames);
+      for (CsvRecord title : rows.subList(0, titles)) {
+        requireTitle(title, separator, columns, best.timeCell);
+      }
+    }
+    return best;
+  }
+
+  private static @Nullable CsvHeader of(
+      CsvRecord row, char separator, List<String> fieldNames, boolean keyed) {
+    List<String> cells = row.getFields();
+    int[] columns = ColumnNames.match(cells, fieldNames);
+    int timeCell = keyed ? firstKnown(columns) : IntList.of(columns).indexOf(0);
+    return timeCell < 0
+        ? null
+        : new CsvHeader(separator, isPadded(cells), row.getStartingLineNumber(), cells, timeCell);
   }
 
   private static int firstKnown(int[] columns) {
@@ -212,6 +225,7 @@ record CsvHeader(char separator, boolean padded, long line, List<String> cells, 
   private long known(List<String> fieldNames) {
     return Arrays.stream(ColumnNames.match(cells, fieldNames))
         .filter(column -> column != ColumnNames.UNKNOWN)
+        .distinct()
         .count();
   }
 }

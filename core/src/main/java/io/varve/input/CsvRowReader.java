@@ -28,6 +28,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
   private final int[] columns;
   private final long firstLine;
   private final Runnable onRow;
+  private final @Nullable SheetRows sheet;
   private boolean blank;
   private @Nullable BadValue badCell;
 
@@ -39,6 +40,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     this.header = header;
     aligned = header.isAligned();
     this.columns = columns;
+    sheet = row.layout().table().keyed() ? new SheetRows(header.cells()) : null;
     IntStream.of(columns).filter(column -> column != ColumnNames.UNKNOWN).forEach(row::name);
   }
 
@@ -137,6 +139,9 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     if (cell >= columns.length || (!quoted && CsvText.isNullMarker(text, offset, length))) {
       return;
     }
+    if (sheet != null) {
+      sheet.add(cell, text, offset, length);
+    }
     int column = columns[cell];
     if (column != ColumnNames.UNKNOWN && badCell == null) {
       try {
@@ -168,6 +173,9 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     }
     try {
       requireWidth();
+      if (sheet != null) {
+        sheet.endRow();
+      }
       if (badCell != null) {
         throw badCell;
       }

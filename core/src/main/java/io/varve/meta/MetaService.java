@@ -118,6 +118,7 @@ final class MetaService {
     serveRead(MetaApi.HISTORY, CatalogImage::history);
     serveRead(MetaApi.TAKEN_FILES, CatalogImage::takenFiles);
     serveRead(MetaApi.RETAINED_FROM, CatalogImage::retainedFrom);
+    serveRead(MetaApi.HIDDEN_ROWS, CatalogImage::hiddenRows);
     serveRead(MetaApi.UNDO_FILES, MetaService::undoFiles);
     serveRead(MetaApi.NAMED_SNAPSHOTS, (image, _) -> image.snapshots());
     serveRead(MetaApi.INPUT, (image, lock) -> transfers.offer(image.input(lock)));

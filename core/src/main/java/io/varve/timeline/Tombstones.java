@@ -1,10 +1,10 @@
 package io.varve.timeline;
 
-import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.base.Since;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -40,8 +40,8 @@ public record Tombstones(
   /** What is known of a row that fits a digest, and so what becomes of it. */
   public enum Scope {
     /**
-     * It is the erased row, and is dropped. If it has a value in a column that the digest lacks,
-     * it only may be, as for {@link #ANY_INPUT}.
+     * It is the erased row, and is dropped. If it has a value in a column that the digest lacks, it
+     * only may be, as for {@link #ANY_INPUT}.
      */
     ROW,
 

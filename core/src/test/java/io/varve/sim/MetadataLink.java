@@ -6,6 +6,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.Metadata;
+import io.varve.timeline.HiddenRows;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Receipt;
@@ -126,6 +127,11 @@ final class MetadataLink implements Metadata {
   @Override
   public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
     return call(MetaApi.TAKEN_FILES.name(), meta -> meta.read(image -> image.takenFiles(search)));
+  }
+
+  @Override
+  public CompletableFuture<HiddenRows> hiddenRows(HiddenRows.After after) {
+    return call(MetaApi.HIDDEN_ROWS.name(), meta -> meta.read(image -> image.hiddenRows(after)));
   }
 
   @Override

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rollups that outlive their rows, with real workers, stores and catalog in virtual time. */
 final class ArchivesTest {
@@ -246,12 +247,60 @@ final class ArchivesTest {
     assertRight(CHART);
   }
 
+  /** N4207. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLateRowLeavesTheUndoOfRetentionAlone(boolean retentionRemoved) {
+    archiveSomeDays();
+    Change step = rig.image().history(Rig.TABLE).changes().getLast();
+    define(retentionRemoved ? null : 2, BY_KEY, BY_TEXT);
+    rig.append(30, (int) (step.interval().start() / HOUR));
+    pass(100);
+    CHARTS.forEach(this::assertRight);
+
+    define(null, BY_KEY, BY_TEXT);
+    assertThat(rig.image().history(Rig.TABLE).changes()).allMatch(this::undo);
+    OF_ROWS.forEach(this::assertRight);
+  }
+
+  @Test
+  void lateRowsStayWhileTheTableHasNoRetention() {
+    archiveSomeDays();
+    rig.define(schema(null, BY_KEY, BY_TEXT).undoableFor(Duration.ZERO));
+    rig.append(30, daysAgo(5));
+    pass(100);
+
+    assertThat(table().buckets(Rig.hours(daysAgo(5), daysAgo(4)))).hasSize(1);
+    CHARTS.forEach(this::assertRight);
+  }
+
+  /** N4208. */
+  @Test
+  void anArchiveIsReadByADimensionThatIsADouble() {
+    var byReal = new Projection(Granularity.HOUR, List.of("real"), List.of("amount"));
+    var byBoth = new Projection(Granularity.HOUR, List.of("key", "real"), List.of("amount"));
+    fill(7);
+    define(2, byReal.keptFor(LONG), byBoth.keptFor(LONG));
+    pass(60);
+    assertThat(archives()).hasSize(5);
+    rig.append(30, daysAgo(5));
+
+    for (int split = 0; split < 8; split++) {
+      assertRight("SELECT \"real\" + 0, SUM(amount), COUNT(*) FROM t GROUP BY 1");
+      assertRight(
+          "SELECT TIME_FLOOR(__time, 'P1D'), SUM(amount) FROM t WHERE \"real\" > 0 GROUP BY 1");
+      assertRight("SELECT CAST(\"real\" AS VARCHAR), MAX(amount) FROM t WHERE key = 7 GROUP BY 1");
+      assertRight("SELECT key, MIN(amount) FROM t WHERE \"real\" * 2 < 1 GROUP BY 1");
+    }
+  }
+
   @Test
   void lateRowsCountAtOnceAndThenGoIntoTheArchive() {
     archiveSomeDays();
     Change step = rig.image().history(Rig.TABLE).changes().getLast();
     rig.append(30, (int) (step.interval().start() / HOUR));
     CHARTS.forEach(this::assertRight);
+    rig.define(schema(2, BY_KEY, BY_TEXT).undoableFor(Duration.ZERO));
     pass(30);
 
     assertThat(table().buckets(step.interval())).isEmpty();
@@ -292,7 +341,8 @@ final class ArchivesTest {
       assertThat(ask(sql)).as(sql).isIn(REFUSED, oracle.truth(sql, rig.appended));
     }
 
-    define(1, BY_KEY, BY_TEXT, PASSING);
+    // Late rows stay for as long as their day's retention can be undone.
+    rig.define(schema(1, BY_KEY, BY_TEXT, PASSING).undoableFor(Duration.ZERO));
     pass(200);
     assertThat(table().buckets(Rig.hours(0, daysAgo(1)))).as("rows behind the retention").isEmpty();
     CHARTS.forEach(this::assertRight);

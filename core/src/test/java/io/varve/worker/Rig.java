@@ -26,6 +26,7 @@ import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.HiddenRows;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.NamedSnapshot;
@@ -423,6 +424,11 @@ public final class Rig {
     @Override
     public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
       return metadata.takenFiles(search);
+    }
+
+    @Override
+    public CompletableFuture<HiddenRows> hiddenRows(HiddenRows.After after) {
+      return metadata.hiddenRows(after);
     }
 
     @Override

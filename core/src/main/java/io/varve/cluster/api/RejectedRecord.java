@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param value all {@code size} bytes, or the first {@link #MAX_KEPT_BYTES} of a record that is too
  *     long to be a row
  * @param commit the one that first rejected it. In a file, 0 stands for that file's own.
- * @param timestamp Kafka's, if the table had a column for it
+ * @param timestamp Kafka's. Release 0.6.0 kept it only if the table had a column for it
  */
 public record RejectedRecord(
     int partition,

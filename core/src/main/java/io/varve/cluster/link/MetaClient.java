@@ -20,6 +20,7 @@ import io.varve.cluster.node.Role;
 import io.varve.rpc.Empty;
 import io.varve.rpc.RpcServer;
 import io.varve.timeline.Change;
+import io.varve.timeline.HiddenRows;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Node;
 import io.varve.timeline.Positions;
@@ -231,7 +232,8 @@ public final class MetaClient implements Metadata, AutoCloseable {
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
     int finalized = node.identity().protocols().finalized();
-    Command known = finalized >= 6 ? command : command.beforeVersion6();
+    Command known = finalized >= 7 ? command : command.beforeVersion7();
+    known = finalized >= 6 ? known : known.beforeVersion6();
     known = finalized >= 5 ? known : known.beforeVersion5();
     byte[] bytes = Mappers.BINARY.writerFor(Command.class).writeValueAsBytes(known);
     if (bytes.length > MetaApi.MAX_COMMAND_BYTES) {
@@ -295,6 +297,13 @@ public final class MetaClient implements Metadata, AutoCloseable {
   @Override
   public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
     return link.call(MetaApi.TAKEN_FILES, search);
+  }
+
+  @Override
+  public CompletableFuture<HiddenRows> hiddenRows(HiddenRows.After after) {
+    return node.identity().protocols().finalized() >= 7
+        ? link.call(MetaApi.HIDDEN_ROWS, after)
+        : CompletableFuture.completedFuture(HiddenRows.NONE);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
 import io.varve.timeline.Change;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.HiddenRows;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Receipt;
@@ -107,6 +108,10 @@ public final class MetaApi {
   public static final Method<TakenFiles.Search, TakenFiles.Found> TAKEN_FILES =
       Method.bulk(
           "meta.takenFiles", Codec.of(TakenFiles.Search.class), Codec.of(TakenFiles.Found.class));
+
+  @Since(7)
+  public static final Method<HiddenRows.After, HiddenRows> HIDDEN_ROWS =
+      Method.bulk("meta.hiddenRows", Codec.of(HiddenRows.After.class), Codec.of(HiddenRows.class));
 
   /** The files that an undo would bring back. */
   public static final Method<TableCommit, Files> UNDO_FILES =

@@ -2,6 +2,7 @@ package io.varve.cluster.metadata;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.timeline.HiddenRows;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
@@ -64,6 +65,8 @@ public interface Metadata extends CommandSink {
 
   /** Retention has dropped no row of a table from this time on. */
   CompletableFuture<Long> retainedFrom(String table);
+
+  CompletableFuture<HiddenRows> hiddenRows(HiddenRows.After after);
 
   CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search);
 

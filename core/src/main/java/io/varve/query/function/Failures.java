@@ -40,6 +40,12 @@ public final class Failures {
         type);
   }
 
+  /** Raises the error of a bad value in each row that reaches it. */
+  public static Expr withMessage(Expr message, ColumnType type) {
+    Expr code = new Expr.Literal(Value.ofString(ErrorCode.ARITHMETIC.name()));
+    return new Expr.Call(NAME, List.of(message, code), type);
+  }
+
   static List<Overload> all() {
     return Stream.of(ColumnType.values())
         .map(type ->

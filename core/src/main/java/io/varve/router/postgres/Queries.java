@@ -70,7 +70,8 @@ record Queries(SqlRoutes.Installed sql, Settings settings) {
 
   private Statements.Call callOf(
       String text, List<Value> values, Caller caller, @Nullable HeldCommit held) {
-    SqlQuery query = settings.context().query(text, values, System.currentTimeMillis());
+    SqlQuery query =
+        settings.context().query(text, values, System.currentTimeMillis()).withStrictCasts();
     return Statements.Call.of(query, settings.context(), caller.grant, caller.cancellation, held);
   }
 

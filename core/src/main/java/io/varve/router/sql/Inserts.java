@@ -113,7 +113,7 @@ record Inserts(
   /** Rows that are stored for good must not come from a marked answer. */
   private RowBatch rowsOf(
       Ddl.Insert insert, DdlCall call, List<Column> targets, Timeline latest, QueryMemory account) {
-    SqlQuery text = call.query().withSql(insert.rows());
+    SqlQuery text = call.query().withSql(insert.rows()).withStrictCasts();
     if (insert.values()) {
       return SqlPlanner.insertedValues(text, targets, account);
     }

@@ -49,7 +49,8 @@ public record QueryContext(Map<String, ? extends @Nullable Object> values) {
         zone(),
         now(wallMillis),
         outerLimit(),
-        text("sqlCurrentTimestamp") != null);
+        text("sqlCurrentTimestamp") != null,
+        false);
   }
 
   @Nullable String queryId() {

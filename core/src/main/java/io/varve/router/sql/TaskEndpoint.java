@@ -30,7 +30,9 @@ import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.timeline.Archives;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
@@ -117,7 +119,22 @@ record TaskEndpoint(
         .thenApplyAsync(tables -> plan(query, tables), pool)
         .thenCompose(
             planned -> acceptsLoss ? CompletableFuture.completedFuture(planned) : guarded(planned))
-        .thenCompose(planned -> catchUp(planned, context).thenApply(_ -> planned));
+        .thenCompose(planned -> {
+          if (context.isOn("final") && !acceptsLoss) {
+            requireNoRejects(planned.timeline().requireTable(planned.plan().target()));
+          }
+          return catchUp(planned, context).thenApply(_ -> planned);
+        });
+  }
+
+  /** The commit checks again, and also knows the records of deleted streams. */
+  private static void requireNoRejects(TableView table) {
+    for (StreamView stream : table.streams()) {
+      if (stream.rejecting() != null) {
+        throw new VarveException(
+            ErrorCode.CONFLICT, Job.Erasure.wouldDestroyRejectsOf(stream.name()));
+      }
+    }
   }
 
   /**

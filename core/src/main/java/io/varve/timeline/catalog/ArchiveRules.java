@@ -193,8 +193,28 @@ final class ArchiveRules {
     rollups.dropOver(name, archive.span());
   }
 
+  /**
+   * Late rows stay beside a day's archive until retention would drop them, and for as long as the
+   * step that made it can be undone.
+   */
+  void requireLateRowsDue(TableView table, Interval span) {
+    StoredRollup archive = table.rollups().builtIndex().find(span);
+    if (!state.rules.since(Rules.V7) || archive == null || !archive.isArchive()) {
+      return;
+    }
+    Duration retention = table.schema().retention();
+    if (retention == null || span.end() > state.retentionMillis() - retention.toMillis()) {
+      throw Refusal.conflict("The late rows of " + span + " are within the table's retention");
+    }
+    TableHistory history = state.histories.find(table.id());
+    if (history != null && history.revisionIndex().has(archive.archivedIn())) {
+      throw Refusal.conflict("The retention of " + span + " can still be undone");
+    }
+  }
+
   /** Puts a build in the place of an archive, and drops the late rows that it has taken in. */
   void absorb(TableView table, StoredRollup archive, StoredRollup build) {
+    requireLateRowsDue(table, build.span());
     if (!archive.layers().stream().allMatch(layer -> build.has(layer.shape()))) {
       throw Refusal.invalid("The rollup of " + build.span() + " lacks a layer of its archive");
     }

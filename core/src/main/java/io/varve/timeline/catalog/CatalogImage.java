@@ -7,6 +7,7 @@ import io.varve.timeline.Bucket;
 import io.varve.timeline.Change;
 import io.varve.timeline.Condemned;
 import io.varve.timeline.Entry;
+import io.varve.timeline.HiddenRows;
 import io.varve.timeline.Job;
 import io.varve.timeline.KeptRejects;
 import io.varve.timeline.NamedSnapshot;
@@ -360,6 +361,11 @@ public final class CatalogImage {
       }
     }
     return from;
+  }
+
+  public HiddenRows hiddenRows(HiddenRows.After after) {
+    TableHistory history = state.histories.find(state.table(after.table()).id());
+    return history == null ? HiddenRows.NONE : history.hiddenAfter(after.commit());
   }
 
   /** The oldest condemned objects whose deletion has not been confirmed. */

@@ -91,6 +91,7 @@ record CompletenessRules(State state) {
         gaps.add(new Gap(path, "is not running"));
         continue;
       }
+      addSkips(path, stream, sealed, gaps);
       if (asked.unread()) {
         gaps.add(new Gap(path + "/unread", "was not waited for, since caughtUp is false"));
       }
@@ -108,6 +109,26 @@ record CompletenessRules(State state) {
       }
     }
     return gaps;
+  }
+
+  /** A loss is noted only at the first commit past it, which an idle partition never makes. */
+  private void addSkips(String path, StreamView stream, TableBook book, List<Gap> gaps) {
+    for (TableBook.Offset offset : book.offsets()) {
+      if (state.rules.since(Rules.V7)
+          && offset.partition().topicId().equals(stream.topicId())
+          && offset.past() != null
+          && offset.past().taken() != null
+          && offset.next().offset() > offset.past().taken()) {
+        gaps.add(
+            new Gap(
+                path + "/lost",
+                "passes over offsets %d to %d of partition %d"
+                    .formatted(
+                        offset.past().taken(),
+                        offset.next().offset() - 1,
+                        offset.partition().number())));
+      }
+    }
   }
 
   /** Nothing tells what is unread in a topic that had come only part of the way. */

@@ -58,6 +58,7 @@ final class RollupRules {
     if (new BackfillCuts(table).fillIn(span)) {
       throw Refusal.conflict("A backfill's cut is filling in " + span);
     }
+    new ArchiveRules(state).requireLateRowsDue(table, span);
     Interval times =
         new Interval(span.start(), Objects.requireNonNullElse(command.until(), span.end()));
     if (command.until() != null

@@ -420,7 +420,8 @@ final class StreamRules {
   }
 
   /**
-   * A partition that appears in a known topic may hold records already, so it starts at its first.
+   * A partition that appears in a known topic may hold records already, and all came after the
+   * table began to read. So it starts at 0, and stops if that has expired.
    */
   private void pinNewPartitions(String table, StreamView stream, Command.StartTask command) {
     boolean atEnd =
@@ -428,7 +429,8 @@ final class StreamRules {
             && stream.topicId() == null
             && stream.spec().startAt() == StreamSpec.StartAt.LATEST
             && !(state.rules.since(Rules.V3) && state.book(table).hasRead(command.topicId()));
-    long end = atEnd ? Command.ResetStream.LATEST : Command.ResetStream.EARLIEST;
+    boolean isAdded = state.rules.since(Rules.V7) && state.book(table).hasRead(command.topicId());
+    long end = atEnd ? Command.ResetStream.LATEST : isAdded ? 0 : Command.ResetStream.EARLIEST;
     for (int partition = 0; partition < command.ranges().size(); partition++) {
       if (state.book(table).position(command.topicId(), partition) == null) {
         Command.OffsetRange range = command.ranges().get(partition);

@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Change;
+import io.varve.timeline.HiddenRows;
 import io.varve.timeline.TableView;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
@@ -98,6 +99,14 @@ record TableHistory(
       }
     }
     return blockers;
+  }
+
+  HiddenRows hiddenAfter(long commit) {
+    return revisionIndex().between(commit + 1, Long.MAX_VALUE).stream()
+        .filter(revision -> revision.change().kind() == Change.Kind.REPLACE)
+        .map(revision -> new HiddenRows(revision.commit(), revision.before()))
+        .findFirst()
+        .orElse(HiddenRows.NONE);
   }
 
   TableHistory with(Revision latest) {

@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import static io.varve.timeline.catalog.TombstoneRules.MAX_TOMBSTONES;
+
 import io.varve.timeline.TableView;
 import io.varve.timeline.Tombstones;
 import java.util.ArrayList;
@@ -11,9 +13,6 @@ import java.util.stream.IntStream;
 
 /** Keeps all tables' tombstones within a bound. A dropped table's are counted once it is back. */
 record TombstoneRoom(State state) {
-  /** Sums, of all tables. Every node holds them, in 8 MB, and those that check rows a copy. */
-  static final int MAX_TOMBSTONES = 1_000_000;
-
   /** Gives up spares, without which every erased row is still known, or refuses. */
   void require(String advice) {
     if (!state.rules.since(Rules.V7)) {

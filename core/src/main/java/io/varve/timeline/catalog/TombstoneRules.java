@@ -1,11 +1,8 @@
 package io.varve.timeline.catalog;
 
-import java.util.BitSet;
 import io.varve.base.Interval;
 import io.varve.schema.Column;
-import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
-import io.varve.schema.Transform;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
@@ -16,19 +13,21 @@ import io.varve.timeline.Tombstones;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps what final erasures leave, so that writers and workers know the erased rows again. */
 record TombstoneRules(State state, TaskRules tasks) {
+  /** Sums, of all tables. Every node holds them, in 8 MB, and those that check rows a copy. */
+  static final int MAX_TOMBSTONES = 1_000_000;
+
   private static final String TO_GO_AHEAD =
       "To go ahead, and let erased rows be stored if they are sent again, first DELETE the table's /tombstones";
 
@@ -297,8 +296,7 @@ record TombstoneRules(State state, TaskRules tasks) {
     for (Tombstones each : table.tombstones()) {
       String obstacle = obstacle(each.form(), schema);
       if (obstacle != null) {
-        throw Refusal.conflict(
-obstacle + ". " + TO_GO_AHEAD);
+        throw Refusal.conflict(obstacle + ". " + TO_GO_AHEAD);
       }
     }
     return withTombstones(

@@ -60,6 +60,11 @@ public sealed interface Command {
     return this;
   }
 
+  /** The same, for version 7. */
+  default Command beforeVersion7() {
+    return this;
+  }
+
   default Command meantFor(TableView table) {
     return meantFor(List.of(table));
   }
@@ -733,6 +738,14 @@ public sealed interface Command {
 
     public CommitReplace(long lock, @Nullable Integer parts) {
       this(lock, parts, null);
+    }
+
+    /** Until then, every erasure accepts its losses. */
+    @Override
+    public Command beforeVersion7() {
+      Tombstones.Left left =
+          erased == null ? null : new Tombstones.Left(erased.tombstones(), erased.omitted());
+      return new CommitReplace(lock, parts, oldCarries, round, files, left, restated);
     }
   }
 

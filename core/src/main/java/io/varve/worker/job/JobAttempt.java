@@ -245,9 +245,22 @@ final class JobAttempt {
                           staging.stage(
                               edit.outputs(),
                               part -> new Command.StageEdits(lock, part, List.of(edit))))
+                  .thenCompose(_ -> searchHistory(editor))
                   .thenRun(() -> tombstones = editor.tombstones(work.acceptsLoss()));
             },
             context.loop());
+  }
+
+  /** An erasure that accepts losses is not held up by a lost file of the undo history. */
+  private CompletableFuture<Void> searchHistory(SegmentEditor editor) {
+    return editor
+        .searchHistory(job.spec().table())
+        .exceptionallyCompose(failure -> {
+          ErrorCode code = VarveException.of(failure).code();
+          return work.acceptsLoss() && (code == ErrorCode.NOT_FOUND || code == ErrorCode.DAMAGED)
+              ? CompletableFuture.completedFuture(null)
+              : CompletableFuture.failedFuture(failure);
+        });
   }
 
   private CompletableFuture<Void> replace(List<Node> helpers) {

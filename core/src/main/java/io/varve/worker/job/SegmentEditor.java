@@ -14,8 +14,10 @@ import io.varve.segment.Segment;
 import io.varve.segment.SegmentSummary;
 import io.varve.segment.column.BlockView;
 import io.varve.timeline.Archives;
+import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.HiddenRows;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
@@ -105,24 +107,84 @@ final class SegmentEditor {
         : edited;
   }
 
+  /**
+   * Gives tombstones to the matching rows that earlier corrections took, since an erasure destroys
+   * those too. Call it once it has run.
+   *
+   * @param name the table's present one
+   */
+  CompletableFuture<Void> searchHistory(String name) {
+    Set<Long> searched = ConcurrentHashMap.newKeySet();
+    candidates().entries().forEach(entry -> searched.add(entry.origin()));
+    return tombstones == null
+        ? CompletableFuture.completedFuture(null)
+        : searchHistory(new HiddenRows.After(name, 0), searched, tombstones);
+  }
+
+  private CompletableFuture<Void> searchHistory(
+      HiddenRows.After after, Set<Long> searched, TombstoneCollector into) {
+    return context
+        .metadata()
+        .hiddenRows(after)
+        .thenComposeAsync(
+            hidden ->
+                hidden.commit() == 0
+                    ? CompletableFuture.completedFuture(null)
+                    : search(
+                            select(
+                                hidden.buckets(), mayMatch().and(it -> searched.add(it.origin()))),
+                            into)
+                        .thenCompose(_ ->
+                            searchHistory(
+                                new HiddenRows.After(after.table(), hidden.commit()),
+                                searched,
+                                into)),
+            context.jobs().executor());
+  }
+
+  private CompletableFuture<Void> search(InputSplit piece, TombstoneCollector into) {
+    WorkerPool pool = context.jobs();
+    return new Passes(context, pool, context.fetches(), -1, false)
+        .run(
+            piece,
+            (pass, fetched, _) ->
+                pool.pipe(
+                    inGroups(pass.entries()),
+                    group ->
+                        pool.supply(
+                            () -> group.stream().map(fetched::get).filter(this::hasMatch).toList()),
+                    found ->
+                        pool.supply(() -> {
+                          found.forEach(it -> into.addHidden(bucketOf(it), it.raw(), limits));
+                          return found;
+                        })));
+  }
+
+  private Interval bucketOf(Segment segment) {
+    return schema.segmentGranularity().bucketOf(segment.minTime());
+  }
+
   private InputSplit candidates() {
     Interval times = matches.timeRange(params);
     Archives.requireRowsIn(table, times);
+    return select(table.buckets(times), mayMatch());
+  }
+
+  private Predicate<Entry> mayMatch() {
+    Interval times = matches.timeRange(params);
     int key = schema.keyColumn();
     long slots = matches.keyFilter(params, key).slotsToRead();
-    return select(
-        times,
-        entry -> {
-          SegmentSummary summary = entry.stored().summary();
-          return summary.maxTime() >= times.start()
-              && summary.minTime() < times.end()
-              && (InputSplitter.slotsOf(entry, key) & slots) != 0;
-        });
+    return entry -> {
+      SegmentSummary summary = entry.stored().summary();
+      return summary.maxTime() >= times.start()
+          && summary.minTime() < times.end()
+          && (InputSplitter.slotsOf(entry, key) & slots) != 0;
+    };
   }
 
   /** Whatever else is in their objects may be an earlier copy of the erased rows. */
   private InputSplit besideHiddenRows() {
-    InputSplit kept = select(Interval.ALL, entry -> !rewritten.contains(entry.origin()));
+    InputSplit kept = select(table.buckets(), entry -> !rewritten.contains(entry.origin()));
     Map<String, Long> otherBytes = new HashMap<>();
     context
         .objects()
@@ -133,15 +195,15 @@ final class SegmentEditor {
       otherBytes.merge(file.key(), -file.length(), Long::sum);
     }
     return select(
-        Interval.ALL,
+        table.buckets(),
         entry ->
             !rewritten.contains(entry.origin())
                 && otherBytes.getOrDefault(entry.stored().file().key(), 0L) != 0);
   }
 
-  private InputSplit select(Interval times, Predicate<Entry> wanted) {
+  private static InputSplit select(List<Bucket> buckets, Predicate<Entry> wanted) {
     return new InputSplit(
-        table.buckets(times).stream()
+        buckets.stream()
             .map(bucket -> bucket.committed().stream().filter(wanted).toList())
             .filter(bucket -> !bucket.isEmpty())
             .toList(),
@@ -191,7 +253,7 @@ final class SegmentEditor {
       Segment segment = fetched.get(entry);
       if (changes.test(segment)) {
         int from = packer.segments();
-        Interval bucket = schema.segmentGranularity().bucketOf(segment.minTime());
+        Interval bucket = bucketOf(segment);
         ReplaceWriter result =
             new ReplaceWriter(schema, bucket, context.capacity().heldBytes(), packer);
         mapping.run(List.of(BlockView.of(segment.raw(), schema.types())), limits, result::add);

@@ -1,20 +1,17 @@
 package io.varve.worker.job;
 
-import io.varve.cluster.EventColumns;
 import io.varve.base.Interval;
 import io.varve.cluster.ErasedRows;
+import io.varve.cluster.EventColumns;
 import io.varve.query.exec.Limits;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Params;
-import io.varve.query.plan.TransformStep;
 import io.varve.query.plan.Value;
-import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.expr.AssignmentCast;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
-import io.varve.schema.Transform;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.BlockView;
 import io.varve.timeline.TableView;
@@ -33,7 +30,6 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the tombstones of a final job. Any thread may add to it.
@@ -52,6 +48,8 @@ final class TombstoneCollector {
   /** What a digest is made of. */
   private enum Kind {
     WHOLE(Scope.ROW),
+    /** All of a unique table's earlier row, whose identity may live on with other values. */
+    EARLIER(Scope.ROW),
     /** Without the restated columns, in which the row's event may have other values. */
     STEADY(Scope.ANY_INPUT),
     /** The time, and what the statement read. */
@@ -67,7 +65,7 @@ final class TombstoneCollector {
     }
 
     boolean isWide() {
-      return this == WHOLE || this == STEADY;
+      return this == WHOLE || this == EARLIER || this == STEADY;
     }
   }
 
@@ -140,13 +138,31 @@ final class TombstoneCollector {
 
   /** Notes the rows of a segment that the job matches, as far as there is room. */
   void add(Interval bucket, Block segment, Limits limits) {
+    add(Kind.WHOLE, looserGroupsFor(bucket), bucket, segment, limits);
+  }
+
+  /** The same for a segment of the undo history, once the table's own have been added. */
+  synchronized void addHidden(Interval bucket, Block segment, Limits limits) {
+    // The history has many rows several times, and each takes room only once.
+    if (matched <= maxRows) {
+      matched =
+          groups.values().stream()
+              .filter(group -> group.form.scope() == Scope.ROW)
+              .mapToLong(Group::size)
+              .sum();
+    }
+    List<Group> looser = schema.hasIdentity() ? List.of() : looserGroupsFor(bucket);
+    add(byIdentity ? Kind.EARLIER : Kind.WHOLE, looser, bucket, segment, limits);
+  }
+
+  private void add(Kind exact, List<Group> looser, Interval bucket, Block segment, Limits limits) {
     List<List<Group>> scopes =
         List.of(
-            groupsFor(Kind.WHOLE, bucket, segment.width()),
+            groupsFor(exact, bucket, segment.width()),
             restated.isEmpty() || isForeign(bucket)
                 ? List.of()
                 : groupsFor(Kind.STEADY, bucket, segment.width()),
-            looserGroupsFor(bucket));
+            looser);
     matching.run(
         List.of(BlockView.of(segment, schema.types())),
         limits,
@@ -169,7 +185,7 @@ final class TombstoneCollector {
   private List<Group> groupsFor(Kind kind, Interval bucket, int storedWidth) {
     int width = schema.columns().size();
     List<Group> some = new ArrayList<>(List.of(group(kind, width)));
-    while (!byIdentity
+    while (!isByIdentity(kind)
         && (--width >= storedWidth
             || schema.isDropped(width)
             || schema.columns().get(width).history().mayBeLaterThan(bucket.start()))) {
@@ -192,6 +208,10 @@ final class TombstoneCollector {
     }
     Kind kind = foreign ? Kind.DECIDING_OF_FOREIGN : Kind.DECIDING;
     return deciding.stream().mapToObj(column -> group(kind, column + 1)).toList();
+  }
+
+  private boolean isByIdentity(Kind kind) {
+    return kind == Kind.KEY || (kind == Kind.WHOLE && byIdentity);
   }
 
   private boolean isForeign(Interval bucket) {
@@ -233,7 +253,7 @@ final class TombstoneCollector {
     return deciding.get(column)
         || (kind.isWide()
             && !ofArrival.get(column)
-            && (kind == Kind.WHOLE || !restated.get(column)));
+            && (kind != Kind.STEADY || !restated.get(column)));
   }
 
   /** True of the matched rows that can be known by their first columns alone. */
@@ -273,9 +293,8 @@ final class TombstoneCollector {
     private final LongSet after = new LongOpenHashSet();
 
     Group(Kind kind, int width) {
-      boolean ofKeys = kind == Kind.KEY;
       List<Integer> columns =
-          IntStream.of(byIdentity || ofKeys ? schema.identityColumns() : schema.liveIds())
+          IntStream.of(isByIdentity(kind) ? schema.identityColumns() : schema.liveIds())
               .filter(column -> column < width)
               .filter(column -> counts(kind, column))
               .boxed()
@@ -299,6 +318,10 @@ final class TombstoneCollector {
                   ColumnType.BOOLEAN),
               schema.types(),
               params);
+    }
+
+    synchronized int size() {
+      return before.size();
     }
 
     void addErased(BlockView rows) {

@@ -264,10 +264,12 @@ final class TableRollups {
 
   /** Whether a span is a day whose rows are due to go into an archive. */
   boolean awaitsArchive(Interval span) {
+    return isPastRetention(span) && !planOf(span).archived().isEmpty();
+  }
+
+  private boolean isPastRetention(Interval span) {
     Duration retention = table.schema().retention();
-    return retention != null
-        && span.end() <= wallMillis - retention.toMillis()
-        && !planOf(span).archived().isEmpty();
+    return retention != null && span.end() <= wallMillis - retention.toMillis();
   }
 
   private boolean holdsUpRetention(StoredRollup built) {
@@ -277,7 +279,7 @@ final class TableRollups {
   /** {@code times} are those that a build would have now. */
   private boolean isBehind(Interval span, Interval times, Watch watch, long now) {
     StoredRollup built = table.rollups().builtIndex().find(span);
-    if (built == null) {
+    if (built == null || (built.isArchive() && !isPastRetention(span))) {
       watch.coveredAtNanos = now;
       return false;
     }

@@ -9,7 +9,6 @@ import io.varve.input.NearKeyTally;
 import io.varve.input.RecordReader;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
-import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.OlderRecords;
 import io.varve.writer.live.BucketedRows;
@@ -47,6 +46,9 @@ final class ChunkDecoder {
   /** A value, and a string's overhead. The callers bound the cells. */
   private static final int CELL_BYTES = 72;
 
+  /** An event that is further ahead is misdated, and tells nothing of its partition's progress. */
+  private static final long CLOCK_SLACK_MILLIS = 60_000;
+
   /** The rejects go by their records' places in the chunk. */
   private record Slice(
       RowBatch rows,
@@ -59,9 +61,6 @@ final class ChunkDecoder {
   private final int threads;
   private final SuspectRecords suspects;
   private final Clock clock;
-
-  /** Whether a replay will need the timestamps of rejected records. */
-  private final boolean stamped;
 
   private final List<RecordReader> readers = new ArrayList<>();
   private final NearKeyTally nearKeys = new NearKeyTally();
@@ -77,7 +76,6 @@ final class ChunkDecoder {
     this.schema = schema;
     this.helpers = helpers;
     this.threads = threads;
-    stamped = Transform.asInput(schema).kafkaTimestampColumn() >= 0;
   }
 
   /**
@@ -239,6 +237,7 @@ final class ChunkDecoder {
     int measured = 0;
     SortedMap<Integer, RejectedRecord> rejects = new TreeMap<>();
     LatestEvents latest = new LatestEvents();
+    long plausible = clock.wallMillis() + CLOCK_SLACK_MILLIS;
     boolean trusted = !suspects.blamesAny();
 
     for (int nth = 0; nth < records.size(); nth++) {
@@ -259,7 +258,9 @@ final class ChunkDecoder {
         problem = addRow(records.get(nth), reader);
       }
       if (problem == null) {
-        latest.add(records.partition(nth), reader.lastTime());
+        if (reader.lastTime() <= plausible) {
+          latest.add(records.partition(nth), reader.lastTime());
+        }
       } else {
         rejects.put(first + nth, reject(records.get(nth), problem));
       }
@@ -292,6 +293,6 @@ final class ChunkDecoder {
         kept,
         record.size(),
         0,
-        stamped && record.timestamp() >= 0 ? record.timestamp() : null);
+        record.timestamp() >= 0 ? record.timestamp() : null);
   }
 }

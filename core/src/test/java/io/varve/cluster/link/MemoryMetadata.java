@@ -6,6 +6,7 @@ import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.timeline.HiddenRows;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
@@ -112,6 +113,11 @@ public final class MemoryMetadata implements Metadata, TimelineFeed {
   @Override
   public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
     return answer(image -> image.takenFiles(search));
+  }
+
+  @Override
+  public CompletableFuture<HiddenRows> hiddenRows(HiddenRows.After after) {
+    return answer(image -> image.hiddenRows(after));
   }
 
   @Override

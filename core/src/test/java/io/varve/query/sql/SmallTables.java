@@ -56,6 +56,7 @@ final class SmallTables implements Schemas, PlanRunner {
   /** Whether a query skips its first try, which is in longs. */
   boolean wide;
 
+  boolean strictCasts;
   Limits limits = Limits.NONE;
 
   /** Whether each scan starts at another row, as stores answer in another order each time. */
@@ -124,7 +125,10 @@ final class SmallTables implements Schemas, PlanRunner {
   /** A query's rows, spelled as {@link #with} takes them. */
   String select(String sql, Value... parameters) {
     Lexed query =
-        Lexed.of(new SqlQuery(sql, List.of(parameters), zone, SampleSql.NOW), tenant)
+        Lexed.of(
+                new SqlQuery(
+                    sql, List.of(parameters), zone, SampleSql.NOW, null, false, strictCasts),
+                tenant)
             .within(limits);
     try {
       return select(wide ? query.widened() : query);

@@ -12,7 +12,11 @@ class TextInWritesTest {
   private final SmallTables tables =
       new SmallTables()
           .with("t", "k long, spend cents, x double", "7 1.00 1; 42 2.00 2; 99 4.00 4")
-          .with("u", "s string", "7,42");
+          .with("u", "s string", "7,42")
+          .with(
+              "v",
+              "s string, k long, spend cents, x double, b boolean",
+              "12 0 0.00 0 0; 1,200.00 0 0.00 0 0");
 
   @ParameterizedTest
   @ValueSource(
@@ -44,6 +48,58 @@ class TextInWritesTest {
   void soIsOtherTextThatNoNumberEquals(String text) {
     assertThatThrownBy(() -> tables.write("DELETE FROM t WHERE k <> '" + text + "'"))
         .hasMessageContaining("is not a number");
+  }
+
+  /** N4205. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE v SET spend = CAST(s AS DECIMAL(10, 2))",
+        "UPDATE v SET k = s::BIGINT",
+        "UPDATE v SET x = CAST(s AS DOUBLE)",
+        "UPDATE v SET x = s * 1",
+        "UPDATE v SET b = CAST(s AS BOOLEAN) WHERE s <> '12'",
+        "UPDATE v SET k = TIMESTAMP_TO_MILLIS(CAST(s AS TIMESTAMP)) WHERE s <> '12'",
+        "UPDATE v SET k = JSON_VALUE(PARSE_JSON('[\"' || s || '\"]'), '$[0]' RETURNING BIGINT)",
+        "DELETE FROM v WHERE CAST(s AS BIGINT) < 100",
+        "REPLACE INTO v OVERWRITE ALL SELECT __time, s, CAST(s AS BIGINT) AS k, spend, x, b FROM v"
+      })
+  void aColumnsTextThatDoesNotParseFailsAWrite(String sql) {
+    assertThatThrownBy(() -> tables.write(sql)).hasMessageContaining("'1,200.00' cannot be read");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SUM(s)",
+        "AVG(s)",
+        "s + 1",
+        "-s",
+        "ROUND(s, 1)",
+        "ABS(s)",
+        "SQRT(s)",
+        "LEFT(s, s)",
+        "k + '1,200.00'"
+      })
+  void andAQueryWhereTheConversionIsImplicit(String value) {
+    assertThatThrownBy(() -> tables.select("SELECT " + value + " FROM v"))
+        .hasMessageContaining("'1,200.00' cannot be read");
+  }
+
+  @Test
+  void onlyWhatAsksForNullsGetsThem() {
+    String query = "SELECT SUM(CAST(s AS DECIMAL(10, 2))) FROM v";
+    assertThat(tables.select(query)).isEqualTo("12.00");
+    tables.strictCasts = true;
+    assertThatThrownBy(() -> tables.select(query)).hasMessageContaining("cannot be read");
+    assertThat(tables.select(query + " WHERE s NOT LIKE '%,%'")).isEqualTo("12.00");
+    assertThat(tables.select("SELECT CAST(LEFT(s, 0) || ' ' AS BIGINT) FROM v"))
+        .isEqualTo("null; null");
+
+    assertThat(
+            tables.write(
+                "UPDATE v SET spend = TRY_CAST(s AS DECIMAL(10, 2)), k = TRY_CAST(s AS BIGINT), x = TRY_CAST('x' AS DOUBLE)"))
+        .isEqualTo("12 12 12.00 null false; 1,200.00 null null null false");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.varve.timeline.Completeness;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
@@ -39,6 +40,14 @@ final class CompletenessRulesTest extends RaceSetting {
     world.done(snapshot(World.hours(4, 5), false));
   }
 
+  /** N4211. */
+  @Test
+  void theyAreAGapBeforeThePartitionGetsAnotherRecord() {
+    world.done(new Command.ResetStream(world.request(), TABLE, STREAM, Map.of(0, 500L)));
+
+    assertThat(refusal(THE_HOUR, false)).contains(PATH + "lost", "10 to 499 of partition 0");
+  }
+
   @Test
   void aResetThatWasTakenBackIsNoGap() {
     world.done(new Command.ResetStream(world.request(), TABLE, STREAM, Map.of(0, 500L)));
@@ -68,7 +77,9 @@ final class CompletenessRulesTest extends RaceSetting {
             "ada",
             List.of(TABLE));
     long job = world.done(new Command.SubmitJob(world.request(), spec));
-    world.commit(world.done(new Command.ClaimJob(world.request(), job, world.worker)));
+    long lock = world.done(new Command.ClaimJob(world.request(), job, world.worker));
+    var accepting = new Tombstones.Left(List.of(), 0, true);
+    world.done(new Command.CommitReplace(lock, null, null, 0, null, accepting, null));
 
     assertThat(refusal(THE_HOUR, false)).contains(PATH + "lost").doesNotContain(PATH + "rejected");
   }

@@ -71,7 +71,7 @@ final class ErasureRulesTest {
       long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
       world.done(
           new Command.CommitReplace(
-              lock, null, null, 0, null, new Tombstones.Left(List.of(some), 9), null));
+              lock, null, null, 0, null, new Tombstones.Left(List.of(some), 9, true), null));
     }
     assertThat(world.follower.jobs().getLast().erasure().withoutTombstone()).isEqualTo(9);
     long drop = world.done(new Command.DropTable(world.request(), TABLE));
@@ -83,6 +83,31 @@ final class ErasureRulesTest {
     assertThat(List.of(kept[0], kept[kept.length - 1])).containsExactly(3L, -1L);
     world.done(new Command.DropTombstones(world.request(), TABLE));
     assertThat(world.follower.requireTable(TABLE).tombstones()).isEmpty();
+  }
+
+  /** N4204. */
+  @Test
+  void noTombstoneIsEvictedOrLeftOutUnasked() {
+    int most = Tombstones.MAX_OF_AN_ERASURE;
+    var whole = new Tombstones(form(0), THE_HOUR, LongStream.range(0, most).toArray());
+    var loose =
+        new Tombstones(
+            new Tombstones.Form(
+                List.of(0), List.of(0), List.of(), List.of(), 0, Tombstones.Scope.REPLACES),
+            THE_HOUR,
+            whole.sums());
+    long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
+    world.refuses(leaving(lock, new Tombstones.Left(List.of(whole), 1)), Reason.CONFLICT);
+    world.done(leaving(lock, new Tombstones.Left(List.of(whole, loose), 0)));
+    List<Tombstones> kept = world.table().tombstones();
+
+    var one = new Tombstones.Left(List.of(new Tombstones(form(0), THE_HOUR, new long[] {-1})), 0);
+    world.refuses(leaving(claim(TABLE, JobSpec.Mode.FINAL, "DELETE"), one), Reason.CONFLICT);
+    assertThat(world.table().tombstones()).isEqualTo(kept);
+  }
+
+  private static Command leaving(long lock, Tombstones.Left left) {
+    return new Command.CommitReplace(lock, null, null, 0, null, left, null);
   }
 
   @Test
@@ -300,7 +325,7 @@ final class ErasureRulesTest {
   }
 
   @Test
-  void theRejectedRecordsOfADeletedStreamGoToo() {
+  void evenADeletedStreamsRejectedRecordsGoButOnlyWithConsent() {
     world.push(H, List.of(ID, 1L));
     world.join("writer", Node.WRITER);
     world.startStream(1);
@@ -311,7 +336,12 @@ final class ErasureRulesTest {
             task.id(), 1, List.of(), List.of(), List.of(), 2, file, List.of(), 0, 0, 0));
     world.done(new Command.DeleteStream(world.request(), TABLE, World.STREAM));
 
-    assertThat(erase().erasure().rejectedRecords()).isEqualTo(2);
+    long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE");
+    world.refuses(new Command.CommitReplace(lock, null), Reason.CONFLICT);
+    assertThat(world.catalog.image().keptRejects()).as("N4202").hasSize(1);
+
+    world.done(leaving(lock, new Tombstones.Left(List.of(), 0, true)));
+    assertThat(world.follower.jobs().getLast().erasure().rejectedRecords()).isEqualTo(2);
     assertThat(world.catalog.image().keptRejects()).isEmpty();
     world.collectAfterGrace();
     assertThat(world.objects).doesNotContain(file.key());

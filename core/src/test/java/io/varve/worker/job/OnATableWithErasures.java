@@ -59,7 +59,7 @@ abstract class OnATableWithErasures {
   }
 
   void correct(String sql, Mode mode) {
-    run(sql.startsWith("UPDATE") ? Kind.UPDATE : Kind.REPLACE, mode, sql);
+    run(Kind.valueOf(sql.substring(0, sql.indexOf(' '))), mode, sql);
   }
 
   void erase(Kind kind, String sql) {

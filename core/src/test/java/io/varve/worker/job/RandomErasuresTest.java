@@ -32,6 +32,7 @@ final class RandomErasuresTest extends OnATableWithErasures {
 
   private final List<Map<String, Long>> stored = new ArrayList<>();
   private final List<Map<String, Long>> erased = new ArrayList<>();
+  private final List<Map<String, Long>> deleted = new ArrayList<>();
   private final List<String> steps = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
 
@@ -52,7 +53,8 @@ final class RandomErasuresTest extends OnATableWithErasures {
         case 0 -> eraseAKey(random);
         case 1 -> correctAColumn(random);
         case 2 -> redefine(random);
-        case 3, 4 -> sendNew(anyEvent(random));
+        case 3 -> deleteATime(random);
+        case 4 -> sendNew(anyEvent(random));
         case 5, 6, 7, 8 -> sendALookAlike(random);
         default -> resend(random);
       }
@@ -124,6 +126,17 @@ final class RandomErasuresTest extends OnATableWithErasures {
     erase(Kind.DELETE, "DELETE FROM t WHERE key = " + key);
     stored.stream().filter(event -> event.get("key") == key).forEach(erased::add);
     stored.removeAll(erased);
+    stored.removeAll(deleted);
+  }
+
+  /** Its events count as stored until the next erasure ends the undo history. */
+  private void deleteATime(Random random) {
+    String sql =
+        "DELETE FROM t WHERE TIMESTAMP_TO_MILLIS(__time) %% 4 = %d".formatted(random.nextInt(4));
+    steps.add(sql);
+    correct(sql, Mode.COMMIT);
+    deleted.addAll(
+        stored.stream().filter(event -> sql.endsWith(" " + event.get("ts") % 4)).toList());
   }
 
   private void correctAColumn(Random random) {

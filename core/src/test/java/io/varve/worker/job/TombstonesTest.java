@@ -78,7 +78,11 @@ final class TombstonesTest extends OnATableWithErasures {
     correct(correction, Mode.COMMIT);
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
 
-    read(Kind.BACKFILL, PEOPLE + "2,7,ann\n");
+    assertThat(read(Kind.BACKFILL, PEOPLE).error()).contains(ErasedRows.DOUBT);
+    assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n").error()).contains(ErasedRows.DOUBT);
+    assertThat(read(Kind.LOAD, "ts,key,text\n1,9,ann\n").error()).as("the very row").isNull();
+    assertThat(people()).hasSize(2);
+    read(Kind.BACKFILL, "ts,key,text\n1,7,\n1,8,bob\n2,7,ann\n");
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "2 7 ann");
   }
@@ -130,9 +134,82 @@ final class TombstonesTest extends OnATableWithErasures {
     rig.define(schema.withColumns(columns));
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
 
-    read(Kind.LOAD, "ts,other,text\n1,5,ann\n1,5,cat\n");
+    assertThat(read(Kind.LOAD, "ts,other,text\n1,5,ann\n").error()).contains(ErasedRows.DOUBT);
+    read(Kind.LOAD, "ts,other,text\n1,7,ann\n1,5,cat\n");
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "1 5 cat");
+  }
+
+  /** N4201. */
+  @ParameterizedTest
+  @ValueSource(strings = {"gross", "amount", "text"})
+  void anEventStaysErasedThoughAColumnIsLaterReadOtherwise(String column) {
+    String header = "ts,key,text,amount,other\n";
+    defineGross("amount * 2", "");
+    read(Kind.LOAD, header + "1,7,ann,5,6\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    defineGross(column.equals("gross") ? "amount * 3" : "amount * 2", column);
+
+    assertThat(read(Kind.LOAD, header + "1,7,ann,5,6\n").error()).contains(ErasedRows.DOUBT);
+    assertThat(read(Kind.LOAD, header + "1,8,ann,5,6\n").error()).isNull();
+    assertThat(people()).hasSize(1);
+  }
+
+  /** {@code moved} is read from another field, if it is read from one. */
+  private void defineGross(String sql, String moved) {
+    TableSchema schema = SampleRows.schema(List.of("key"));
+    List<Column> columns = new ArrayList<>(schema.columns());
+    columns.replaceAll(
+        it -> it.name().equals(moved) ? it.readFrom(new InputField(null, false, "other")) : it);
+    columns.add(new Column("gross", ColumnType.LONG));
+    var gross = new Transform.Derived("gross", sql);
+    rig.define(
+        schema.withColumns(columns).transformedBy(Transform.of(List.of(), List.of(gross), null)));
+  }
+
+  @Test
+  void anAddedColumnThatOnlyFollowsFromTheOthersRaisesNoDoubt() {
+    read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+    defineGross("amount * 2", "");
+
+    assertThat(read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n1,8,bob,5\n").error()).isNull();
+    assertThat(people()).containsExactly("1 8 bob");
+  }
+
+  @Test
+  void aDefinitionThatItsTombstonesCannotFollowIsRefused() {
+    read(Kind.LOAD, PEOPLE);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
+    List<Column> columns = new ArrayList<>(schema.columns());
+    columns
+        .subList(3, columns.size())
+        .replaceAll(it -> it.readFrom(new InputField(null, false, "new_" + it.name())));
+
+    Outcome outcome =
+        rig.apply(new Command.PutTable(++requests, Rig.TABLE, schema.withColumns(columns)));
+
+    assertThat(outcome.toString()).contains("Refused", "tombstones");
+  }
+
+  /** N4209. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE text = 'ann'",
+        "REPLACE INTO t OVERWRITE ALL SELECT * FROM t WHERE text IS DISTINCT FROM 'ann'"
+      })
+  void aRowThatACorrectionHadTakenGetsATombstoneToo(String correction) {
+    read(Kind.LOAD, PEOPLE);
+    correct(correction, Mode.COMMIT);
+    correct("DELETE FROM t WHERE text = 'bob'", Mode.COMMIT);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n1,8,bob\n").error()).isNull();
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
   }
 
   /** N2640. */
@@ -206,7 +283,8 @@ final class TombstonesTest extends OnATableWithErasures {
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'bob'");
     erase(Kind.DELETE, "DELETE FROM t WHERE " + condition);
 
-    read(Kind.LOAD, events + "1,7,cat,x\n");
+    assertThat(read(Kind.LOAD, events).error()).contains(ErasedRows.DOUBT);
+    read(Kind.LOAD, "ts,key,text,later\n1,7,ann,\n1,8,bob,\n1,7,cat,x\n");
 
     assertThat(people()).containsExactly("1 7 cat");
   }

@@ -86,6 +86,31 @@ final class ChunkDecoderTest {
     assertThat(chunk.rejects()).allMatch(each -> each.reason().contains("maxFuture"));
   }
 
+  /** N4210 and N4212. */
+  @Test
+  void aMisdatedEventIsNoProgressAndEveryRejectKeepsItsTimestamp() {
+    long now = System.currentTimeMillis();
+    long nextYear = now + Duration.ofDays(365).toMillis();
+    var schema =
+        new TableSchema(
+            new TimeSpec("ts", TimeSpec.Format.MILLIS),
+            List.of(Column.TIME),
+            Granularity.DAY,
+            List.of(),
+            List.of(),
+            null);
+    var bad = new SourceRecord(0, 3, 0, 0, 13, new byte[] {'{'}, 1, null, null);
+
+    DecodedRecords chunk =
+        new ChunkDecoder(
+                schema, Runnable::run, 1, new SuspectRecords(Suspects.none(), 1, "s"), Clock.SYSTEM)
+            .decode(List.of(stamped(0, now - 9, 1), stamped(0, nextYear, 2), bad), 0);
+
+    assertThat(chunk.rows().rows().rows()).isEqualTo(2);
+    assertThat(chunk.latest().toMap()).isEqualTo(Map.of(0, now - 9));
+    assertThat(chunk.rejects()).extracting(RejectedRecord::timestamp).containsExactly(13L);
+  }
+
   private static SourceRecord stamped(int partition, long time, long stamp) {
     byte[] value = ("{\"ts\": " + time + "}").getBytes(UTF_8);
     return new SourceRecord(partition, stamp, 0, 0, stamp, value, value.length, null, null);

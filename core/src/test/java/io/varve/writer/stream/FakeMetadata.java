@@ -6,6 +6,7 @@ import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.Metadata;
+import io.varve.timeline.HiddenRows;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
@@ -124,6 +125,11 @@ public final class FakeMetadata implements Metadata {
   @Override
   public CompletableFuture<TakenFiles.Found> takenFiles(TakenFiles.Search search) {
     return CompletableFuture.completedFuture(catalog.image().takenFiles(search));
+  }
+
+  @Override
+  public CompletableFuture<HiddenRows> hiddenRows(HiddenRows.After after) {
+    return CompletableFuture.completedFuture(catalog.image().hiddenRows(after));
   }
 
   @Override

@@ -168,6 +168,20 @@ class StreamRacesTest {
     rig.assertAllCommittedOnce();
   }
 
+  /** N4206. */
+  @Test
+  void anAddedPartitionStopsIfItsFirstRecordsExpiredUnread() {
+    rig.produce(0, 0, 3);
+    rig.loop.run(1_000);
+    rig.topic.addPartition();
+    IntStream.range(0, 100).forEach(_ -> rig.topic.add(2, WriterRig.row(0, -1)));
+    rig.topic.expire(2, 60);
+    rig.loop.run(4_000);
+
+    assertThat(rig.table().tasks().getFirst().error()).contains("Partition 2", "0 to 59 expired");
+    rig.assertAllCommittedOnce();
+  }
+
   @Test
   void lateDataInEveryHourKeepsCommitsAndPendingSegmentsBounded() {
     for (int chunk = 0; chunk < 100; chunk++) {

@@ -25,8 +25,13 @@ import org.apache.calcite.sql.SqlNode;
  * Binds CAST, {@code ::} and TRY_CAST.
  *
  * @param trying whether a value that the type cannot hold gives null, and not an error
+ * @param lenient whether text that does not parse does so
  */
-record CastBinder(ExprBinder exprs, boolean trying) {
+record CastBinder(ExprBinder exprs, boolean trying, boolean lenient) {
+  CastBinder(ExprBinder exprs, boolean trying) {
+    this(exprs, trying, trying || !exprs.coercion().castsStrictly());
+  }
+
   /** Casts a value to the type that a call of CAST names. */
   Expr bind(SqlNode value, SqlCall call) {
     if (call.operandCount() != 2 || !(call.operand(1) instanceof SqlDataTypeSpec spec)) {
@@ -53,12 +58,16 @@ record CastBinder(ExprBinder exprs, boolean trying) {
         return Typed.decimal(given, Decimal.ofScale(0));
       }
     }
-    Expr value = trying ? tried(given, type) : exprs.coercion().cast(given, type);
+    Expr value = trying ? tried(given, type) : converted(given, type);
     return switch (name) {
       case "DATE" -> new TimeBinder(exprs).day(value);
       case "TIMESTAMP" -> Typed.isForeignClock(given) ? given : Typed.clock(value);
       default -> value;
     };
+  }
+
+  private Expr converted(Expr given, ColumnType type) {
+    return lenient ? exprs.coercion().castOrNull(given, type) : exprs.coercion().cast(given, type);
   }
 
   private Expr tried(Expr given, ColumnType type) {
@@ -69,18 +78,20 @@ record CastBinder(ExprBinder exprs, boolean trying) {
     boolean mayOverflow =
         (type == ColumnType.LONG || type == ColumnType.TIMESTAMP)
             && (given.type() == ColumnType.DOUBLE || Decimals.isFractional(given));
-    return coercion.cast(mayOverflow ? onlyIf(Decimals.fitsLong(given), given) : given, type);
+    return converted(mayOverflow ? onlyIf(Decimals.fitsLong(given), given) : given, type);
   }
 
   private Expr castToDecimal(Expr given, Decimal type) {
     Coercion coercion = exprs.coercion();
     Expr number =
         Typed.isText(given) && !Typed.isUntyped(given)
-            ? coercion.readAsNumber(given)
+            ? (lenient ? given : coercion.readAsNumber(given))
             : coercion.number(given, "DECIMAL");
-    return coercion
-        .decimals()
-        .cast(trying ? onlyIf(Decimals.fits(number, type), number) : number, type);
+    Expr decimal =
+        coercion
+            .decimals()
+            .cast(trying ? onlyIf(Decimals.fits(number, type), number) : number, type);
+    return lenient ? decimal : coercion.unlessUnread(number, decimal);
   }
 
   private static Expr onlyIf(Expr condition, Expr value) {

@@ -61,14 +61,17 @@ record NestedBinder(ExprBinder exprs) {
       return atPath("JSON_VALUE", operands);
     }
     if (operands.size() == 4 && operands.getLast() instanceof SqlDataTypeSpec type) {
-      return returning(operands, type);
+      Expr value = returning(operands, type);
+      return exprs.coercion().castsStrictly() && !Typed.isText(value)
+          ? exprs.coercion().unlessUnread(atPath("JSON_VALUE", operands), value)
+          : value;
     }
     throw SqlErrors.invalid("Expected JSON_VALUE(json, path [RETURNING type])");
   }
 
   /** A number or a boolean is cast as one, and not as its text, unless it is a year. */
   private Expr returning(List<SqlNode> operands, SqlDataTypeSpec spec) {
-    var casts = new CastBinder(exprs, false);
+    var casts = new CastBinder(exprs, false, true);
     Coercion coercion = exprs.coercion();
     Expr json = atPath("JSON_QUERY", operands);
     if (spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec) {
@@ -96,7 +99,8 @@ record NestedBinder(ExprBinder exprs) {
         number = new Expr.Coalesce(List.of(year, number), type);
       }
       return casts.cast(
-          new Expr.Case(List.of(isNumber), List.of(number), coercion.cast(text, type), type), spec);
+          new Expr.Case(List.of(isNumber), List.of(number), coercion.castOrNull(text, type), type),
+          spec);
     }
     Expr unread =
         new Expr.Case(

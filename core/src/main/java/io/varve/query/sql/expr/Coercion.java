@@ -6,6 +6,7 @@ import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
 
+import io.varve.query.function.Failures;
 import io.varve.query.function.MixedDivision;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
@@ -29,9 +30,26 @@ public record Coercion(String zone, Literals literals, Use use) {
   }
 
   static final String DATE_PATTERN = "yyyy-MM-dd";
+  private static final int QUOTED_CHARS = 60;
 
   public Decimals decimals() {
     return literals.decimals();
+  }
+
+  /** Whether a CAST that is written out fails for text that does not parse, as all others do. */
+  public boolean castsStrictly() {
+    return use != Use.QUERY || literals.castsStrictly();
+  }
+
+  /** As {@link #cast}, but text that does not parse gives null. */
+  public Expr castOrNull(Expr given, ColumnType type) {
+    if (!Typed.isText(given) || Exprs.isNull(given) || type == STRING) {
+      return cast(given, type);
+    }
+    if (type == TIMESTAMP) {
+      new Slips(this).checkAsTime(given);
+    }
+    return fromText(Typed.bare(given), type);
   }
 
   /** The result has a plain type. */
@@ -62,18 +80,51 @@ public record Coercion(String zone, Literals literals, Use use) {
     if (from == type) {
       return operand;
     }
-    if (from == STRING && type == TIMESTAMP) {
-      String function = Exprs.isOwnConstant(operand) ? "$TIMESTAMP" : "$TIMESTAMP_OR_NULL";
-      return Exprs.call(function, TIMESTAMP, operand, Exprs.of(zone));
+    if (from == STRING) {
+      Expr text = type == LONG || type == DOUBLE ? readAsNumber(operand) : operand;
+      return unlessUnread(text, fromText(text, type));
     }
     if (from == TIMESTAMP && type == STRING) {
       String pattern = Typed.isDate(given) ? DATE_PATTERN : "yyyy-MM-dd HH:mm:ss";
       return Exprs.call("TIME_FORMAT", STRING, operand, Exprs.of(pattern), Exprs.of(zone));
     }
-    return new Expr.Cast(type == LONG || type == DOUBLE ? readAsNumber(operand) : operand, type);
+    return new Expr.Cast(operand, type);
   }
 
-  /** The value, which is about to be cast to a number. A table's text may give null. */
+  private Expr fromText(Expr text, ColumnType type) {
+    String function = Exprs.isOwnConstant(text) ? "$TIMESTAMP" : "$TIMESTAMP_OR_NULL";
+    return type == TIMESTAMP
+        ? Exprs.call(function, TIMESTAMP, text, Exprs.of(zone))
+        : new Expr.Cast(text, type);
+  }
+
+  /** What was read from a value. Where text gave null it fails, unless that text is blank. */
+  public Expr unlessUnread(Expr given, Expr read) {
+    if (!Typed.isText(given)
+        || Exprs.isNull(given)
+        || (Exprs.isOwnConstant(given) && !literals.isNull(Typed.bare(read)))) {
+      return read;
+    }
+    Expr text = Exprs.call("BTRIM", STRING, Typed.bare(given), Exprs.of(" \t\r\n"));
+    Expr message =
+        Exprs.call(
+            "CONCAT",
+            STRING,
+            Exprs.of("'"),
+            Exprs.call("LEFT", STRING, text, Exprs.of(QUOTED_CHARS)),
+            Exprs.of(
+                "' cannot be read as a %s: correct it, or use TRY_CAST to get null"
+                    .formatted(Typed.typeName(read))));
+    Expr failure =
+        new Expr.Case(
+            List.of(new Expr.Compare(Expr.Compare.Op.NE, text, Exprs.of(""))),
+            List.of(Failures.withMessage(message, read.type())),
+            Exprs.nullOf(read.type()),
+            read.type());
+    return Typed.like(read, new Expr.Coalesce(List.of(Typed.bare(read), failure), read.type()));
+  }
+
+  /** The value, which is about to be cast to a number. A write's own text is checked at once. */
   public Expr readAsNumber(Expr value) {
     if (Exprs.isOwnConstant(value)) {
       requireNumberInWrite(value);
@@ -189,7 +240,7 @@ public record Coercion(String zone, Literals literals, Use use) {
     return switch (Typed.typeOf(expr)) {
       case LONG, DOUBLE -> expr;
       case BOOLEAN -> cast(expr, LONG);
-      case STRING -> losslessDouble(readAsNumber(expr));
+      case STRING -> unlessUnread(expr, losslessDouble(readAsNumber(expr)));
       case TIMESTAMP ->
           throw SqlErrors.invalid(
               use

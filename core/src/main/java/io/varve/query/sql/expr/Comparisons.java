@@ -51,7 +51,7 @@ public record Comparisons(Coercion coercion) {
     if (isRestatable(right, left) && (op == Op.EQ || op == Op.NE)) {
       return op == Op.EQ ? never(left) : new Expr.Not(never(left));
     }
-    if (Typed.isText(right) && coercion.literals().isNull(coercion.cast(right, DOUBLE))) {
+    if (Typed.isText(right) && coercion.literals().isNull(coercion.castOrNull(right, DOUBLE))) {
       throw SqlErrors.invalid(
           "'%s' is not a number, so it has no order beside a %s"
               .formatted(coercion.literals().pin(right).text(), Typed.typeName(left)));
@@ -252,7 +252,7 @@ public record Comparisons(Coercion coercion) {
           "$TIME_BOUND", TIMESTAMP, value, Exprs.of(direction), Exprs.of(coercion.zone()));
     }
     if (Typed.isText(value) && firm.type() == BOOLEAN) {
-      return coercion.cast(value, BOOLEAN);
+      return coercion.castOrNull(value, BOOLEAN);
     }
     if (firm.type() == DOUBLE) {
       return fittedDouble(value);

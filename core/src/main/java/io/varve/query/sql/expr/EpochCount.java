@@ -52,11 +52,39 @@ record EpochCount(Coercion coercion) {
     if (number.type() == ColumnType.TIMESTAMP) {
       return number;
     }
+    for (Expr term : termsOf(number)) {
+      if (hasPlainTime(term)
+          && termsOf(number).stream().allMatch(it -> it.equals(term) || isOtherColumn(it))) {
+        return at(term, millis);
+      }
+    }
     Expr time = new Expr.Cast(Exprs.of(millis), ColumnType.TIMESTAMP);
     return Exprs.mapChildren(
         number,
         child ->
             child.type() == ColumnType.TIMESTAMP && isPlain(number) ? time : at(child, millis));
+  }
+
+  /** A time plus a duration is a time in the same unit, and so is a time that fills a gap. */
+  private static List<Expr> termsOf(Expr number) {
+    return number instanceof Expr.Coalesce
+            || (number instanceof Expr.Arithmetic sum && sum.op() == Expr.Arithmetic.Op.ADD)
+        ? number.children()
+        : List.of();
+  }
+
+  private static boolean hasPlainTime(Expr term) {
+    return Exprs.contains(term, EpochCount::isPlain);
+  }
+
+  /** One that is subtracted may hold a time too, and then the result is a duration. */
+  private static boolean isOtherColumn(Expr term) {
+    return !Exprs.isConstant(term)
+        && !hasPlainTime(term)
+        && !Exprs.contains(
+            term,
+            part ->
+                part instanceof Expr.Arithmetic each && each.op() == Expr.Arithmetic.Op.SUBTRACT);
   }
 
   private double valueOf(Expr constant) {

@@ -142,6 +142,10 @@ public final class Literals {
     return new Decimals(lexed.shape.wide());
   }
 
+  boolean castsStrictly() {
+    return lexed.shape.strictCasts();
+  }
+
   public Expr now() {
     readsNow = true;
     return separate(lexed.slots.size() - 1);

@@ -69,7 +69,7 @@ record QuotedText(Coercion coercion) {
   }
 
   private Expr truth(Expr text) {
-    return coercion.cast(text, BOOLEAN);
+    return coercion.castOrNull(text, BOOLEAN);
   }
 
   private static Expr real(Expr text) {

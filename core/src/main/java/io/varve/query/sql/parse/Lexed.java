@@ -24,9 +24,14 @@ public final class Lexed {
    * @param kinds a letter for each slot: see {@link Lexer}
    * @param filters for a tenant, the text of its filter on each of its tables
    * @param wide whether its decimals may outgrow a long, which makes them slower
+   * @param strictCasts as in its {@link SqlQuery}
    */
   public record Shape(
-      String text, String kinds, @Nullable Map<String, String> filters, boolean wide) {
+      String text,
+      String kinds,
+      @Nullable Map<String, String> filters,
+      boolean wide,
+      boolean strictCasts) {
     public int length() {
       return text.length()
           + (filters == null ? 0 : filters.values().stream().mapToInt(String::length).sum());
@@ -113,7 +118,7 @@ public final class Lexed {
     all.add(now);
     return new Lexed(
         query,
-        new Shape(shape.text, kinds.toString(), texts, shape.wide),
+        new Shape(shape.text, kinds.toString(), texts, shape.wide, shape.strictCasts),
         all,
         tokens,
         caller,
@@ -143,7 +148,7 @@ public final class Lexed {
 
   /** The same statement with the same answers, in which no decimal overflows. */
   public Lexed widened() {
-    Shape wide = new Shape(shape.text, shape.kinds, shape.filters, true);
+    Shape wide = new Shape(shape.text, shape.kinds, shape.filters, true, shape.strictCasts);
     return new Lexed(query, wide, slots, tokens, tenant, filters, snapshots, limits);
   }
 

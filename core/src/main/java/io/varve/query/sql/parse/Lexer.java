@@ -127,7 +127,7 @@ public final class Lexer {
     slots.add(Value.ofTimestamp(query.now()));
     return new Lexed(
         query,
-        new Lexed.Shape(text.toString(), kinds.toString(), null, false),
+        new Lexed.Shape(text.toString(), kinds.toString(), null, false, query.strictCasts()),
         slots,
         words + items,
         null,

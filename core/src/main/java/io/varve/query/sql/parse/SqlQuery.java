@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param now the value of {@code CURRENT_TIMESTAMP}
  * @param outerLimit the most rows to give, whatever the statement says
  * @param setsClock whether the caller chose {@code now}. Only its router needs to know
+ * @param strictCasts whether a query's CAST fails for text that does not parse, as a write's does.
+ *     Only its router needs to know
  */
 public record SqlQuery(
     String sql,
@@ -23,7 +25,8 @@ public record SqlQuery(
     String zone,
     long now,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long outerLimit,
-    @Since(6) @JsonIgnore boolean setsClock) {
+    @Since(6) @JsonIgnore boolean setsClock,
+    @Since(7) @JsonIgnore boolean strictCasts) {
   public static final String DEFAULT_ZONE = "UTC";
 
   public SqlQuery(String sql, List<Value> parameters, String zone, long now) {
@@ -32,12 +35,16 @@ public record SqlQuery(
 
   public SqlQuery(
       String sql, List<Value> parameters, String zone, long now, @Nullable Long outerLimit) {
-    this(sql, parameters, zone, now, outerLimit, false);
+    this(sql, parameters, zone, now, outerLimit, false, false);
   }
 
   /** Another statement with the same parameters and settings. */
   public SqlQuery withSql(String other) {
-    return new SqlQuery(other, parameters, zone, now, outerLimit, setsClock);
+    return new SqlQuery(other, parameters, zone, now, outerLimit, setsClock, strictCasts);
+  }
+
+  public SqlQuery withStrictCasts() {
+    return new SqlQuery(sql, parameters, zone, now, outerLimit, setsClock, true);
   }
 
   public static SqlQuery fromJson(String json) {
