@@ -153,7 +153,7 @@ class DatesTest {
           SELECT CAST(s || ' 10:00 Europe/Berlin' AS TIMESTAMP) FROM days LIMIT 1 => 2026-10-25T09:00:00Z
           SELECT CAST(lone.s AS TIMESTAMP) FROM days CROSS JOIN lone => null; null
           SELECT CAST(lone.s || ' 10:00' AS TIMESTAMP) FROM days CROSS JOIN lone => null; null
-          SELECT YEAR((SELECT s FROM lone)) => null
+          SELECT YEAR(CAST((SELECT s FROM lone) AS TIMESTAMP)) => null
           SELECT COUNT(*) FROM days WHERE CAST(s AS TIMESTAMP) < TIMESTAMP '2026-10-25 00:00:00.0005' => 1
           SELECT COUNT(*) FROM days WHERE TIMESTAMP '2026-10-25 00:00:00.0005' <= CAST(s AS DATE) => 1
           SELECT COUNT(*) FROM days WHERE CAST(s AS DATE) IN (TIMESTAMP '2026-10-25 00:00:00.0005', TIMESTAMP '2026-10-26 00:00:00.000000') => 1
@@ -161,6 +161,12 @@ class DatesTest {
           """)
   void textIsReadAlike(String sql, String expected) {
     assertThat(tables.select(sql)).isEqualTo(expected);
+  }
+
+  @Test
+  void aTablesTextThatIsNoTimeFailsAnImplicitConversion() {
+    assertThatThrownBy(() -> tables.select("SELECT YEAR((SELECT s FROM lone))"))
+        .hasMessageContaining("'soon' cannot be read as a TIMESTAMP");
   }
 
   @Test

@@ -62,6 +62,11 @@ abstract class OnATableWithErasures {
     run(Kind.valueOf(sql.substring(0, sql.indexOf(' '))), mode, sql);
   }
 
+  /** While it has a row's earlier values, an erasure knows those for certain. */
+  void endTheUndoHistory() {
+    erase(Kind.DELETE, "DELETE FROM t WHERE FALSE");
+  }
+
   void erase(Kind kind, String sql) {
     run(kind, Mode.FINAL, sql);
   }

@@ -76,6 +76,7 @@ final class TombstonesTest extends OnATableWithErasures {
   void anEventStaysErasedThoughItsRowHadBeenUpdated(String correction) {
     read(Kind.LOAD, PEOPLE);
     correct(correction, Mode.COMMIT);
+    endTheUndoHistory();
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
 
     assertThat(read(Kind.BACKFILL, PEOPLE).error()).contains(ErasedRows.DOUBT);
@@ -359,6 +360,7 @@ final class TombstonesTest extends OnATableWithErasures {
           "REPLACE INTO t OVERWRITE ALL SELECT MILLIS_TO_TIMESTAMP(1) AS __time, key * 10 AS key, text, \"real\", wide, flag, amount, \"unset\" FROM t WHERE text = 'ann'",
           Mode.COMMIT);
     }
+    endTheUndoHistory();
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
 
     assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n").error())

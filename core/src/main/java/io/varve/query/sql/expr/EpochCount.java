@@ -81,10 +81,12 @@ record EpochCount(Coercion coercion) {
   private static boolean isOtherColumn(Expr term) {
     return !Exprs.isConstant(term)
         && !hasPlainTime(term)
-        && !Exprs.contains(
-            term,
-            part ->
-                part instanceof Expr.Arithmetic each && each.op() == Expr.Arithmetic.Op.SUBTRACT);
+        && !Exprs.contains(term, EpochCount::negates);
+  }
+
+  private static boolean negates(Expr part) {
+    return part instanceof Expr.Arithmetic each
+        && (each.op() == Expr.Arithmetic.Op.SUBTRACT || each.right().equals(Exprs.of(-1)));
   }
 
   private double valueOf(Expr constant) {
