@@ -44,14 +44,17 @@ record Correction(Interval interval, long raise, int every, JobSpec.Kind kind, J
     };
   }
 
-  /** The ledger does not know which of a unique table's repeats a tombstone would drop. */
+  /**
+   * The ledger does not know which of a unique table's repeats a tombstone would drop. It expects
+   * an erasure to destroy rejected records.
+   */
   JobSpec job(boolean unique, boolean finalized) {
     String request =
         kind == JobSpec.Kind.COMPACT
             ? null
             : new JobRequest(
                     new SqlQuery(sql(), List.of(), SqlQuery.DEFAULT_ZONE, 0),
-                    false,
+                    mode == JobSpec.Mode.FINAL,
                     mode == JobSpec.Mode.FINAL ? !unique : finalized)
                 .toJson();
     Interval locked = mode == JobSpec.Mode.FINAL ? Interval.ALL : interval;

@@ -78,7 +78,9 @@ record TombstoneRules(State state, TaskRules tasks) {
       }
     }
     state.jobs = state.jobs.with(job.with(erasure.lacking(omitted)));
-    tasks.giveNotice(lock.table());
+    if (!strict || !left.tombstones().isEmpty()) {
+      tasks.giveNotice(lock.table());
+    }
     if (left.acceptsLoss() || !strict) {
       new TombstoneRoom(state).make();
     } else {

@@ -226,7 +226,7 @@ final class JobWork {
     return restated.isEmpty() ? null : restated;
   }
 
-  /** Whether its statement came with that, once it is planned. */
+  /** Whether it is an erasure whose statement came with that. Call it once that is planned. */
   boolean acceptsLoss() {
     return acceptsLoss;
   }
@@ -381,7 +381,7 @@ final class JobWork {
                   request.query(),
                   JobNames.tablesOf(request.names(), tables),
                   QueryMemory.UNCOUNTED);
-          acceptsLoss = request.acceptsLoss();
+          acceptsLoss = request.acceptsLoss() && spec.mode() == JobSpec.Mode.FINAL;
           if (request.usesTombstones()) {
             leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
             restated =

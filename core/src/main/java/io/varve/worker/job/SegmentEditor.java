@@ -86,9 +86,10 @@ final class SegmentEditor {
     limits = context.capacity().threadLimits(cancelled);
   }
 
-  /** For the commit, once it has run. */
+  /** For the commit, once it has run. Only an erasure {@code acceptsLoss}. */
   Tombstones.@Nullable Left tombstones(boolean acceptsLoss) {
-    return tombstones == null ? null : tombstones.finish(acceptsLoss);
+    Tombstones.Left left = tombstones == null ? null : tombstones.finish(acceptsLoss);
+    return left == null && acceptsLoss ? new Tombstones.Left(List.of(), 0, true) : left;
   }
 
   long rowsToSearch() {

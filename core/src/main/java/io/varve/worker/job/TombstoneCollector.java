@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the tombstones of a final job. Any thread may add to it.
@@ -230,10 +231,10 @@ final class TombstoneCollector {
     return room;
   }
 
-  /** The order of the digests tells nothing. */
-  synchronized Tombstones.Left finish(boolean acceptsLoss) {
+  /** Null if the job has matched no row. The order of the digests tells nothing. */
+  synchronized Tombstones.@Nullable Left finish(boolean acceptsLoss) {
     if (matched == 0) {
-      return new Tombstones.Left(List.of(), 0, acceptsLoss);
+      return null;
     }
     var buckets = new Interval(start, end);
     List<Tombstones> all = groups.values().stream().map(each -> each.finish(buckets)).toList();
