@@ -13,6 +13,7 @@ import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.Column;
 import io.varve.timeline.TableView;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,9 +21,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a job from writing what it works out from another table, where retention has dropped some
- * of the rows that it asks for. A router checks what it can see of a statement, and the worker
- * checks every scan, since retention may move while the job waits.
+ * Keeps a job or an INSERT from writing what it works out from another table, where retention has
+ * dropped some of the rows that it asks for. A router checks what it can see of a statement, and
+ * the worker checks every scan, since retention may move while the job waits.
  *
  * <p>Two kinds of scan are safe: one that cannot reach dropped times, and a last one without a
  * lower bound that copies rows with their own times and hides none at dropped times. A lookup is
@@ -34,10 +35,24 @@ public final class RetentionGuard {
   /** Asks metadata about the tables in a job's plan, other than its own. Until then, all passes. */
   public CompletableFuture<?> learn(
       Function<String, CompletableFuture<Long>> metadata, ReplacePlan plan, SnapshotTables tables) {
+    List<String> others =
+        plan.rows().plan().tables().stream().filter(name -> !name.equals(plan.target())).toList();
+    return learn(metadata, others, tables);
+  }
+
+  /** The same for the tables that an export reads. */
+  public CompletableFuture<?> learn(
+      Function<String, CompletableFuture<Long>> metadata,
+      List<String> names,
+      SnapshotTables tables) {
     retainedFrom.putAll(tables.retainedFrom());
+    return learn(metadata, names);
+  }
+
+  public CompletableFuture<?> learn(
+      Function<String, CompletableFuture<Long>> metadata, List<String> names) {
     return Futures.allOf(
-        plan.rows().plan().tables().stream()
-            .filter(name -> !name.equals(plan.target()))
+        names.stream()
             .map(name -> metadata.apply(name).thenAccept(from -> retainedFrom.put(name, from)))
             .toList());
   }
@@ -46,6 +61,17 @@ public final class RetentionGuard {
   public void check(PlannedQuery part) {
     String source = lacking(part);
     if (source != null) {
+      throw refusal(source);
+    }
+  }
+
+  /**
+   * The same for the last scan of an export or an INSERT, which may copy whatever rows are left.
+   */
+  public void checkCopy(PlannedQuery scan) {
+    String source = lacking(scan);
+    if (source != null
+        && !(scan.windows().isEmpty() && scan.stages().stream().noneMatch(Select::grouped))) {
       throw refusal(source);
     }
   }

@@ -3,8 +3,10 @@ package io.varve.bench.tools;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.base.Mappers;
 import io.varve.bench.rig.Processes;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,50 @@ final class SilentDropsTest extends OnToolsCluster {
         .hasMessageContaining("'1,200' cannot be read");
     assertThat(client.sql("INSERT INTO texts (__time, id) " + query, newRequest()).body())
         .contains("'1,200' cannot be read");
+  }
+
+  /** N4215. */
+  @Test
+  void neitherAnInsertNorAnExportAddsUpWhatRetentionHasLeft() {
+    String table =
+        """
+        {"time": {"field": "ts", "format": "millis"}, "columns": [{"name": "id", "type": "long"}]%s}\
+        """;
+    client.putTable("totals", table.formatted(""));
+    client.putTable("expiring", table.formatted(""));
+    long now = System.currentTimeMillis();
+    for (long time : new long[] {now - Duration.ofDays(9).toMillis(), now}) {
+      client.append("expiring", "{\"ts\": %d, \"id\": 1}\n".formatted(time));
+    }
+    client.putTable("expiring", table.formatted(", \"retention\": \"P5D\""));
+    String latest = "SELECT COUNT(*) FROM expiring HAVING MIN(__time) = MILLIS_TO_TIMESTAMP(%d)";
+    Processes.await("retention", PATIENCE, () -> !client.rows(latest.formatted(now)).isEmpty());
+    String total = "SELECT MAX(__time) AS __time, SUM(id) AS id FROM expiring";
+    String joined = "SELECT __time, (SELECT SUM(id) FROM expiring) FROM totals";
+    String recent = total + " WHERE __time > CURRENT_TIMESTAMP - INTERVAL '1' DAY";
+
+    for (String query : List.of(recent, "SELECT * FROM expiring")) {
+      client.sql("INSERT INTO totals " + query, newRequest()).orThrow();
+      assertThat(exported(query, Map.of())).contains("succeeded");
+    }
+    for (String query : List.of(total, joined)) {
+      assertThat(client.sql("INSERT INTO totals " + query, newRequest()).body())
+          .contains("retention has dropped rows");
+    }
+    assertThat(exported(total, Map.of())).contains("retention has dropped rows");
+    assertThat(exported(total, Map.of("acceptLoss", true))).contains("succeeded");
+    client
+        .sql("INSERT INTO totals " + total, Map.of("requestId", "r", "acceptLoss", true))
+        .orThrow();
+  }
+
+  private static String exported(String query, Map<String, Object> context) {
+    String uri = dir.resolve("lake/" + UUID.randomUUID()).toUri().toString();
+    String request =
+        Mappers.JSON.writeValueAsString(Map.of("query", query, "uri", uri, "context", context));
+    String job =
+        client.send("POST", "/v1/exports", request).orThrow().json().path("job").asString();
+    return client.awaitJob(job, PATIENCE).toString();
   }
 
   private static Map<String, Object> newRequest() {

@@ -121,7 +121,7 @@ record DdlService(
   private static Set<String> keysOf(Ddl.Change statement) {
     Set<String> keys = new HashSet<>(KEYS);
     if (statement instanceof Ddl.Insert insert && !insert.values()) {
-      keys.add("snapshot");
+      keys.addAll(List.of("snapshot", "acceptLoss"));
     } else if (statement instanceof Ddl.CreateTable table && table.query() != null) {
       keys.addAll(List.of("acceptLoss", "caughtUp"));
     } else if (statement instanceof Ddl.AlterColumns) {

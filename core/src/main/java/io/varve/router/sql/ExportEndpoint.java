@@ -65,7 +65,7 @@ record ExportEndpoint(
     MemoryPool memory,
     Protocols protocols) {
   private static final Set<String> CONTEXT_KEYS =
-      Set.of("sqlTimeZone", "sqlCurrentTimestamp", "minCommit");
+      Set.of("sqlTimeZone", "sqlCurrentTimestamp", "minCommit", "acceptLoss");
 
   /** Finds the URI in its job's statement. */
   static final Pattern STATEMENT = Pattern.compile("To (.*?): ");
@@ -104,7 +104,8 @@ record ExportEndpoint(
         (mayWrite(http) ? "" : ReadersFiles.BY_A_READER)
             + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     var request =
-        new ExportRequest(id, uriOf(body), body.toQuery(System.currentTimeMillis()), http.tenant());
+        new ExportRequest(id, uriOf(body), body.toQuery(System.currentTimeMillis()), http.tenant())
+            .guardedIf(protocols.finalized() >= 7 && !body.queryContext().isOn("acceptLoss"));
     // Each tenant has ids of its own.
     String requestId =
         body.requestId() == null || http.tenant() == null

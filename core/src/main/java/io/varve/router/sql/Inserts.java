@@ -1,7 +1,9 @@
 package io.varve.router.sql;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.cluster.RetentionGuard;
 import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Repeats;
@@ -15,6 +17,8 @@ import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Ddl;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Source;
 import io.varve.router.ingest.Appends;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
@@ -24,9 +28,12 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Carries out an INSERT as one append of stored rows, whose producer stands for the request. */
 record Inserts(
@@ -119,20 +126,55 @@ record Inserts(
     }
     queries.awaitVisible(latest.commit()).join();
     SqlPlanner.checkInserted(text, queries.schemasOf(text, call.options(), latest), account);
+    Queue<PlannedQuery> scans = new ConcurrentLinkedQueue<>();
+    AtomicBoolean isPlain = new AtomicBoolean();
     SqlResult result =
         queries
             .execute(
                 text,
                 null,
                 call.options(),
-                new QueryLog.Caller(QueryEndpoint.newQueryId(), call.grant().name()),
+                new QueryLog.Caller(
+                    QueryEndpoint.newQueryId(),
+                    call.grant().name(),
+                    _ -> isPlain.set(true),
+                    scans::add),
                 (whole, _) -> CompletableFuture.completedFuture(whole))
             .join();
     account.hold(result.rows().heapBytes());
     if (call.context().text("refuseMarked") == null || call.context().isOn("refuseMarked")) {
       result.requireUnmarked();
     }
+    if (!call.context().isOn("acceptLoss") && call.options().snapshot() == null) {
+      requireNothingExpired(List.copyOf(scans), isPlain.get() && scans.size() == 1);
+    }
     return SqlPlanner.insertedRows(text, result.columns(), result.rows(), targets, account);
+  }
+
+  /** It asks afterwards, since retention may move while the query runs. */
+  private void requireNothingExpired(List<PlannedQuery> scans, boolean isPlain) {
+    List<String> tables =
+        scans.stream()
+            .map(scan -> (Source.Table) scan.source())
+            .filter(table -> table.snapshot() == null)
+            .map(Source.Table::name)
+            .distinct()
+            .toList();
+    var guard = new RetentionGuard();
+    guard.learn(this::answeredFrom, tables).join();
+    scans.forEach(isPlain ? guard::checkCopy : guard::check);
+  }
+
+  /** Unlike a job, a query is answered by archives, or else fails. */
+  private CompletableFuture<Long> answeredFrom(String table) {
+    return metadata
+        .retainedFrom(table)
+        .thenCombine(
+            metadata.latest(feed),
+            (from, timeline) ->
+                timeline.requireTable(table).rollups().archivesIn(Interval.ALL).stream()
+                    .mapToLong(archive -> archive.span().start())
+                    .reduce(from, Math::min));
   }
 
   /**

@@ -7,6 +7,7 @@ import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.ViewsRead;
 import io.varve.timeline.Job;
 import io.varve.timeline.Timeline;
@@ -49,8 +50,14 @@ final class QueryLog {
    * Who sent a query, and the id that its answer carries.
    *
    * @param onTable is told the table, if the query is a plain scan of one
+   * @param onScan is told each scan of a table, on any thread
    */
-  record Caller(String queryId, String askedBy, Consumer<String> onTable) {
+  record Caller(
+      String queryId, String askedBy, Consumer<String> onTable, Consumer<PlannedQuery> onScan) {
+    Caller(String queryId, String askedBy, Consumer<String> onTable) {
+      this(queryId, askedBy, onTable, _ -> {});
+    }
+
     Caller(String queryId, String askedBy) {
       this(queryId, askedBy, _ -> {});
     }

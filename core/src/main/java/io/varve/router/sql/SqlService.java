@@ -355,6 +355,7 @@ final class SqlService {
     RouterTables.requireComplete(part, false, log, execution.options.tenant());
     if (execution.entry != null && part.source() instanceof Source.Table table) {
       execution.entry.reads(table.table());
+      execution.entry.caller.onScan().accept(part);
     }
   }
 
@@ -477,6 +478,7 @@ final class SqlService {
         String table = ((Source.Table) plan.source()).name();
         execution.entry.reads(table);
         execution.entry.caller.onTable().accept(table);
+        execution.entry.caller.onScan().accept(plan);
       }
       CompletableFuture<Answer> answer =
           execution.asking(() -> runner.run(execution.options, this::scanAt));

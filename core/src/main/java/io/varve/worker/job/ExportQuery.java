@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.cluster.RetentionGuard;
 import io.varve.cluster.SnapshotTables;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.JobNames;
@@ -61,7 +62,8 @@ final class ExportQuery {
       ExportFolder folder,
       String mark,
       JobScans runner,
-      SnapshotTables tables) {
+      SnapshotTables tables,
+      RetentionGuard retention) {
     JobPlan plan =
         JobNames.rebind(
             request.names(),
@@ -75,6 +77,7 @@ final class ExportQuery {
         () -> {
           PlannedQuery last = plan.resolve(runner.schemas(), runner);
           tables.check(last);
+          retention.checkCopy(last);
           // Only the export of one scan has a mark. A snapshot's columns have the names of their
           // time.
           String completed =

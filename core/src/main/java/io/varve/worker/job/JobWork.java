@@ -170,11 +170,23 @@ final class JobWork {
                         tables,
                         () -> cancelled,
                         part -> {
-                          read.resultNow().check(part);
+                          checkPart(part);
                           ranParts = true;
                         });
-                return ExportQuery.plan(
-                    request, folder, Provenance.markOf(sources()), runner, read.resultNow());
+                CompletableFuture<?> guarded =
+                    request.guarded()
+                        ? retention.learn(this::retainedFrom, sources(), read.resultNow())
+                        : CompletableFuture.allOf();
+                return guarded.thenComposeAsync(
+                    _ ->
+                        ExportQuery.plan(
+                            request,
+                            folder,
+                            Provenance.markOf(sources()),
+                            runner,
+                            read.resultNow(),
+                            retention),
+                    context.jobs().executor());
               },
               context.jobs().executor());
     }
@@ -395,10 +407,7 @@ final class JobWork {
           CompletableFuture<?> guarded =
               request.acceptsLoss()
                   ? CompletableFuture.allOf()
-                  : retention.learn(
-                      name -> context.metadata().retainedFrom(present.presentName(name)),
-                      plan,
-                      read.resultNow());
+                  : retention.learn(this::retainedFrom, plan, read.resultNow());
           return guarded
               .thenComposeAsync(_ -> requireNoValueLost(plan, runner), context.jobs().executor())
               .thenCompose(_ ->
@@ -408,6 +417,10 @@ final class JobWork {
                       : CompletableFuture.completedFuture(use.apply(plan, runner)));
         },
         context.jobs().executor());
+  }
+
+  private CompletableFuture<Long> retainedFrom(String submittedName) {
+    return context.metadata().retainedFrom(present.presentName(submittedName));
   }
 
   private void checkPart(PlannedQuery part) {

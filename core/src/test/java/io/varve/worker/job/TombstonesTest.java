@@ -3,6 +3,7 @@ package io.varve.worker.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.ErasedRows;
+import io.varve.known.KnownBug;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.SqlQuery;
@@ -211,6 +212,18 @@ final class TombstonesTest extends OnATableWithErasures {
     assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n1,8,bob\n").error()).isNull();
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
+  }
+
+  @Test
+  @KnownBug(id = "N4217", failsWith = "the erased row's event")
+  void anEventStaysErasedThoughTheErasureWentByACorrectedValue() {
+    read(Kind.LOAD, "ts,key,text\n1,7,anm\n");
+    correct("UPDATE t SET text = 'ann'", Mode.COMMIT);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, "ts,key,text\n1,7,anm\n");
+
+    assertThat(rig.entries()).as("the erased row's event").isEmpty();
   }
 
   /** N2640. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.base.Interval;
 import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.JobRequest;
+import io.varve.known.KnownBug;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
@@ -153,6 +154,20 @@ final class DimensionSealTest {
 
     assertThat(ErasedRows.of(table()).dropFrom(erased).rows()).isZero();
     assertThat(ErasedRows.of(table()).dropFrom(later).rows()).isOne();
+  }
+
+  @Test
+  @KnownBug(id = "N4216", failsWith = "the erased key's earlier row")
+  void anOldFileDoesNotBringAnErasedKeyBack() {
+    RowBatch earlier = append(new Random(1), 1).getLast();
+    runFor(1_000);
+    append(new Random(1), 1);
+    runFor(1_000);
+    rig.await(submit("DELETE FROM t", JobSpec.Mode.FINAL));
+
+    assertThat(ErasedRows.of(table()).judge(earlier, (_, _) -> false).keptOf(earlier).rows())
+        .as("the erased key's earlier row")
+        .isZero();
   }
 
   /** N3000. */
