@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What becomes of the jobs that were unfinished in a backup, and of its stores. */
 final class GoingBackTest {
@@ -66,8 +66,9 @@ final class GoingBackTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aJobThatHasSucceededRunsAgainOnlyIfItHidNoRows(boolean hides) throws Restore.WouldLose {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aJobThatHasSucceededRunsAgainOnlyWithItsCutAndIfItHidNoRows(boolean hasCut, boolean hides)
+      throws Restore.WouldLose {
     long worker = done(new Command.OpenSession(1, "w", Node.WORKER, "h:1", "h:2"));
     long table = done(new Command.PutTable(2, "t", SampleRows.schema(List.of())));
     if (hides) {
@@ -78,15 +79,18 @@ final class GoingBackTest {
               3, "t", table, List.of(new Command.Batch(null, 0, 0, List.of(segment)))));
     }
     long job = done(new Command.SubmitJob(4, new JobSpec("t", Interval.ALL, "", null)));
-    long backup = leader.backUp();
-    done(new Command.CommitReplace(done(new Command.ClaimJob(5, job, worker)), null));
+    long queued = leader.backUp();
+    long lock = done(new Command.ClaimJob(5, job, worker));
+    long backup = hasCut ? leader.backUp() : queued;
+    done(new Command.CommitReplace(lock, null));
+    boolean runs = hasCut && !hides;
 
     RestoreReport report = new Restore(objects, backup, false, true).run(null);
 
     assertThat(History.read(objects).latest().timeline().jobs())
         .map(Job::state)
-        .containsExactly(hides ? Job.State.FAILED : Job.State.QUEUED);
-    assertThat(report.cancelled().contains(job)).isEqualTo(hides);
+        .containsExactly(runs ? Job.State.QUEUED : Job.State.FAILED);
+    assertThat(report.cancelled().contains(job)).isEqualTo(!runs);
   }
 
   @Test

@@ -6,7 +6,9 @@ import io.varve.base.Interval;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.node.Identity;
 import io.varve.known.KnownBug;
+import io.varve.meta.recovery.Failover;
 import io.varve.meta.recovery.Follower;
+import io.varve.meta.recovery.History;
 import io.varve.meta.recovery.Promotion;
 import io.varve.meta.recovery.Restore;
 import io.varve.objects.MemoryObjectStore;
@@ -14,6 +16,7 @@ import io.varve.objects.ObjectStore;
 import io.varve.segment.SampleRows;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.ObjectKeys;
@@ -27,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that come again after going back or a promotion meet a state that they never met. */
 final class LostWindowTest {
@@ -44,7 +49,6 @@ final class LostWindowTest {
   }
 
   @Test
-  @KnownBug(id = "N4290", failsWith = "the rows that came after the job")
   void aJobThatRunsAgainKeepsTheRowsThatCameAfterIt() throws Restore.WouldLose {
     var spec = new JobSpec("t", Interval.ALL, "", null).awaitingStreams(true);
     long job = done(new Command.SubmitJob(++requests, spec));
@@ -66,6 +70,25 @@ final class LostWindowTest {
     assertThat(Bucket.committedOf(table().buckets()))
         .as("the rows that came after the job")
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPromotionCancelsAJobWithoutACutUnlessItHasEveryCommit(boolean catchesUp) {
+    var spec = new JobSpec("t", Interval.ALL, "", null);
+    long cut = done(new Command.SubmitJob(++requests, spec));
+    done(new Command.ClaimJob(++requests, cut, join(Node.WORKER)));
+    done(new Command.SubmitJob(++requests, spec));
+    var _ = leader.backUp();
+    var standby = new MemoryObjectStore(time);
+    new Follower(objects, standby, false, time).round();
+
+    var promotion = new Promotion(standby, false);
+    var _ = catchesUp ? new Failover(objects, promotion, time, _ -> {}).run() : promotion.run();
+
+    assertThat(History.read(standby).latest().timeline().jobs())
+        .map(Job::state)
+        .containsExactly(Job.State.QUEUED, catchesUp ? Job.State.QUEUED : Job.State.FAILED);
   }
 
   @Test

@@ -44,7 +44,7 @@ final class Lease implements Session {
             host.name,
             zone,
             Version.CURRENT,
-            Version.PROTOCOL),
+            Math.min(Version.PROTOCOL, host.world.rules.number() + 1)),
         outcome -> {
           become(outcome.expect(Outcome.Done.class).commit());
           heartbeat();

@@ -36,10 +36,10 @@ public final class Failover {
   public PromotionReport run() {
     catchUp("To promote without its later commits, leave out --from.");
     promotion.requireWhole();
-    seal();
+    boolean sealed = seal();
     catchUp(
         "The original is sealed. Run this again, or `bin/varve restore` there to go on with it.");
-    return promotion.run();
+    return promotion.run(sealed && History.read(original).isWhole());
   }
 
   private void catchUp(String wayOut) {
@@ -67,10 +67,11 @@ public final class Failover {
     }
   }
 
-  private void seal() {
+  private boolean seal() {
     try {
       new Witness(original, Clock.SYSTEM).seal();
       progress.accept("The original is sealed, and acknowledges nothing more");
+      return true;
     } catch (VarveException e) {
       String risk =
           "The original could not be sealed, so it may go on acknowledging what the standby never gets: "
@@ -83,6 +84,7 @@ public final class Failover {
             e);
       }
       progress.accept(risk);
+      return false;
     }
   }
 }

@@ -38,13 +38,20 @@ public record Promotion(ObjectStore objects, boolean acceptsLoss) {
 
   /** Checks first, while its followers can still mend the standby. */
   public PromotionReport run() {
+    return run(false);
+  }
+
+  /**
+   * @param isLevel whether the standby has the last commit that the original will ever make
+   */
+  PromotionReport run(boolean isLevel) {
     requireWhole();
     Standby standby = new Standby(objects);
     standby.fence();
     Inspected last = inspect(false);
-    PromotionReport report = last.report();
+    PromotionReport report = isLevel ? last.report().cancellingNothing() : last.report();
     requireAskedFor(report);
-    CatalogImage state = report.state();
+    CatalogImage state = report.state().cancelling(report.cancelled());
     // The original's stores keep their rows, so an erasure must wait until they are forgotten.
     Copy.found(
         objects,

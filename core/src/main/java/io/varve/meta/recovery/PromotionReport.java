@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param wholeAt it has all that the original had acknowledged by then
  * @param seenCommit the last that a follower found in the original
  * @param faults the state's files that the standby lacks
+ * @param cancelled the state's unfinished jobs that do not run again
  */
 public record PromotionReport(
     CatalogImage state,
     Instant wholeAt,
     long seenCommit,
     Instant seenAt,
-    List<Verify.Fault> faults) {
+    List<Verify.Fault> faults,
+    List<Long> cancelled) {
 
   static PromotionReport of(Whole whole, @Nullable Sighting noted, List<Verify.Fault> faults) {
     Sighting own = whole.sighting();
@@ -37,7 +39,12 @@ public record PromotionReport(
         Instant.ofEpochMilli((seen.commit() == own.commit() ? seen : own).wallMillis()),
         seen.commit(),
         Instant.ofEpochMilli(seen.wallMillis()),
-        faults);
+        faults,
+        new UnfinishedJobs(whole.state().timeline()).toCancelBlindly());
+  }
+
+  PromotionReport cancellingNothing() {
+    return new PromotionReport(state, wholeAt, seenCommit, seenAt, faults, List.of());
   }
 
   /**
@@ -65,7 +72,7 @@ public record PromotionReport(
     }
     lines.addAll(
         RestoreReport.linesOf(
-            state, original == null ? state : original.latest(), List.of(), faults));
+            state, original == null ? state : original.latest(), cancelled, faults));
     return lines;
   }
 

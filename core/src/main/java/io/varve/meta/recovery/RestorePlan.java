@@ -8,9 +8,7 @@ import io.varve.meta.recovery.History.Start;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.timeline.Condemned;
-import io.varve.timeline.Job;
 import io.varve.timeline.ObjectKeys;
-import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.catalog.NeededFile;
 import java.util.ArrayList;
@@ -69,32 +67,8 @@ record RestorePlan(
     return new RestorePlan(history, true, backup, backup.image(), skipped);
   }
 
-  /**
-   * The state's unfinished jobs that must not take effect by themselves. One that has hidden rows
-   * may be the very reason to go back. Those behind it were meant for the rows that it left.
-   */
   private List<Long> jobsToCancel() {
-    Timeline latest = history.latest().timeline();
-    List<Long> cancelled = new ArrayList<>();
-    boolean rowsDiffer = false;
-    for (Job job : state.timeline().jobs()) {
-      if (!job.finished()) {
-        Job since = latest.job(job.id());
-        rowsDiffer |= since == null || (goesBack && hasCorrectedRows(since));
-        if (rowsDiffer || (since != null && since.state() == Job.State.FAILED)) {
-          cancelled.add(job.id());
-        }
-      }
-    }
-    return cancelled;
-  }
-
-  /** An edit that found nothing to change may find much in the backup's rows. */
-  private static boolean hasCorrectedRows(Job job) {
-    return job.state() == Job.State.SUCCEEDED
-        && job.spec().changesRows()
-        && (job.spec().kind().edits()
-            || (job.commit() != 0 && (job.figures() == null || job.figures().before().rows() > 0)));
+    return new UnfinishedJobs(state.timeline()).toCancel(history.latest().timeline(), goesBack);
   }
 
   CatalogImage withJobsCancelled() {

@@ -119,7 +119,7 @@ public record RestoreReport(
 
   private static String fateOf(Job job, List<Long> cancelled) {
     if (cancelled.contains(job.id())) {
-      return "is cancelled, since it or a job before it has corrected rows, or it is not known to have succeeded. Submit it again if you want it";
+      return "is cancelled, since it or a job before it has run or failed since, or may have. Submit it again if you want it";
     }
     if (job.spec().kind() == JobSpec.Kind.EXPORT || job.spec().replace() != 0) {
       return "fails, and must be submitted again";

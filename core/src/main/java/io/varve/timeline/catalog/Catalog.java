@@ -336,6 +336,7 @@ public final class Catalog {
     state.locks.forEach(
         lock -> locks.abort(lock.id(), "metadata was restored from a backup", true));
     new CutRules(state).forgetAll();
+    new ShownRules(state).historyEnded();
     sessions.closeAll();
     return new CatalogImage(state);
   }

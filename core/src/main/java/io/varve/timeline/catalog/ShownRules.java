@@ -63,6 +63,15 @@ record ShownRules(State state) {
     return true;
   }
 
+  /** The history that a restore gives up may have shown any record of a stream that runs. */
+  void historyEnded() {
+    for (TableView table : state.rules.since(Rules.V7) ? state.tables : List.<TableView>of()) {
+      table.streams().stream()
+          .filter(stream -> stream.state() == StreamView.State.RUNNING)
+          .forEach(stream -> raiseAll(table.name(), stream));
+    }
+  }
+
   /** For a stream whose tasks were not followed. */
   void raiseAll(String table, StreamView stream) {
     List<TableBook.LeftTopic> left = state.book(table).leftTopics();

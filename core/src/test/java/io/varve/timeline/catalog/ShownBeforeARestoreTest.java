@@ -5,7 +5,6 @@ import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.THE_HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.known.KnownBug;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.command.Command;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 /** The history that a restore gives up may have shown any of a stream's records. */
 final class ShownBeforeARestoreTest {
   @Test
-  @KnownBug(id = "N4297", failsWith = "the claim after a backup without pending rows")
   void aCorrectionWaitsForAStreamThatWasQuietAtTheBackup() {
     assertThat(claimAfterGoingBack(/* quiet= */ false)).isInstanceOf(Outcome.Refused.class);
     assertThat(claimAfterGoingBack(/* quiet= */ true))
