@@ -753,6 +753,14 @@ public sealed interface Command {
     public CommitReplace(long lock, @Nullable Integer parts) {
       this(lock, parts, null);
     }
+
+    /** Until then, every erasure accepts its losses. */
+    @Override
+    public Command beforeVersion7() {
+      Tombstones.Left left =
+          erased == null ? null : new Tombstones.Left(erased.tombstones(), erased.omitted());
+      return new CommitReplace(lock, parts, oldCarries, round, files, left, restated);
+    }
   }
 
   /**
