@@ -95,6 +95,7 @@ public record Backfill(
    * meanwhile. Rows that it would hide stop it, unless told to overwrite them.
    */
   public void over(Interval interval, Consent consent) {
+    var first = new FirstTry(api, table, interval, files.stream().sorted().toList());
     FileBatches batches = batchesFor(interval);
     var checked = new FileStamps(files);
     TableNow now = TableNow.of(api, table);
@@ -105,11 +106,7 @@ public record Backfill(
       Lock held = Lock.resume(api, lockFile, table, interval);
       Lock ended = held == null && Files.exists(lockFile) ? Lock.read(lockFile) : null;
       String lastTitle = String.valueOf(log.title());
-      Lock lock =
-          held != null
-              ? held
-              : Lock.takeForFiles(
-                  api, table, interval, LEASE, !consent.ignoreStreams(), consent.reopen());
+      Lock lock = held != null ? held : lock(first, ended, interval, consent);
       // A lock is right only for the files, and the wait for streams, that it was taken for.
       String unread = lock + " unread " + Disk.digestOf(files, checked, consent.ignoreStreams());
       if (held == null) {
@@ -147,8 +144,23 @@ public record Backfill(
       }
       var _ = releasing(lock, () -> guardAndReplace(lock, consent, earlier, checked, batches, log));
     }
+    first.forget();
     Disk.delete(lockFile);
     Disk.delete(Path.of(lockFile + ".sent"));
+  }
+
+  /** A run goes on from the first, unless that has committed or was ended on purpose. */
+  private Lock lock(FirstTry first, @Nullable Lock ended, Interval interval, Consent consent) {
+    String end = ended == null ? "" : ended.end(api);
+    if (consent.again()) {
+      first.forget();
+    } else if (ended != null && (Lock.isCommit(end) || Lock.isGivenUp(end))) {
+      first.forgetUnlessAfter(ended.id());
+    } else if (ended != null) {
+      first.wasNoLaterThan(ended.id());
+    }
+    return Lock.takeForFiles(
+        first, table, interval, LEASE, !consent.ignoreStreams(), consent.reopen());
   }
 
   /** What the files hold, and the digest of each. */
@@ -329,6 +341,7 @@ public record Backfill(
         .ifPresent(doubted -> guards(lock).requireNoneFiltered(() -> locked.count(doubted)));
     batches.warnOfGaps(output);
     LongAdder rows = new LongAdder();
+    LongAdder staged = new LongAdder();
     int parts;
     try (var progress = new Progress(output, "Uploading", FileBatches.size(files));
         var sending =
@@ -347,7 +360,8 @@ public record Backfill(
                       batch.body().length,
                       () -> {
                         log.sync();
-                        api.postRows(lock.path("data?part=" + part), batch.body());
+                        Json answer = api.postRows(lock.path("data?part=" + part), batch.body());
+                        staged.add(answer.get("rows").number());
                         return batch;
                       }));
       sending.finish();
@@ -355,18 +369,19 @@ public record Backfill(
     new TableFiles(api, table).replaceWith(lock.id(), files);
     beforeCommit.run();
     long commit = commit(lock, parts);
-    long stored = storedRows(lock, rows.sum());
+    long stored = storedRows(lock, staged.sum());
     output.result(
-        "Replaced %s of %s in %s with %s, at commit %d%s"
+        "Replaced %s of %s in %s with %s, at commit %d%s%s"
             .formatted(
                 BackfillGuards.described(hidden),
                 table,
                 lock.interval(),
                 Output.rows(stored),
                 commit,
-                stored == rows.sum()
+                stored == staged.sum()
                     ? ""
-                    : ". Dropped as repeats: " + Output.rows(rows.sum() - stored)));
+                    : ". Dropped as repeats: " + Output.rows(staged.sum() - stored),
+                Output.erased(rows.sum() - staged.sum())));
     return stored;
   }
 

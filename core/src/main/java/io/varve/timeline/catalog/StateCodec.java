@@ -154,6 +154,7 @@ final class StateCodec {
       state.breaks = channel.index(state.breaks, Lineage.Break.class);
       state.pinned = transferKept(state, state.pinned, Map.of(), channel);
       state.named = transferKept(state, state.named, spansOfSnapshots(state), channel);
+      state.requestBooks = channel.index(state.requestBooks, RequestBook.class);
     }
     return state;
   }

@@ -83,6 +83,7 @@ final class JobWork {
   private volatile boolean cancelled;
   private volatile boolean ranParts;
   private volatile boolean leavesTombstones;
+  private volatile boolean acceptsLoss;
   private volatile List<Integer> restated = List.of();
 
   /** {@code watched} counts what the context's threads for jobs allocate. */
@@ -169,11 +170,23 @@ final class JobWork {
                         tables,
                         () -> cancelled,
                         part -> {
-                          read.resultNow().check(part);
+                          checkPart(part);
                           ranParts = true;
                         });
-                return ExportQuery.plan(
-                    request, folder, Provenance.markOf(sources()), runner, read.resultNow());
+                CompletableFuture<?> guarded =
+                    request.guarded()
+                        ? retention.learn(this::retainedFrom, sources(), read.resultNow())
+                        : CompletableFuture.allOf();
+                return guarded.thenComposeAsync(
+                    _ ->
+                        ExportQuery.plan(
+                            request,
+                            folder,
+                            Provenance.markOf(sources()),
+                            runner,
+                            read.resultNow(),
+                            retention),
+                    context.jobs().executor());
               },
               context.jobs().executor());
     }
@@ -223,6 +236,11 @@ final class JobWork {
   /** For the commit: the columns that its statement gives other values, or null if it has none. */
   @Nullable List<Integer> restated() {
     return restated.isEmpty() ? null : restated;
+  }
+
+  /** Whether it is an erasure whose statement came with that. Call it once that is planned. */
+  boolean acceptsLoss() {
+    return acceptsLoss;
   }
 
   private JobSource sourceOf(ReplacePlan plan, JobScans scans) {
@@ -377,6 +395,7 @@ final class JobWork {
                   tables,
                   named -> SqlPlanner.planReplace(request.query(), named, QueryMemory.UNCOUNTED),
                   bound -> bound.rows().plan());
+          acceptsLoss = request.acceptsLoss() && spec.mode() == JobSpec.Mode.FINAL;
           if (request.usesTombstones()) {
             leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
             restated =
@@ -388,10 +407,7 @@ final class JobWork {
           CompletableFuture<?> guarded =
               request.acceptsLoss()
                   ? CompletableFuture.allOf()
-                  : retention.learn(
-                      name -> context.metadata().retainedFrom(present.presentName(name)),
-                      plan,
-                      read.resultNow());
+                  : retention.learn(this::retainedFrom, plan, read.resultNow());
           return guarded
               .thenComposeAsync(_ -> requireNoValueLost(plan, runner), context.jobs().executor())
               .thenCompose(_ ->
@@ -401,6 +417,10 @@ final class JobWork {
                       : CompletableFuture.completedFuture(use.apply(plan, runner)));
         },
         context.jobs().executor());
+  }
+
+  private CompletableFuture<Long> retainedFrom(String submittedName) {
+    return context.metadata().retainedFrom(present.presentName(submittedName));
   }
 
   private void checkPart(PlannedQuery part) {
