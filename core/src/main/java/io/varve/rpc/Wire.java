@@ -73,7 +73,7 @@ public final class Wire {
     return readBytes(in, readVarInt(in));
   }
 
-  static byte[] readBytes(ByteBuf in, int length) {
+  public static byte[] readBytes(ByteBuf in, int length) {
     byte[] bytes = new byte[available(in, length)];
     in.readBytes(bytes);
     return bytes;

@@ -121,6 +121,17 @@ public record Bucket(
     return withEntries(kept, pending);
   }
 
+  /** How many entries {@link #inSlots} would keep, without unpacking them. */
+  public int countInSlots(int keyColumn, long slots) {
+    int count = pending.size();
+    for (List<Entry> part : committedIndex().parts()) {
+      for (int row = 0; row < part.size(); row++) {
+        count += keyColumn < 0 || (EntryPacker.slotsIn(part, row, keyColumn) & slots) != 0 ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
   public static List<Entry> committedOf(List<Bucket> buckets) {
     return buckets.stream().flatMap(bucket -> bucket.committed.stream()).toList();
   }

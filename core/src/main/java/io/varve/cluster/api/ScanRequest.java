@@ -1,6 +1,7 @@
 package io.varve.cluster.api;
 
 import io.netty.buffer.ByteBuf;
+import io.varve.base.Mappers;
 import io.varve.query.plan.Params;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Wire;
@@ -15,10 +16,17 @@ import org.jspecify.annotations.Nullable;
  * Asks a store to scan some shards of a table, as they are at one commit.
  *
  * @param view the table itself, for a store that does not hold this commit or these shards
+ * @param encodedView what a store gets in its place, to decode once it has the memory
  */
-public record ScanRequest(Query query, ShardRange range, Want want, @Nullable View view) {
+@SuppressWarnings("ArrayRecordComponent")
+public record ScanRequest(
+    Query query, ShardRange range, Want want, @Nullable View view, byte @Nullable [] encodedView) {
 
   private static final Codec<View> VIEW = Codec.of(View.class);
+  private static final Codec<byte[]> ENCODED_VIEW =
+      Codec.of(
+          (bytes, out) -> out.writeInt(bytes.length).writeBytes(bytes),
+          in -> Wire.readBytes(in, in.readInt()));
   private static final List<Want> WANTS = List.of(Want.values());
 
   /**
@@ -90,7 +98,23 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
   }
 
   /** A table's buckets that a query touches, and the writers that hold their live rows. */
-  public record View(TableView table, List<Node> nodes) {}
+  public record View(TableView table, List<Node> nodes) {
+    public static View of(byte[] encoded) {
+      return Wire.decoding(() -> Mappers.BINARY.readValue(encoded, View.class));
+    }
+  }
+
+  public ScanRequest(Query query, ShardRange range, Want want, @Nullable View view) {
+    this(query, range, want, view, null);
+  }
+
+  public boolean hasView() {
+    return view != null || encodedView != null;
+  }
+
+  public ScanRequest with(View table) {
+    return new ScanRequest(query, range, want, table);
+  }
 
   public long slots() {
     return range.slots();
@@ -102,7 +126,7 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
       return this;
     }
     long millis = Math.max(1, query.timeoutMillis - nanos / 1_000_000);
-    return new ScanRequest(query.with(millis, query.shape, query.lostRollups), range, want, view);
+    return new ScanRequest(query.with(millis, query.shape, query.lostRollups), range, want, view, encodedView);
   }
 
   void write(ByteBuf out) {
@@ -128,7 +152,7 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
   static ScanRequest readWithShape(ByteBuf in) {
     ScanRequest rest = read(in);
     Query query = rest.query.with(rest.query.timeoutMillis, in.readInt(), rest.query.lostRollups);
-    return new ScanRequest(query, rest.range, rest.want, rest.view);
+    return new ScanRequest(query, rest.range, rest.want, null, rest.encodedView);
   }
 
   static void writeCuts(List<Long> cuts, ByteBuf out) {
@@ -158,6 +182,6 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
             .without(readCuts(in));
     ShardRange range = new ShardRange(in.readLong(), in.readUnsignedByte());
     Want want = WANTS.get(in.readByte());
-    return new ScanRequest(query, range, want, in.readBoolean() ? VIEW.read(in) : null);
+    return new ScanRequest(query, range, want, null, in.readBoolean() ? ENCODED_VIEW.read(in) : null);
   }
 }

@@ -31,6 +31,10 @@ public final class MemoryPool {
     return new QueryMemory(this);
   }
 
+  public long capacity() {
+    return capacity;
+  }
+
   public long usedBytes() {
     return used.get();
   }

@@ -100,12 +100,18 @@ final class Attempt implements Round.Requests {
 
   @Override
   public CompletableFuture<ScanReply> send(Leg leg, Consumer<StoreLink> whenSilent) {
-    ScanRequest.View view = adHoc.contains(leg) ? plan.view(leg) : null;
-    if (view != null) {
-      unsent.put(leg, plan.coverageOutside(view));
-    }
-    var request = new ScanRequest(plan.query(), plan.shardsOf(leg), want, view);
-    return leg.store().scan(request, plan.flow(), plan.deadlineNanos(), whenSilent);
+    var request = new ScanRequest(plan.query(), plan.shardsOf(leg), want, null);
+    var view =
+        adHoc.contains(leg)
+            ? new StoreLink.LaterView(plan.viewBytes(leg), () -> viewOf(leg), context.mergers())
+            : null;
+    return leg.store().scan(request, view, plan.flow(), plan.deadlineNanos(), whenSilent);
+  }
+
+  private ScanRequest.View viewOf(Leg leg) {
+    ScanRequest.View view = plan.view(leg);
+    unsent.put(leg, plan.coverageOutside(view));
+    return view;
   }
 
   @Override

@@ -29,6 +29,11 @@ record ScanPlan(
     Demand demand,
     Age age) {
 
+  /** What a view takes for each, once it is encoded. */
+  private static final int BUCKET_BYTES = 20;
+
+  private static final int ENTRY_BYTES = 96;
+
   Snapshot snapshot() {
     return chosen.snapshot();
   }
@@ -79,6 +84,15 @@ record ScanPlan(
   long coverageOutside(ScanRequest.View view) {
     return snapshot().coverage(table, range)
         - view.table().buckets().stream().mapToLong(ScanReply::coverageOf).sum();
+  }
+
+  /** About the size of a leg's view, without making it. */
+  long viewBytes(Leg leg) {
+    long read = shardsOf(leg).slots();
+    int key = table.schema().keyColumn();
+    return table.buckets(range).stream()
+        .mapToLong(bucket -> BUCKET_BYTES + (long) ENTRY_BYTES * bucket.countInSlots(key, read))
+        .sum();
   }
 
   /** What a store needs of the table to answer a leg: none of the other slots' entries. */

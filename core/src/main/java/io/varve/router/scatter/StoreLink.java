@@ -2,6 +2,7 @@ package io.varve.router.scatter;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
+import io.varve.base.MemoryLine;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.Braking;
 import io.varve.cluster.api.ScanReply;
@@ -19,16 +20,14 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A router's calls to one store, and what they have shown of it. */
 final class StoreLink {
-  /** A view may be megabytes, so what the store would refuse is refused before it is encoded. */
-  private static final int MAX_VIEWS = 256;
-
   /** One call seems stuck, as on a slow disk, after this and a third of its time. */
   private static final Duration STUCK_CALL = Timeouts.STORE_WORKING;
 
@@ -44,6 +43,9 @@ final class StoreLink {
     SILENT,
     UNREACHABLE
   }
+
+  /** A view of about so many bytes, which is made in its turn, on those threads if it is large. */
+  record LaterView(long bytes, Supplier<ScanRequest.View> maker, Executor threads) {}
 
   /** A scan, which may be held here for a while before it is sent. */
   private static final class Call implements Credit.Waiter {
@@ -109,7 +111,7 @@ final class StoreLink {
   private final Rpc rpc;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   private final Credits<Call> credits = new Credits<>(this::send);
-  private final Semaphore views = new Semaphore(MAX_VIEWS);
+  private final ViewTurns views;
   private final Silences silences = new Silences();
   private volatile Status status = Status.UNKNOWN;
   private volatile Health health = Health.UNREACHABLE;
@@ -133,7 +135,8 @@ final class StoreLink {
     void statusEnded(StoreLink link, Duration atLeast);
   }
 
-  StoreLink(String name, String address, Loop loop, Rpc rpc) {
+  StoreLink(String name, String address, Loop loop, Rpc rpc, MemoryLine allViews) {
+    views = new ViewTurns(allViews);
     this.name = name;
     this.address = address;
     this.loop = loop;
@@ -288,19 +291,25 @@ final class StoreLink {
    * stuck.
    */
   CompletableFuture<ScanReply> scan(
-      ScanRequest request, Flow flow, long deadlineNanos, Consumer<StoreLink> onSilence) {
-    boolean hasView = request.view() != null;
-    if (hasView && !views.tryAcquire()) {
-      return CompletableFuture.failedFuture(Refusal.AD_HOC.forFuture());
-    }
+      ScanRequest request, @Nullable LaterView view, Flow flow, long deadlineNanos, Consumer<StoreLink> onSilence) {
     long now = loop.nanos();
     Call call = new Call(request, flow.key(), now, deadlineNanos, onSilence);
     if (outstanding() == 0) {
       movedAtNanos = now;
     }
     calls.add(call);
-    credits.offer(call, flow.shape(), now);
-    return hasView ? call.reply.whenComplete((_, _) -> views.release()) : call.reply;
+    if (view == null) {
+      credits.offer(call, flow.shape(), now);
+    } else {
+      views.offer(
+          new ViewTurns.Scan(call.query, view.bytes, now + (deadlineNanos - now) / 2, call.reply),
+          () -> {
+            call.request = request.with(view.maker.get());
+            credits.offer(call, flow.shape(), loop.nanos());
+          },
+          view.threads);
+    }
+    return call.reply;
   }
 
   private void send(Call call, Credit<Call> credit, long now) {
@@ -363,6 +372,7 @@ final class StoreLink {
 
   @SuppressWarnings("FutureReturnValueIgnored") // A scan that misses this stops at its deadline.
   void cancel(long query, Flow flow) {
+    views.cancel(query);
     credits.drop(flow, call -> call.query == query, StoreLink::endUnsent);
     rpc.call(address, StoreApi.CANCEL, query, Timeouts.STATUS_TIMEOUT);
   }
@@ -396,6 +406,7 @@ final class StoreLink {
   private @Nullable Call oldestCall() {
     if (++watches % WATCHES_A_SWEEP == 0) {
       calls.removeIf(call -> call.reply.isDone());
+      views.refuseOverdue(loop.nanos());
       credits.review(loop.nanos(), this::refuseHeld);
     }
     Call oldest;

@@ -1,6 +1,7 @@
 package io.varve.router.scatter;
 
 import io.varve.base.Loop;
+import io.varve.base.MemoryLine;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.StoreApi.Status;
 import io.varve.router.scatter.StoreLink.Health;
@@ -50,6 +51,7 @@ final class Stores {
   private final @Nullable String zone;
   private final Runnable onStatus;
   private final List<StoreLink> links = new CopyOnWriteArrayList<>();
+  private final MemoryLine views = new MemoryLine(ViewTurns.ROUTER_BYTES);
   private final AtomicBoolean watching = new AtomicBoolean();
   private long commitInUse = StoreApi.Watch.NO_COMMIT;
   private List<Node> nodes = List.of();
@@ -78,7 +80,7 @@ final class Stores {
   void linkTo(List<Node> stores) {
     for (Node store : stores) {
       if (links.stream().noneMatch(link -> link.address().equals(store.rpc()))) {
-        StoreLink link = new StoreLink(store.name(), store.rpc(), loop, rpc);
+        StoreLink link = new StoreLink(store.name(), store.rpc(), loop, rpc, views);
         links.add(link);
         links.forEach(each -> each.shareWith(links.size()));
         link.askStatus(commitsInUse(), this::statusEnded);

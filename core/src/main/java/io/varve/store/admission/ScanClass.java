@@ -19,7 +19,7 @@ enum ScanClass implements FairQueue.Priced {
   /** It lacks many files, or has both fetched and run for long. It takes a place for each file. */
   COLD,
 
-  /** On an image made for it alone. It may fetch every file that it reads. */
+  /** On an image made from its request. It may fetch every file that it reads. */
   AD_HOC;
 
   private static final int FEW_FILES = 32;

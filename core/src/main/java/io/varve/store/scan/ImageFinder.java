@@ -2,6 +2,7 @@ package io.varve.store.scan;
 
 import io.varve.base.Loop;
 import io.varve.cluster.api.ScanRequest;
+import io.varve.schema.ShardRange;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
@@ -64,9 +65,9 @@ final class ImageFinder {
         });
   }
 
-  /** An image of the committed files in a view that came with the request. */
-  TableImage adHoc(ScanRequest request, TableView table) {
-    FollowedShards share = new FollowedShards(table.schema().keyColumn(), request.range());
+  /** An image of the committed files in a view that came with a request. */
+  TableImage adHoc(ShardRange range, TableView table) {
+    FollowedShards share = new FollowedShards(table.schema().keyColumn(), range);
     return TableReplica.ofCommittedFiles(table, share, cache, loop);
   }
 }

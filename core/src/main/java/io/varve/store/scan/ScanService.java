@@ -47,6 +47,7 @@ public final class ScanService {
   private final StoreEnv env;
   private final ScanGate gate;
   private final ImageFinder images;
+  private final AdHocImages adHoc;
   private final ImageLeases leases;
   private final Scanner scanner;
   private final LongAdder adHocRequests = new LongAdder();
@@ -54,6 +55,7 @@ public final class ScanService {
   public ScanService(StoreEnv env, SegmentCache cache, Images images, Layouts layouts) {
     this.env = env;
     this.images = new ImageFinder(env.loop(), images, cache);
+    adHoc = new AdHocImages(env.bounds().allScans(), env.loaders(), this.images::adHoc);
     gate = new ScanGate(env.loop(), env.cores().scans());
     leases = new ImageLeases(env.bounds().retainedBytes(), images::latest);
     scanner = new Scanner(env, cache, new ResultCache(env.bounds().resultBytes()), layouts);
@@ -127,7 +129,7 @@ public final class ScanService {
         gate.issue(
             query.id(),
             new Flow(query.tenant(), query.table(), query.shape(), query.key()),
-            request.view() != null,
+            request.hasView(),
             now + TimeUnit.MILLISECONDS.toNanos(query.timeoutMillis()),
             nanos -> {
               env.meter().addScan(query.table(), request.slots(), nanos);
@@ -149,14 +151,16 @@ public final class ScanService {
 
   private CompletableFuture<ScanReply> findImageAndAnswer(ScanCall call) {
     ScanRequest request = call.request();
-    ScanRequest.View view = request.view();
+    byte[] view = request.encodedView();
     if (view != null) {
       adHocRequests.increment();
+      AdHocImages.Use use = adHoc.open(view, request.range());
       // Making the image is much of the work, so it comes after the wait for a place.
       return call.ticket()
           .enter()
-          .thenApplyAsync(_ -> images.adHoc(request, view.table()), env.loaders())
-          .thenCompose(image -> answer(call, image, false));
+          .thenCompose(_ -> use.image())
+          .thenCompose(image -> answer(call, image, false))
+          .whenComplete((_, _) -> use.close());
     }
     TableImage held = images.held(request);
     return held != null

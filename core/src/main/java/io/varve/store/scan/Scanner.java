@@ -135,7 +135,7 @@ final class Scanner {
     lease.reads(pieces.files());
     int fetched = pieces.lacking().size();
     RollupDemand.Use use = work.use(request.query().table(), request.query().commit(), image);
-    if (pieces.metParts() && request.view() == null && select.select().grouped()) {
+    if (pieces.metParts() && !request.hasView() && select.select().grouped()) {
       ahead.observe(request, stage.id(), select, image);
     }
     CompletableFuture<Scan> scanned =
@@ -179,7 +179,7 @@ final class Scanner {
 
   private @Nullable Layout layoutFor(ScanRequest request, CompiledSelect select, TableImage image) {
     RollupNeed need = select.rollupNeed();
-    if (need == null || !request.query().fastPaths() || request.view() != null) {
+    if (need == null || !request.query().fastPaths() || request.hasView()) {
       return null;
     }
     int key = image.schema().keyColumn();
@@ -201,7 +201,7 @@ final class Scanner {
     return results.enabled()
         && request.query().fastPaths()
         && select.select().grouped()
-        && request.view() == null;
+        && !request.hasView();
   }
 
   /** What decides a request's partial results besides its files and window. */

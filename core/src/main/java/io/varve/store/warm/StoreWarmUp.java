@@ -63,7 +63,7 @@ public final class StoreWarmUp {
     return scan.apply(request)
         .thenApply(reply -> {
           if (reply instanceof ScanReply.Scanned
-              && request.view() == null
+              && !request.hasView()
               && !ScanCopies.isCopy(request)) {
             recent.add(request, bytesOf(request.query()), arrivedAt);
           }
