@@ -77,13 +77,17 @@ public final class Rig {
   public final List<Command> log = new ArrayList<>();
   public final List<RowBatch> appended = new ArrayList<>();
   public final List<String> reads = new ArrayList<>();
+
+  /** What becomes of the bytes of a read on their way. */
+  public UnaryOperator<byte[]> reply = bytes -> bytes;
+
   public final MemoryObjectStore objects =
       new MemoryObjectStore() {
         @Override
         public byte[] get(String key, long offset, int length) {
           reads.add(key);
           bytesRead += length;
-          return super.get(key, offset, length);
+          return reply.apply(super.get(key, offset, length));
         }
 
         @Override

@@ -126,7 +126,8 @@ public record ScanRequest(
       return this;
     }
     long millis = Math.max(1, query.timeoutMillis - nanos / 1_000_000);
-    return new ScanRequest(query.with(millis, query.shape, query.lostRollups), range, want, view, encodedView);
+    return new ScanRequest(
+        query.with(millis, query.shape, query.lostRollups), range, want, view, encodedView);
   }
 
   void write(ByteBuf out) {
@@ -182,6 +183,7 @@ public record ScanRequest(
             .without(readCuts(in));
     ShardRange range = new ShardRange(in.readLong(), in.readUnsignedByte());
     Want want = WANTS.get(in.readByte());
-    return new ScanRequest(query, range, want, null, in.readBoolean() ? ENCODED_VIEW.read(in) : null);
+    return new ScanRequest(
+        query, range, want, null, in.readBoolean() ? ENCODED_VIEW.read(in) : null);
   }
 }

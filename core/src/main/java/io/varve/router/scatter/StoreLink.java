@@ -291,7 +291,11 @@ final class StoreLink {
    * stuck.
    */
   CompletableFuture<ScanReply> scan(
-      ScanRequest request, @Nullable LaterView view, Flow flow, long deadlineNanos, Consumer<StoreLink> onSilence) {
+      ScanRequest request,
+      @Nullable LaterView view,
+      Flow flow,
+      long deadlineNanos,
+      Consumer<StoreLink> onSilence) {
     long now = loop.nanos();
     Call call = new Call(request, flow.key(), now, deadlineNanos, onSilence);
     if (outstanding() == 0) {

@@ -142,7 +142,8 @@ final class AdHocImages {
   private synchronized Shared join(Key key) {
     if (encodedBytes > 0
         && encodedBytes + key.view.length > pool.capacity() / ENCODED_SHARE
-        && (imageBytesOf(key.view) > SMALL_BYTES || encodedBytes > pool.capacity() / IMAGES_SHARE)) {
+        && (imageBytesOf(key.view) > SMALL_BYTES
+            || encodedBytes > pool.capacity() / IMAGES_SHARE)) {
       throw new VarveException(
           ErrorCode.OVERLOADED,
           "Too many queries on snapshots, locks or lost shards wait for a store's memory. Try again shortly.");

@@ -110,7 +110,15 @@ public final class Inputs {
     return before.key().equals(after.key()) && after.offset() - endOf(before) <= maxGap;
   }
 
+  /** One bad reply says nothing of an object, so what seems lost is asked for once more. */
   private void read(Span span) {
+    readOnce(span);
+    List<Entry> doubted = span.entries().stream().filter(this::isLost).toList();
+    doubted.forEach(entry -> damage.remove(entry.origin()));
+    neighbours(doubted, 0).forEach(this::readOnce);
+  }
+
+  private void readOnce(Span span) {
     try {
       TaskBuffers.Fetched bytes = buffers.fetch(span.range());
       for (Entry entry : span.entries()) {

@@ -10,7 +10,7 @@ import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.MemoryPool;
 import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
-import io.varve.store.cache.HeapCopies;
+import io.varve.store.HeapCopies;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.image.Images;
 import io.varve.worker.Rig;

@@ -2,7 +2,9 @@ package io.varve.worker.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Suspects;
+import io.varve.base.VarveException;
 import io.varve.known.KnownBug;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.segment.SampleRows;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MergesTest {
   @TempDir Path scratch;
@@ -349,6 +353,28 @@ class MergesTest {
     rig.startWorker();
     rig.loop.run(5000);
     assertThat(rig.entries()).hasSize(2).contains(damaged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneBadReplyIsNoDamage(boolean missing) {
+    rig.append(10, 0);
+    rig.append(10, 0);
+    rig.reply =
+        bytes -> {
+          rig.reply = UnaryOperator.identity();
+          if (missing) {
+            throw new VarveException(ErrorCode.NOT_FOUND, "No such key");
+          }
+          byte[] changed = bytes.clone();
+          changed[20] ^= 1;
+          return changed;
+        };
+    rig.startWorker();
+    rig.loop.run(5000);
+
+    assertThat(rig.entries()).hasSize(1);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
   }
 
   @Test
