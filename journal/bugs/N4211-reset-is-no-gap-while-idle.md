@@ -7,5 +7,6 @@
 **Cause.** The loss was noted only at the first commit past it.
 
 **Fix.** The check also compares each partition's position with what it had taken. Noting the loss at the reset would be wrong, since a second reset can take it back.
+A topic that a dimension table has left is now a gap too, since no event's time tells how far it had come.
 
 **Test.** `CompletenessRulesTest.theyAreAGapBeforeThePartitionGetsAnotherRecord`.

@@ -446,6 +446,17 @@ final class PostgresTest {
     }
   }
 
+  /** N4205. */
+  @Test
+  void aCastOfTextThatIsNoNumberFails() throws SQLException {
+    String total = "SELECT SUM(%s(id || ',5' AS BIGINT)) FROM clicks";
+    try (Connection connection = connect(port, ADMIN, "")) {
+      assertThatThrownBy(() -> run(connection, total.formatted("CAST")))
+          .hasMessageContaining("cannot be read as a BIGINT");
+      assertThat(run(connection, total.formatted("TRY_CAST"))).isEqualTo("null");
+    }
+  }
+
   @Test
   void aPreparedStatementFollowsAChangeOfColumns() throws Exception {
     try (Connection connection = connect(port, ADMIN, "prepareThreshold=1")) {

@@ -131,8 +131,11 @@ record CompletenessRules(State state) {
     }
   }
 
-  /** Nothing tells what is unread in a topic that had come only part of the way. */
-  private static void addLeftTopics(
+  /**
+   * Nothing tells what is unread in a topic that had come only part of the way. A dimension table's
+   * records have no time, so any of its topics may have.
+   */
+  private void addLeftTopics(
       TableView table, TableBook book, long start, long through, List<Gap> gaps) {
     for (TableBook.LeftTopic topic : book.leftTopics()) {
       boolean isRead = table.streams().stream().anyMatch(each -> topic.id().equals(each.topicId()));
@@ -141,7 +144,8 @@ record CompletenessRules(State state) {
               .filter(offset -> offset.partition().topicId().equals(topic.id()))
               .map(TableBook.Offset::latest)
               .anyMatch(latest -> latest != null && latest >= start && latest < through);
-      if (!isRead && stoppedShort) {
+      boolean untold = table.schema().keyed() && state.rules.since(Rules.V7);
+      if (!isRead && (stoppedShort || untold)) {
         gaps.add(
             new Gap(
                 pathOf(table, topic.stream()) + "/left",

@@ -82,7 +82,8 @@ final class SegmentEditor {
     params = counting.params();
     mapping =
         new RowMapping(plan.rewrite().stages().getFirst(), schema.types(), plan.rewrite().params());
-    tombstones = leavesTombstones ? new TombstoneCollector(table, plan, mapping) : null;
+    var collector = leavesTombstones ? new TombstoneCollector(table, plan, mapping) : null;
+    tombstones = collector != null && collector.changesRows() ? collector : null;
     limits = context.capacity().threadLimits(cancelled);
   }
 

@@ -126,6 +126,11 @@ final class TombstoneCollector {
     maxRows = Tombstones.MAX_OF_AN_ERASURE * 2 / (restated.isEmpty() ? 2 : 3);
   }
 
+  /** Otherwise the statement only rewrites files, and needs no tombstones. */
+  boolean changesRows() {
+    return deletes || !changed.isEmpty();
+  }
+
   /** {@code SET price = price} only rewrites files. */
   private static boolean keeps(Expr output, int column) {
     return switch (AssignmentCast.unchecked(output)) {
@@ -197,9 +202,6 @@ final class TombstoneCollector {
 
   /** Narrowest first. A statement that names only times is no reason to refuse their refill. */
   private List<Group> looserGroupsFor(Interval bucket) {
-    if (!deletes && changed.isEmpty()) {
-      return List.of();
-    }
     if (schema.keyed()) {
       return List.of(group(Kind.KEY, schema.columns().size()));
     }

@@ -4,6 +4,9 @@ import static io.varve.timeline.catalog.World.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
 import io.varve.timeline.Completeness;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
@@ -102,6 +105,27 @@ final class CompletenessRulesTest extends RaceSetting {
     var again = new Completeness(H + HOUR, List.of(PATH + "0", PATH + "1", PATH + "left"));
     assertThat(rules.require(again, List.of(world.table()), THE_HOUR).accept())
         .isEqualTo(PARTITIONS);
+  }
+
+  /** N4211. */
+  @Test
+  void anyTopicThatADimensionTableHasLeftIsAGap() {
+    world.done(new Command.DeleteStream(world.request(), TABLE, STREAM));
+    var keyed =
+        new TableSchema(
+            TimeSpec.none(TimeSpec.Format.ISO),
+            World.SCHEMA.columns(),
+            Granularity.DAY,
+            List.of(),
+            List.of(),
+            null);
+    var asked = new Completeness(H + HOUR, List.of(PATH + "left"));
+
+    assertThat(
+            new CompletenessRules(world.catalog.image().thaw())
+                .require(asked, List.of(world.table().withSchema(keyed)), null)
+                .accept())
+        .containsExactly(PATH + "left");
   }
 
   /** N2642. */

@@ -226,6 +226,14 @@ final class TombstonesTest extends OnATableWithErasures {
     assertThat(rig.entries()).as("the erased row's event").isEmpty();
   }
 
+  @Test
+  void aStatementThatOnlyRewritesFilesNeedsNoRoomForTombstones() {
+    read(Kind.LOAD, PEOPLE);
+    erase(Kind.UPDATE, "UPDATE t SET text = text");
+
+    assertThat(rig.logged(Command.CommitReplace.class).getLast().erased()).isNull();
+  }
+
   /** N2640. */
   @Test
   void anEventStaysErasedThoughItReachesKafkaAtAnotherTime() {
