@@ -102,7 +102,7 @@ public record InsertBinder(Binding binding, List<Column> targets) {
     for (int row = 0; given.type() == ColumnType.STRING && row < given.values().length; row++) {
       if (times.isNull(row) && !given.isNull(row)) {
         throw SqlErrors.invalid(
-            "%s is not a time for the column %s: to store null instead, add a CAST"
+            "%s is not a time for the column %s: to store null instead, add a TRY_CAST"
                 .formatted(
                     BadValue.quote(given.dictionary().get((int) given.values()[row])),
                     target.name()));
@@ -112,7 +112,7 @@ public record InsertBinder(Binding binding, List<Column> targets) {
 
   private Expr assigned(Expr given, Column target) {
     boolean spellsTime = target.type() == ColumnType.TIMESTAMP && Typed.isText(given);
-    Expr value = spellsTime ? binding.coercion().cast(given, ColumnType.TIMESTAMP) : given;
+    Expr value = spellsTime ? binding.coercion().castOrNull(given, ColumnType.TIMESTAMP) : given;
     return AssignmentCast.of(value, _ -> -1, target, binding.coercion());
   }
 
