@@ -152,10 +152,15 @@ public final class RecordReader {
     filtered = row.takeFiltered();
     bytesOfPieces = 0;
     if (longest > LONG_RECORD_BYTES) {
-      longest = 0;
-      row = RowAssembler.ofChunks(layout, window, this::keep);
-      json = new JsonRowReader(row, keys);
+      releaseBuffers();
     }
     return rows;
+  }
+
+  /** Call it only just after {@link #finish}. */
+  public void releaseBuffers() {
+    longest = 0;
+    row = RowAssembler.ofChunks(layout, window, this::keep);
+    json = new JsonRowReader(row, keys);
   }
 }

@@ -36,10 +36,25 @@ public final class SegmentPack {
   /** The same, but a bucket with many rows gets a segment for each of up to so many groups. */
   public static List<EncodedSegment> encode(
       TableSchema schema, BucketedRows rows, int groups, HeapBudget budget) {
+    List<EncodedSegment> segments = new ArrayList<>();
+    divide(
+        schema,
+        rows,
+        groups,
+        (part, copiedBytes, withRollups) ->
+            segments.add(write(schema, part, copiedBytes, withRollups, budget)));
+    return segments;
+  }
+
+  /** Takes the rows of one segment. */
+  interface Parts {
+    void accept(Block rows, long copiedBytes, boolean withRollups);
+  }
+
+  static void divide(TableSchema schema, BucketedRows rows, int groups, Parts each) {
     boolean divides =
         groups > 1 && schema.keyColumn() >= 0 && rows.rows().rows() > Entry.MAX_FRESH_ROWS;
     byte[] slots = divides ? rows.rows().slots(schema.keyColumn()) : new byte[0];
-    List<EncodedSegment> segments = new ArrayList<>();
     for (int run = 0; run < rows.buckets().length; run++) {
       int size = rows.size(run);
       int end = rows.ends()[run];
@@ -48,14 +63,13 @@ public final class SegmentPack {
               ? GroupParts.of(slots, end - size, end, groups)
               : List.of();
       if (parts.isEmpty()) {
-        segments.add(write(schema, rows.run(run), 0, size >= MIN_ROWS_FOR_ROLLUPS, budget));
+        each.accept(rows.run(run), 0, size >= MIN_ROWS_FOR_ROLLUPS);
       }
       for (int[] part : parts) {
         RowBatch copy = rows.rows().take(part);
-        segments.add(write(schema, BlockView.of(copy), copy.heapBytes(), true, budget));
+        each.accept(BlockView.of(copy), copy.heapBytes(), true);
       }
     }
-    return segments;
   }
 
   private static EncodedSegment write(

@@ -69,6 +69,7 @@ final class ChunkDecoder {
   private ErasedRows erased = ErasedRows.NONE;
   private @Nullable String topicId;
   private boolean hurried = true;
+  private boolean grown;
   private @Nullable Executor elsewhere;
 
   ChunkDecoder(
@@ -96,6 +97,14 @@ final class ChunkDecoder {
     hurried = moreWait;
   }
 
+  /** Readers keep buffers as large as their largest slice, which a quiet task has no use for. */
+  void rest() {
+    if (grown) {
+      readers.forEach(RecordReader::releaseBuffers);
+      grown = false;
+    }
+  }
+
   /** With an executor, all slices are parsed there, and none on the caller's thread. */
   void parseOn(@Nullable Executor executor) {
     elsewhere = executor;
@@ -117,6 +126,7 @@ final class ChunkDecoder {
     while (readers.size() < count) {
       readers.add(new RecordReader(schema, nearKeys));
     }
+    grown |= records.size() >= MIN_SLICE_RECORDS;
     PackedRecords packed = PackedRecords.of(records);
     List<CompletableFuture<Optional<Slice>>> parsing = new ArrayList<>();
     for (int nth = 0; nth < count; nth++) {

@@ -23,6 +23,7 @@ final class Committer {
       Generation generation,
       TableSchema schema,
       int groups,
+      long heapBytes,
       OriginPool.Cut origins,
       List<Advance> advances,
       Map<Integer, ReadSpan> spans,
@@ -62,7 +63,9 @@ final class Committer {
   private Generation.Uploaded store(Plan plan) {
     Generation rows = plan.generation();
     return CompletableFuture.supplyAsync(
-            () -> rows.upload(env, plan.schema(), plan.origins().filled(), plan.groups()),
+            () ->
+                rows.upload(
+                    env, plan.schema(), plan.origins().filled(), plan.groups(), plan.heapBytes()),
             rows.hasBacklog() ? env.backlogs() : Runnable::run)
         .join();
   }

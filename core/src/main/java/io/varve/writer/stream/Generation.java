@@ -3,20 +3,19 @@ package io.varve.writer.stream;
 import io.varve.base.Interval;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.schema.TableSchema;
-import io.varve.segment.EncodedSegment;
 import io.varve.segment.SegmentWriter;
-import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Command.Sealed;
-import io.varve.writer.env.SegmentPack;
+import io.varve.writer.env.BoundedUpload;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.live.BucketedRows;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -138,21 +137,24 @@ final class Generation {
    *
    * @param origins one for each bucket that has rows outside the backlog, in the buckets' order
    * @param groups between how many groups of slots a backlog's large buckets are divided
+   * @param heapBytes what encoding one of its segments may take
    */
-  Uploaded upload(WriterEnv env, TableSchema schema, List<Long> origins, int groups) {
-    List<EncodedSegment> segments = new ArrayList<>();
-    for (List<Block> runs : byBucket(batches).values()) {
+  Uploaded upload(
+      WriterEnv env, TableSchema schema, List<Long> origins, int groups, long heapBytes) {
+    BoundedUpload segments = new BoundedUpload(env, schema, heapBytes);
+    Collection<List<Block>> live = byBucket(batches).values();
+    for (List<Block> runs : live) {
       // Stores have these rows in memory until a merge replaces them.
       segments.add(SegmentWriter.writeWithoutRollups(schema, runs));
     }
-    int sealed = segments.size();
+    int sealed = live.size();
     byBucket(backlog)
         .forEach((bucket, runs) -> {
           RowBatch all = RowBatch.concat(runs);
           var one = new BucketedRows(new long[] {bucket}, new int[] {all.rows()}, all);
-          segments.addAll(SegmentPack.encode(schema, one, groups, HeapBudget.unlimited()));
+          segments.add(one, groups);
         });
-    List<StoredSegment> stored = SegmentPack.upload(env, segments);
+    List<StoredSegment> stored = segments.finish();
     return new Uploaded(
         IntStream.range(0, sealed)
             .mapToObj(i -> new Sealed(origins.get(i), stored.get(i)))

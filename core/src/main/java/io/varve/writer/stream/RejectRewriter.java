@@ -9,7 +9,6 @@ import io.varve.cluster.api.RejectedRecord.Loaded;
 import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.node.StreamKeys;
 import io.varve.schema.TableSchema;
-import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.FormerSource;
@@ -21,8 +20,8 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.writer.env.BoundedUpload;
 import io.varve.writer.env.Receipts;
-import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.live.BucketedRows;
 import io.varve.writer.source.SchemaRegistry;
@@ -209,13 +208,9 @@ final class RejectRewriter {
     boolean whole = done == records.size();
     long rejected = whole ? left.size() : 0;
     left.addAll(records.subList(done, records.size()));
-    List<StoredSegment> segments =
-        SegmentPack.upload(
-            env,
-            SegmentPack.encode(
-                schema,
-                BucketedRows.of(rows, schema.segmentGranularity()),
-                HeapBudget.unlimited()));
+    BoundedUpload upload = new BoundedUpload(env, schema, MAX_HELD_BYTES);
+    upload.add(BucketedRows.of(rows, schema.segmentGranularity()), 1);
+    List<StoredSegment> segments = upload.finish();
     long request = requests.getAsLong();
     long commit = swap(request, table.name(), stream, inputs, left, segments, refills, filtered);
     if (schema.hasIdentity() && !segments.isEmpty()) {

@@ -284,6 +284,7 @@ public final class StreamTask {
       return;
     }
     if (records.records().isEmpty()) {
+      decoder.rest();
       if (!holdsBack(records)) {
         advance(records);
       }
@@ -610,6 +611,7 @@ public final class StreamTask {
                 open,
                 schema,
                 groups,
+                memoryBytes(),
                 cut,
                 advances,
                 reader.spansOf(advances),

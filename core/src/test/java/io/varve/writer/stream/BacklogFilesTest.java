@@ -1,16 +1,30 @@
 package io.varve.writer.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.Need;
+import io.varve.input.RecordReader;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.Projection;
 import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Task;
 import io.varve.timeline.Width;
 import io.varve.timeline.command.Command;
+import io.varve.writer.live.BucketedRows;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +55,44 @@ final class BacklogFilesTest {
     rig.loop.run(1_000);
     assertThat(rig.visible()).hasSize(BACKLOG + 5);
     assertThat(rig.table().tasks()).noneMatch(Task::lagging);
+  }
+
+  @Test
+  void projectionsThatOutgrowTheHeapAreWrittenInPieces() {
+    List<String> dimensions = IntStream.range(0, 16).mapToObj(i -> "d" + i).toList();
+    List<String> measures = IntStream.range(0, 20).mapToObj(i -> "m" + i).toList();
+    List<Column> columns = new ArrayList<>(List.of(Column.TIME));
+    Stream.concat(dimensions.stream(), measures.stream())
+        .forEach(name -> columns.add(new Column(name, ColumnType.LONG)));
+    List<Projection> projections =
+        dimensions.stream()
+            .map(name -> new Projection(Granularity.HOUR, List.of(name), measures))
+            .toList();
+    var schema =
+        new TableSchema(
+            new TimeSpec("ts", TimeSpec.Format.MILLIS),
+            columns,
+            Granularity.HOUR,
+            List.of(),
+            projections,
+            null);
+    var reader = new RecordReader(schema);
+    Random random = new Random(1);
+    for (int row = 0; row < 32_000; row++) {
+      StringJoiner record = new StringJoiner(",", "{\"ts\":1700000000000,", "}");
+      dimensions.forEach(name -> record.add("\"" + name + "\":" + random.nextInt(10_000)));
+      measures.forEach(name -> record.add("\"" + name + "\":" + random.nextInt()));
+      assertThat(reader.add(record.toString().getBytes(UTF_8), null)).isNull();
+    }
+    Generation backlog = new Generation();
+    var rows = BucketedRows.of(reader.finish(), Granularity.HOUR);
+    backlog.addBacklog(new DecodedRecords(rows, List.of(), 0, new LatestEvents()), 0);
+    long heapBytes = 16 << 20;
+
+    var stored = backlog.upload(rig.env(), schema, List.of(), 1, heapBytes).backlog();
+
+    assertThat(stored.stream().mapToLong(each -> each.summary().rows()).sum()).isEqualTo(32_000);
+    assertThat(rig.objects.list("")).allMatch(object -> object.size() < heapBytes);
   }
 
   @Test
