@@ -17,6 +17,7 @@ final class DimensionLoad {
   private final Output output;
   private long added;
   private long present;
+  private long erased;
   private long nextSeq;
 
   DimensionLoad(Api api, String table, String label, FileBatches batches, Output output) {
@@ -34,11 +35,12 @@ final class DimensionLoad {
     }
     batches.warnOfGaps(output);
     output.result(
-        "Loaded %s into %s, which keeps the last row of each key%s"
+        "Loaded %s into %s, which keeps the last row of each key%s%s"
             .formatted(
                 Output.rows(added),
                 table,
-                present == 0 ? "" : ", and skipped " + Output.rows(present) + " loaded before"));
+                present == 0 ? "" : ", and skipped " + Output.rows(present) + " loaded before",
+                Output.erased(erased)));
     if (added == 0 && present > 0) {
       output.note(
           "Nothing was loaded. To write a file's rows over later changes, give --as with a new name.");
@@ -61,13 +63,15 @@ final class DimensionLoad {
         batches.width(),
         batch -> {
           // The table compares the last batch that it has, which shows whether they are cut alike.
-          if (nextSeq >= sent - 1) {
-            var _ = api.postRows(marks.path(producer, nextSeq), batch.body());
-          }
+          long dropped =
+              nextSeq >= sent - 1
+                  ? FileLoad.erasedBy(api.postRows(marks.path(producer, nextSeq), batch.body()))
+                  : 0;
           if (nextSeq++ < sent) {
             present += batch.rows();
           } else {
-            added += batch.rows();
+            added += batch.rows() - dropped;
+            erased += dropped;
           }
           progress.advance(batch.fileBytes(), batch.rows());
         });
