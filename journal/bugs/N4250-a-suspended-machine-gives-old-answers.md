@@ -1,0 +1,12 @@
+# N4250: after a suspended machine wakes, old answers pass for fresh ones
+
+**Open.**
+
+**Found by** an independent tester (a model), on real processes. A preloaded library held their monotonic clock while they were stopped, as Linux does on a suspended machine. No real machine was suspended.
+
+**How it showed.** A router slept for 8 s. Of 24 queries that were sent 6 s after an acknowledged append, 14 lacked its rows, with no mark and an age such as 617 ms. They had `refuseMarked` and a `maxAgeMillis` of 2000.
+When a whole cluster slept beside a running Kafka, answers lacked events of 8 s ago for up to 0.3 s after it woke. A writer's sleep also made ages too small. Under a plain SIGSTOP every answer was right.
+
+**Cause,** from the code. `Freshness` and the ages of sightings go by the steady clock alone, so no time has passed for them. `Witness` and `StorageClock` look at the calendar too, for this very reason.
+
+**Test.** `SuspendedRouterTest`, which covers the router's confirmations, and not the writers' sightings.
