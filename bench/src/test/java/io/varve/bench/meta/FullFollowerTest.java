@@ -10,7 +10,10 @@ import org.junit.jupiter.api.Test;
 /** A follower can write nothing, so it keeps opening its log again. */
 class FullFollowerTest extends OnReplicas {
   @Test
-  @KnownBug(id = "N4252", failsWith = "the status while a follower cannot write")
+  @KnownBug(
+      id = "N4252",
+      failsWith = "the status while a follower cannot write",
+      needs = KnownBug.Needs.LUCK)
   void theStatusNamesAFollowerForAsLongAsItCannotWrite() throws Exception {
     start(3, Map.of());
     producer.push(10);

@@ -13,9 +13,15 @@ import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.writer.source.RecordSource.SourceRecord;
+import java.lang.reflect.Field;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -48,6 +54,47 @@ final class ChunkDecoderTest {
     assertThat(chunk.rejects())
         .extracting(RejectedRecord::offset)
         .isEqualTo(ids().filter(ChunkDecoderTest::isBad).boxed().toList());
+  }
+
+  @Test
+  void aQuietTaskLetsItsBuffersGo() throws IllegalAccessException {
+    var suspects = new SuspectRecords(Suspects.none(), 1, "s");
+    var decoder =
+        new ChunkDecoder(
+            new WriterRig(1).table().schema(), Runnable::run, 3, suspects, Clock.SYSTEM);
+    var _ = decoder.decode(ids().mapToObj(ChunkDecoderTest::record).toList(), 0);
+    assertThat(longsIn(decoder, Collections.newSetFromMap(new IdentityHashMap<>())))
+        .isGreaterThan(RECORDS);
+
+    decoder.rest();
+
+    assertThat(longsIn(decoder, Collections.newSetFromMap(new IdentityHashMap<>())))
+        .isLessThan(RECORDS);
+  }
+
+  /** The length of all the arrays of longs that an object of ours holds. */
+  private static long longsIn(Object holder, Set<Object> seen) throws IllegalAccessException {
+    if (holder == null || !seen.add(holder)) {
+      return 0;
+    } else if (holder instanceof long[] longs) {
+      return longs.length;
+    }
+    List<Object> parts = new ArrayList<>();
+    if (holder instanceof Object[] array) {
+      parts.addAll(Arrays.asList(array));
+    } else if (holder instanceof List<?> list) {
+      parts.addAll(list);
+    } else if (holder.getClass().getName().startsWith("io.varve.")) {
+      for (Field field : holder.getClass().getDeclaredFields()) {
+        field.setAccessible(true);
+        parts.add(field.get(holder));
+      }
+    }
+    long longs = 0;
+    for (Object part : parts) {
+      longs += longsIn(part, seen);
+    }
+    return longs;
   }
 
   @Test
