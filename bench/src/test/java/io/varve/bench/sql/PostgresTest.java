@@ -35,6 +35,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -309,6 +310,63 @@ final class PostgresTest {
     }
   }
 
+  /**
+   * The answers are those of PostgreSQL. The driver sends each value without a type, as
+   * node-postgres does, and goes by a description from the fifth run on.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT COUNT(DISTINCT id / ?) FROM clicks WHERE id < 20 => 10 => 2
+          SELECT ROUND(price * ?, 2) FROM clicks WHERE id = 15 => 0.7 => 0.39
+          SELECT SUM(FLOOR(price * ?)) FROM clicks WHERE id < 100 => 100 => 133150
+          SELECT COUNT(*) FROM clicks WHERE __time::date = ? => 2027-01-06T00:00:00.000+01:00 => 7658
+          SELECT COUNT(*) FROM clicks WHERE __time::date = CAST(? AS date) => 2027-01-06 +01 => 7658
+          SELECT COUNT(*) FROM clicks WHERE __time::date = ANY(?) => {"2027-01-06 +01"} => 7658
+          SELECT COUNT(*) FROM clicks WHERE __time < CAST(? AS timestamp) => 2027-01-05 00:00:00.0001+01 => 1
+          SELECT COUNT(*) FROM "public"."clicks" WHERE ok = ? => t => 10000
+          SELECT COUNT(*) FROM clicks WHERE ratio < ?::float8 => Infinity => 20000
+          SELECT COUNT(*) FROM clicks WHERE __time > TIMESTAMP '2027-01-07' - ? * INTERVAL '1 day' => 1 => 7658
+          SELECT COUNT(*) FROM pg_namespace WHERE oid = ? => 11 => 1
+          """)
+  void aParameterWithoutATypeTakesThatOfItsPlace(String sql, String value, String expected)
+      throws Exception {
+    try (Connection connection = connect(port, ADMIN, "stringtype=unspecified")) {
+      for (int i = 0; i < 7; i++) {
+        assertThat(run(connection, sql, value)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void aDescriptionDoesNotDependOnAValue() throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      for (String rate : "1 1 1 1 1 1 0.15 0.0004".split(" ", -1)) {
+        try (PreparedStatement statement =
+            connection.prepareStatement("SELECT id * ?, price FROM clicks WHERE id = 3")) {
+          statement.setBigDecimal(1, new BigDecimal(rate));
+          ResultSet rows = statement.executeQuery();
+          assertThat(rows.next()).isTrue();
+          assertThat(rows.getObject(1))
+              .isEqualTo(new BigDecimal(rate).multiply(BigDecimal.valueOf(3)));
+          assertThat(rows.getMetaData().getScale(2)).isEqualTo(2);
+        }
+      }
+    }
+  }
+
+  @Test
+  void anArrayThatIsComputedIsNotTakenForAList() throws Exception {
+    try (Connection connection = connect(port, ADMIN, "stringtype=unspecified")) {
+      assertThatThrownBy(() ->
+              run(connection, "SELECT id FROM clicks WHERE id = ANY(?::bigint[] || 3)", "{1,2}"))
+          .isInstanceOf(SQLException.class);
+    }
+  }
+
   @Test
   void aTenantFindsOnlyItsOwnTablesRowsAndQueries() throws Exception {
     try (Connection acme = connect(ACME)) {
@@ -377,18 +435,108 @@ final class PostgresTest {
                 .contains(answer));
   }
 
+  private static void repeatReads(Connection connection) throws SQLException {
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    connection.setAutoCommit(false);
+  }
+
+  @Test
+  void aPlainTransactionReadsTheLatestCommit() throws Exception {
+    try (Connection writer = connect(ADMIN);
+        Connection reader = connect(ADMIN)) {
+      run(writer, "CREATE TABLE tolls (__time TIMESTAMPTZ, n INT8)");
+      reader.setAutoCommit(false);
+      assertThat(run(reader, "SELECT COUNT(*) FROM tolls")).isEqualTo("0");
+      run(writer, "INSERT INTO tolls VALUES (TIMESTAMP '2027-01-05', 5)");
+      assertThat(run(reader, "SELECT COUNT(*) FROM tolls")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void aHeldCommitGrowsOlderWithEachQuery() throws Exception {
+    try (Connection reader = connect(ADMIN)) {
+      repeatReads(reader);
+      run(reader, "SELECT COUNT(*) FROM clicks");
+      Thread.sleep(300);
+      run(reader, "SELECT COUNT(*) FROM clicks");
+      long age = Long.parseLong(run(reader, "SHOW varve.age"));
+      Thread.sleep(300);
+      run(reader, "SET varve.maxAgeMillis = " + (age + 200));
+      assertFails("40001", () -> run(reader, "SELECT COUNT(*) FROM clicks"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"preferQueryMode=simple", "preferQueryMode=extended"})
+  void aMessageThatFailsIsRolledBackWhole(String options) throws Exception {
+    try (Connection connection = connect(port, ADMIN, options)) {
+      String changes =
+          "SET TIME ZONE 'Asia/Tokyo'; DECLARE c CURSOR WITH HOLD FOR SELECT id FROM clicks; ";
+      assertFails("42000", () -> run(connection, changes + "SELECT nope FROM clicks"));
+      assertThat(run(connection, "SHOW timezone")).isEqualTo("UTC");
+      assertFails("34000", () -> run(connection, "FETCH c"));
+      run(connection, changes + "BEGIN; ROLLBACK");
+      assertThat(run(connection, "SHOW timezone")).isEqualTo("UTC");
+      assertFails("42000", () -> run(connection, changes + "COMMIT; SELECT nope FROM clicks"));
+      assertThat(run(connection, "SHOW timezone")).isEqualTo("Asia/Tokyo");
+      assertThat(run(connection, "FETCH c")).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aWriteMayBeClosedOrFlushedButIsNeverSaidToBeRolledBack() throws Exception {
+    try (Connection connection = connect(ADMIN);
+        var wire = PostgresWire.admitted(port, ADMIN)) {
+      run(connection, "CREATE TABLE dues (__time TIMESTAMP, n BIGINT)");
+      byte[] bind = message('B', "", "insert", NONE, (short) 1, 1, '9', NONE);
+      byte[] execute = message('E', "", 0);
+      wire.send(
+          message('P', "insert", "INSERT INTO dues VALUES ('2027-01-05', $1)", NONE),
+          bind,
+          execute,
+          message('C', 'P', ""),
+          message('S'));
+      assertThat(wire.replies()).isEqualTo("12C3Z");
+      wire.send(bind, execute, message('H'), message('E', "nope", 0), message('S'));
+      assertThat(wire.replies()).isEqualTo("2CE(40003)Z");
+      assertThat(run(connection, "SELECT SUM(n) FROM dues")).isEqualTo("18");
+    }
+  }
+
+  @Test
+  void aCursorWhoseFetchFailedGivesNoMoreRows() throws Exception {
+    try (var wire = PostgresWire.admitted(port, ADMIN)) {
+      String wide = String.join(", ", Collections.nCopies(300, "w"));
+      wire.send(
+          message(
+              'Q',
+              "DECLARE c CURSOR WITH HOLD FOR SELECT "
+                  + wide
+                  + " FROM (SELECT id, REPEAT('x', 60000 * id) AS w FROM clicks WHERE id < 2) ORDER BY id"));
+      assertThat(wire.replies()).isEqualTo("CZ");
+      wire.send(message('Q', "FETCH 2 FROM c"));
+      assertThat(wire.replies()).endsWith("E(54000)Z");
+      wire.send(message('Q', "MOVE 1 FROM c"));
+      assertThat(wire.replies()).isEqualTo("E(55000)Z");
+    }
+  }
+
   @Test
   void aTransactionKeepsTheNamesOfItsCommit() throws Exception {
     try (Connection writer = connect(ADMIN);
         Connection reader = connect(ADMIN)) {
       run(writer, "CREATE TABLE fees (__time TIMESTAMP, n BIGINT)");
       run(writer, "INSERT INTO fees VALUES (TIMESTAMP '2027-01-05', 5)");
-      reader.setAutoCommit(false);
+      repeatReads(reader);
       assertThat(run(reader, "SELECT COUNT(*) FROM fees")).isEqualTo("1");
       run(writer, "ALTER TABLE fees RENAME n TO m");
       assertThat(run(reader, "SELECT SUM(n) FROM fees")).isEqualTo("5");
       run(writer, "DROP TABLE fees");
       assertThat(run(reader, "SELECT MAX(n) FROM fees")).isEqualTo("5");
+      assertThat(run(reader, "SELECT COUNT(*) FROM pg_tables WHERE tablename = 'fees'"))
+          .isEqualTo("1");
+      assertThat(run(reader, "SELECT SUM(num_rows) FROM sys.segments WHERE datasource = 'fees'"))
+          .isEqualTo("1");
     }
   }
 
@@ -399,10 +547,12 @@ final class PostgresTest {
         Connection reader = connect(ADMIN);
         Connection settled = connect(ADMIN)) {
       run(writer, "CREATE TABLE bills (__time TIMESTAMP, n BIGINT)");
+      run(writer, "CREATE TABLE labels (k VARCHAR PRIMARY KEY, v VARCHAR)");
       run(writer, "CREATE VIEW billed AS SELECT COUNT(*) AS n FROM bills");
-      reader.setAutoCommit(false);
-      settled.setAutoCommit(false);
+      repeatReads(reader);
+      repeatReads(settled);
       assertThat(run(settled, "SELECT COUNT(*) FROM words")).isEqualTo("" + ROWS);
+      run(writer, "INSERT INTO labels VALUES ('a', 'new')");
       assertThat(run(reader, "SELECT 1")).isEqualTo("1");
       assertThat(run(writer, insert)).isEqualTo("1");
       assertThat(run(reader, "SELECT n FROM billed")).isEqualTo("1");
@@ -420,7 +570,15 @@ final class PostgresTest {
           });
       assertFails("25P02", () -> run(reader, "SELECT 1"));
       assertThat(run(settled, "SELECT COUNT(*) FROM words")).isEqualTo("" + ROWS);
-      assertFails("40001", () -> run(settled, "SELECT n FROM billed"));
+      for (String query :
+          List.of(
+              "SELECT n FROM billed",
+              "SELECT LOOKUP('a', 'la' || 'bels')",
+              "SELECT * FROM sys.segments")) {
+        run(settled, "SAVEPOINT s");
+        assertFails("40001", () -> run(settled, query));
+        run(settled, "ROLLBACK TO s");
+      }
       reader.rollback();
       reader.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
       assertThat(run(reader, "SELECT n FROM billed")).isEqualTo("2");

@@ -187,8 +187,7 @@ public final class SqlPlanner {
     if (Parser.parse(query) instanceof Statement.Query statement) {
       return new Parsed(statement, query.shape.length() + ENTRY_OVERHEAD);
     }
-    throw SqlErrors.invalid(
-        "REPLACE, DELETE, UPDATE and MERGE run as jobs: send this to POST /v1/sql/task");
+    throw SqlErrors.runsAsJob();
   }
 
   /** Plans a REPLACE, a DELETE or an UPDATE, within {@code memory}. */

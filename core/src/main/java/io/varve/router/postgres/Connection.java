@@ -104,8 +104,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void open(Message message, boolean moreHasCome) {
     int code = message.int32();
     if (code == CANCEL_REQUEST) {
-      server.cancel(message.int64());
-      end(null);
+      ended = true;
+      server.cancel(message.int64()).whenComplete((_, _) -> channel.close());
     } else if (code == TLS_REQUEST || code == GSS_REQUEST) {
       // Bytes that came before the handshake could be anybody's.
       if (encrypted || moreHasCome) {
@@ -162,7 +162,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void admit(String token, Map<String, String> given) {
     var _ = server.tokens.authorizeToken(token, Access.TENANT);
-    long key = server.register(channel, () -> channel.eventLoop().execute(this::cancel));
+    long key = server.register(channel, this::cancel);
     session =
         new Session(
             server, channel, replies, token, new Settings(given, (int) (key >>> Integer.SIZE)));

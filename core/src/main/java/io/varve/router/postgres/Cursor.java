@@ -20,6 +20,9 @@ final class Cursor {
 
   private int position;
 
+  /** Whether a sending broke off, after which nobody knows which rows the client has kept. */
+  boolean broken;
+
   Cursor(Rows rows, @Nullable Tenant tenant) {
     this.rows = rows;
     this.tenant = tenant;

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.http.LoadShedder;
+import io.varve.query.plan.Value;
 import io.varve.router.postgres.dialect.Command;
 import io.varve.router.postgres.types.Field;
 import io.varve.router.postgres.types.PgType;
@@ -14,7 +15,6 @@ import io.varve.router.scatter.HeldCommit;
 import io.varve.router.sql.SqlResult;
 import io.varve.router.sql.SqlRoutes;
 import io.varve.router.sql.Statements;
-import io.varve.timeline.Timeline;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,8 +56,16 @@ final class Execution {
       return Session.DONE;
     }
     return session
-        .onLoop(queries.describe(statement, session.caller()))
+        .onLoop(queries.describe(statement, session.caller(), transaction.settled()))
         .thenAccept(description -> tell(statement, description));
+  }
+
+  /** Gives a statement on tables the types that its client has left open. They then stay. */
+  CompletableFuture<Void> settleTypes(Prepared statement, List<Value> texts) {
+    transaction.admit(statement.command);
+    return session
+        .onLoop(queries.typesOf(statement, texts, session.caller(), transaction.settled()))
+        .thenAccept(types -> statement.parameters = types);
   }
 
   private void tell(Prepared statement, Queries.Description description) {
@@ -126,6 +134,11 @@ final class Execution {
         throw new VarveException(
             ErrorCode.FORBIDDEN, "The token's rights have changed since the query: run it again");
       }
+      if (known.broken) {
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            "An earlier fetch from this cursor failed, and may have lost rows: declare it again");
+      }
       return CompletableFuture.completedFuture(known);
     }
     return run(portal, caller)
@@ -141,31 +154,45 @@ final class Execution {
     if (!shedder.admits(session.loop)) {
       throw statements.shed();
     }
-    OneCommit reads =
-        portal.statement.onTables == null || settings.readsThePast() ? null : transaction.reads();
-    HeldCommit held = reads == null ? null : reads.held();
+    boolean onTables = portal.statement.onTables != null;
+    boolean ofPresent =
+        portal.statement.command instanceof Command.Query && !settings.readsThePast();
+    OneCommit reads = ofPresent ? transaction.reads(onTables) : null;
+    HeldCommit held = reads == null ? null : onTables ? reads.held() : reads.forCatalog();
     long bytes = (long) portal.statement.tokens().source().length() + portal.parameterBytes;
-    CompletableFuture<Queries.Answer> answer =
+    CompletableFuture<Queries.Answer> asked =
         Session.DONE.thenComposeAsync(
             _ -> queries.run(portal, caller, held), session.threadsFor(bytes));
+    CompletableFuture<Queries.Answer> answer =
+        session
+            .onLoop(asked)
+            .whenComplete((_, failure) ->
+                shedder.noteHandled(
+                    failure != null && VarveException.of(failure).code() == ErrorCode.OVERLOADED));
+    if (!onTables) {
+      return answer;
+    }
+    if (reads != null) {
+      answer =
+          answer.thenCompose(
+              found -> requireRepeatable(reads, held, found, portal).thenApply(_ -> found));
+    }
+    return answer.thenApply(found -> {
+      note(found.marks());
+      return found;
+    });
+  }
+
+  /** {@code used} is null for a query that came too late to run at the transaction's commit. */
+  private CompletableFuture<Void> requireRepeatable(
+      OneCommit reads, @Nullable HeldCommit used, Queries.Answer answer, Portal portal) {
+    if (used != null) {
+      reads.checkHeld(answer.marks(), used, settings);
+      return Session.DONE;
+    }
     return session
-        .onLoop(answer)
-        .whenComplete((found, failure) -> {
-          shedder.noteHandled(
-              failure != null && VarveException.of(failure).code() == ErrorCode.OVERLOADED);
-          if (failure == null && reads != null) {
-            Timeline latest = queries.sql().inspections().serving();
-            reads.check(
-                found.marks(),
-                held,
-                settings.minCommit(),
-                latest,
-                () -> Queries.namesIn(portal, caller.grant()));
-          }
-          if (failure == null && portal.statement.onTables != null) {
-            note(found.marks());
-          }
-        });
+        .onLoop(queries.inputsOf(portal, session.caller()))
+        .thenAccept(inputs -> reads.checkUnchanged(inputs, queries.sql().inspections().serving()));
   }
 
   private void note(SqlResult answer) {
@@ -306,10 +333,7 @@ final class Execution {
         modes.forEach((name, value) -> settings.set(name, value, true));
         yield tag;
       }
-      case Command.End(boolean commits) -> {
-        portals.closePortals(portal -> !portal.lasting);
-        yield transaction.end(commits) ? "COMMIT" : "ROLLBACK";
-      }
+      case Command.End(boolean commits) -> transaction.end(commits) ? "COMMIT" : "ROLLBACK";
       case Command.Savepoint(String name) -> {
         transaction.savepoint(name);
         yield "SAVEPOINT";
@@ -365,6 +389,12 @@ final class Execution {
   }
 
   private CompletableFuture<Void> send(Cursor cursor, int count, IntPredicate binary) {
+    return Session.DONE
+        .thenCompose(_ -> write(cursor, count, binary))
+        .whenComplete((_, failure) -> cursor.broken = failure != null);
+  }
+
+  private CompletableFuture<Void> write(Cursor cursor, int count, IntPredicate binary) {
     int left = count;
     if (left > 0 && (long) left * cursor.rows.fields().size() <= Statements.MAX_INLINE_CELLS) {
       left -= cursor.write(left, binary, settings.zone(), replies.buffer());

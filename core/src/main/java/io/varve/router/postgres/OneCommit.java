@@ -1,6 +1,8 @@
 package io.varve.router.postgres;
 
 import io.netty.channel.EventLoop;
+import io.varve.base.VarveException;
+import io.varve.query.sql.relation.Source;
 import io.varve.router.postgres.types.SqlState;
 import io.varve.router.scatter.HeldCommit;
 import io.varve.router.sql.SqlResult;
@@ -10,11 +12,10 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.View;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class OneCommit implements AutoCloseable {
   private @Nullable Future<?> lapse;
 
   private long commit;
+  private SoftReference<@Nullable HeldCommit> lapsed = new SoftReference<>(null);
 
   /**
    * What each name stood for at the commit. An idle transaction gives that up if memory is short.
@@ -47,20 +49,18 @@ final class OneCommit implements AutoCloseable {
     return held;
   }
 
-  /**
-   * Refuses an answer that may differ from the one at the transaction's commit.
-   *
-   * @param used what {@link #held} gave its query
-   * @param latest no older than the answer
-   * @param names include those of the tables and views that its query names
-   */
-  void check(
-      SqlResult answer,
-      @Nullable HeldCommit used,
-      long minCommit,
-      Timeline latest,
-      Supplier<Stream<String>> names) {
-    if (lapse == null && used != null) {
+  /** For a query on the catalog, which needs no store to keep the commit. */
+  HeldCommit forCatalog() {
+    HeldCommit kept = held == null ? lapsed.get() : held;
+    if (kept == null) {
+      throw unanswerable();
+    }
+    return kept;
+  }
+
+  /** For the answer of a query that was given {@link #held}. The first one settles the commit. */
+  void checkHeld(SqlResult answer, HeldCommit used, Settings settings) {
+    if (lapse == null) {
       Timeline read = used.fix(answer.commit());
       if (read != null) {
         commit = answer.commit();
@@ -68,25 +68,61 @@ final class OneCommit implements AutoCloseable {
             loop.schedule(
                 () -> lapse(read), used.left(System.nanoTime()).toNanos(), TimeUnit.NANOSECONDS);
       }
-    } else if (used == null
-        ? names.get().anyMatch(name -> hasChanged(name, latest))
-        : minCommit > commit) {
-      throw SqlState.SERIALIZATION.failure(
-          "This query cannot be answered at commit %d, which its transaction reads. End the transaction, or use autocommit or READ COMMITTED"
-              .formatted(commit));
+    } else if (!settings.isRecentEnough(answer)) {
+      throw unanswerable();
     }
+  }
+
+  /**
+   * Refuses a later commit's answer if it may differ from the one at the transaction's.
+   *
+   * @param inputs the tables and views that its plan reads
+   * @param latest no older than the answer
+   */
+  void checkUnchanged(List<Source> inputs, Timeline latest) {
+    for (Source input : inputs) {
+      boolean changed =
+          input instanceof Source.Table table
+              ? table.snapshot() == null && hasChanged(table.name(), latest)
+              : hasAnyChanged(latest);
+      if (changed) {
+        throw unanswerable();
+      }
+    }
+  }
+
+  private VarveException unanswerable() {
+    return SqlState.SERIALIZATION.failure(
+        "This query cannot be answered at commit %d, which its transaction reads. End the transaction, or use READ COMMITTED"
+            .formatted(commit));
+  }
+
+  /** System tables tell of all tables, and of their files too. */
+  @SuppressWarnings("ReferenceEquality") // Timelines share what has not changed.
+  private boolean hasAnyChanged(Timeline latest) {
+    return named.size() != latest.tables().size() + latest.views().stream().count()
+        || named.entrySet().stream()
+            .anyMatch(then -> {
+              Object now = holderOf(then.getKey(), latest);
+              return now == null || now != then.getValue().get();
+            });
+  }
+
+  private static @Nullable Object holderOf(String name, Timeline timeline) {
+    View view = timeline.views().find(name);
+    return view == null ? timeline.table(name) : view;
   }
 
   private void lapse(Timeline read) {
     read.tables().forEach(table -> named.put(table.name(), new SoftReference<>(table)));
     read.views().stream().forEach(view -> named.put(view.name(), new SoftReference<>(view)));
+    lapsed = new SoftReference<>(held);
     close();
   }
 
   @SuppressWarnings("ReferenceEquality") // Timelines share what has not changed.
   private boolean hasChanged(String name, Timeline latest) {
-    View view = latest.views().find(name);
-    Object now = view == null ? latest.table(name) : view;
+    Object now = holderOf(name, latest);
     SoftReference<Object> then = named.get(name);
     if (now == null || then == null) {
       return now != null || then != null;
@@ -94,10 +130,7 @@ final class OneCommit implements AutoCloseable {
     if (then.get() instanceof TableView before && now instanceof TableView table) {
       return !SameRows.in(before, table);
     }
-    return then.get() != now
-        || (view != null
-            && view.inputs().stream()
-                .anyMatch(input -> hasChanged(input.names().getFirst(), latest)));
+    return then.get() != now;
   }
 
   @Override

@@ -39,6 +39,9 @@ final class Portal implements AutoCloseable {
   /** Whether it outlives its transaction. */
   boolean lasting;
 
+  /** Its place among all that the session has made, from 1. */
+  long number;
+
   Portal(
       Prepared statement,
       List<@Nullable Object> parameters,
@@ -83,7 +86,7 @@ final class Portal implements AutoCloseable {
       Field field = rows.fields().get(i);
       same =
           field.name().equals(expected.get(i).name())
-              && (field.type() == expected.get(i).type()
+              && (field.canBeReadAs(expected.get(i))
                   || IntStream.range(0, rows.count())
                       .allMatch(row -> rows.value(row, column) == null));
     }

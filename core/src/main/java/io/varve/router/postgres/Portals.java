@@ -19,6 +19,7 @@ final class Portals {
 
   private final Map<String, Kept> statements = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
+  private long made;
 
   void add(String name, Prepared statement, Supplier<Holdings.Held> memory) {
     if (name.isEmpty()) {
@@ -59,6 +60,12 @@ final class Portals {
       throw SqlErrors.pastLimit("number of cursors", MAX_PORTALS);
     }
     portals.put(Session.checkedName(name), portal);
+    portal.number = ++made;
+  }
+
+  /** How many portals there have been. */
+  long made() {
+    return made;
   }
 
   @Nullable Portal find(String name) {

@@ -17,7 +17,9 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +33,8 @@ public final class PostgresServer implements AutoCloseable {
   private static final int MAX_PORT = 65_535;
   private static final Duration LAST_ANSWERS_WAIT = Duration.ofSeconds(5);
 
+  private record Canceller(Executor loop, Runnable cancel) {}
+
   final SqlRoutes.Installed sql;
   final Tokens tokens;
   final @Nullable SslContext tls;
@@ -38,7 +42,7 @@ public final class PostgresServer implements AutoCloseable {
   final KnownQueries known = new KnownQueries();
 
   private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
-  private final Map<Long, Runnable> cancellers = new ConcurrentHashMap<>();
+  private final Map<Long, Canceller> cancellers = new ConcurrentHashMap<>();
   private final SecureRandom random = new SecureRandom();
   private final Channel listener;
 
@@ -93,13 +97,15 @@ public final class PostgresServer implements AutoCloseable {
   /** Gives the secret with which another connection can cancel this one's statement. */
   long register(Channel channel, Runnable cancel) {
     long key = random.nextLong() >>> 1;
-    cancellers.put(key, cancel);
+    cancellers.put(key, new Canceller(channel.eventLoop(), cancel));
     channel.closeFuture().addListener(_ -> cancellers.remove(key));
     return key;
   }
 
-  void cancel(long key) {
-    cancellers.getOrDefault(key, () -> {}).run();
+  /** Ends once the cancel has had its effect, so that it can reach no later statement. */
+  CompletableFuture<Void> cancel(long key) {
+    Canceller known = cancellers.get(key);
+    return known == null ? Session.DONE : CompletableFuture.runAsync(known.cancel, known.loop);
   }
 
   /** Stops listening, and gives the statements under way a few seconds to be answered. */

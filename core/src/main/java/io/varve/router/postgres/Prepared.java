@@ -3,6 +3,7 @@ package io.varve.router.postgres;
 import io.varve.router.postgres.catalog.CatalogQuery;
 import io.varve.router.postgres.dialect.ColumnNames;
 import io.varve.router.postgres.dialect.Command;
+import io.varve.router.postgres.dialect.ParameterTypes;
 import io.varve.router.postgres.dialect.Tokens;
 import io.varve.router.postgres.dialect.Translation;
 import io.varve.router.postgres.dialect.Translator;
@@ -26,7 +27,7 @@ final class Prepared {
 
   final @Nullable CatalogQuery onCatalog;
 
-  /** Those that the client left open are unknown, until it asks about them. */
+  /** Those that the client left open are unknown, until it is first described or bound. */
   List<PgType> parameters;
 
   /** The columns that the client last heard of. It may read later results by them. */
@@ -43,7 +44,7 @@ final class Prepared {
         ofCatalog || tokens.size() == 0
             ? null
             : new OnTables(Translator.translate(tokens), new ColumnNames(tokens));
-    this.parameters = padded(declared, tokens.parameters());
+    this.parameters = completed(declared);
   }
 
   /** The same query on tables, for another client. */
@@ -51,13 +52,14 @@ final class Prepared {
     this.command = read.command;
     this.onCatalog = null;
     this.onTables = Objects.requireNonNull(read.onTables);
-    this.parameters = padded(declared, tokens().parameters());
+    this.parameters = completed(declared);
   }
 
-  private static List<PgType> padded(List<PgType> declared, int count) {
+  private List<PgType> completed(List<PgType> declared) {
     List<PgType> all = new ArrayList<>(declared);
-    all.addAll(Collections.nCopies(Math.max(0, count - all.size()), PgType.UNKNOWN));
-    return all;
+    all.addAll(
+        Collections.nCopies(Math.max(0, tokens().parameters() - all.size()), PgType.UNKNOWN));
+    return onTables == null ? all : ParameterTypes.withCasts(all, onTables.translation.slots());
   }
 
   /** Those of its query or its change, if it has one. */

@@ -1,40 +1,38 @@
 package io.varve.router.postgres;
 
 import io.varve.base.ErrorCode;
-import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.http.Grant;
-import io.varve.query.exec.Limits;
-import io.varve.query.exec.QueryMemory;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Blanks;
+import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.Source;
 import io.varve.router.postgres.catalog.CatalogQuery;
 import io.varve.router.postgres.dialect.Command;
 import io.varve.router.postgres.dialect.ParameterTypes;
-import io.varve.router.postgres.dialect.Token;
-import io.varve.router.postgres.dialect.Tokens;
 import io.varve.router.postgres.dialect.Translation;
 import io.varve.router.postgres.types.Field;
 import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.types.Rows;
 import io.varve.router.scatter.HeldCommit;
-import io.varve.router.sql.Inspections;
-import io.varve.router.sql.Listed;
 import io.varve.router.sql.SqlResult;
 import io.varve.router.sql.SqlRoutes;
 import io.varve.router.sql.Statements;
-import java.util.HashMap;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs and describes one session's queries and changes. Its futures may end on any thread. */
 record Queries(SqlRoutes.Installed sql, Settings settings) {
+  static final Value NO_TEXT = Value.nullOf(ColumnType.STRING);
+
   /** {@code marks} tells what the rows came from. */
   record Answer(Rows rows, SqlResult marks) {}
 
@@ -50,22 +48,29 @@ record Queries(SqlRoutes.Installed sql, Settings settings) {
       CatalogQuery query = Objects.requireNonNull(statement.onCatalog);
       return sql.inspections()
           .run(
-              callOf(statement.tokens().text(), List.of(), caller, null),
+              callOf(statement.tokens().text(), List.of(), caller, held),
               (tables, limits) ->
                   query.run(statement.parameters, portal.parameters, tables, settings, limits),
               Rows::count)
           .thenApply(found -> new Answer(found.value(), found.marks()));
     }
-    Translation.Filled filled =
-        onTables.translation().fill(portal.parameters, statement.parameters, settings.zone());
+
     return sql.statements()
         .run(
-            callOf(filled.sql(), filled.values(), caller, held),
+            callOf(portal, caller, held),
             (result, _) -> {
               requireWhole(result, settings);
-              List<Field> fields = onTables.names().fieldsOf(result.columns());
+              List<Field> fields = fieldsOf(onTables, result.columns());
               return new Answer(new Rows.Batch(fields, result.columns(), result.rows()), result);
             });
+  }
+
+  private Statements.Call callOf(Portal portal, Caller caller, @Nullable HeldCommit held) {
+    Translation.Filled filled =
+        Objects.requireNonNull(portal.statement.onTables)
+            .translation()
+            .fill(portal.parameters, portal.statement.parameters, settings.zone());
+    return callOf(filled.sql(), filled.values(), caller, held);
   }
 
   private Statements.Call callOf(
@@ -83,56 +88,74 @@ record Queries(SqlRoutes.Installed sql, Settings settings) {
     }
   }
 
-  /** All that could name a table which the caller may read. LOOKUP takes one as a string. */
-  static Stream<String> namesIn(Portal portal, Grant grant) {
-    Tenant tenant = grant.tenant();
-    return Stream.concat(
-            portal.statement.tokens().list().stream().map(Token::text),
-            portal.parameters.stream().map(String::valueOf))
-        .filter(name -> tenant == null || tenant.tables().containsKey(name));
+  /** The tables and views that a query on tables reads. */
+  CompletableFuture<List<Source>> inputsOf(Portal portal, Caller caller) {
+    return sql.descriptions().inputsOf(callOf(portal, caller, null));
+  }
+
+  /**
+   * The types of the parameters of a statement on tables.
+   *
+   * @param texts the values that came as text, and nulls for the others. They count only where they
+   *     name a table or a snapshot
+   */
+  CompletableFuture<List<PgType>> typesOf(
+      Prepared statement, List<Value> texts, Caller caller, @Nullable HeldCommit held) {
+    Translation translation = Objects.requireNonNull(statement.onTables).translation();
+    List<PgType> given = statement.parameters;
+    List<Blanks.Mark> marks = ParameterTypes.marksOf(given, translation.slots());
+    Statements.Call call = callOf(translation, texts, caller, held);
+    CompletableFuture<Map<Integer, ParameterType>> inferred =
+        marks.stream().allMatch(mark -> mark.type() != null)
+            ? CompletableFuture.completedFuture(Map.of())
+            : statement.command instanceof Command.Change
+                ? sql.descriptions().parametersOfChange(call, marks)
+                : sql.descriptions().parametersOfQuery(call, marks);
+    return inferred.thenApply(found -> ParameterTypes.completed(given, translation.slots(), found));
+  }
+
+  private Statements.Call callOf(
+      Translation translation, List<Value> texts, Caller caller, @Nullable HeldCommit held) {
+    List<Value> values = translation.slots().stream().map(it -> texts.get(it.parameter())).toList();
+    return callOf(translation.marked(), values, caller, held);
   }
 
   /** The types of a statement's parameters, and of its query's columns. */
-  CompletableFuture<Description> describe(Prepared statement, Caller caller) {
-    return sql.inspections()
-        .runUnlogged(
-            callOf("", List.of(), caller, null),
-            (tables, limits) -> described(statement, tables, limits, caller),
-            _ -> 0)
-        .thenCompose(Inspections.Found::value);
-  }
-
-  private CompletableFuture<Description> described(
-      Prepared statement, List<Listed> tables, Limits limits, Caller caller) {
-    CatalogQuery onCatalog = statement.onCatalog;
-    Map<String, PgType> columns = new HashMap<>();
-    (onCatalog == null ? inputsOf(statement.tokens(), tables) : onCatalog.inputs())
-        .forEach(field -> columns.merge(field.name(), field.type(), ParameterTypes::wider));
-    var open = new ParameterTypes(statement.tokens(), columns::get);
-    List<PgType> types = open.complete(statement.parameters);
+  CompletableFuture<Description> describe(
+      Prepared statement, Caller caller, @Nullable HeldCommit held) {
+    boolean hasRows = statement.command instanceof Command.Query;
     Prepared.OnTables onTables = statement.onTables;
-    if (onTables == null || !(statement.command instanceof Command.Query)) {
-      List<Field> fields =
-          onCatalog != null && statement.command instanceof Command.Query
-              ? onCatalog.run(types, null, tables, settings, limits).fields()
-              : null;
-      return CompletableFuture.completedFuture(new Description(types, fields));
+    if (onTables == null) {
+      CatalogQuery query = Objects.requireNonNull(statement.onCatalog);
+      return sql.inspections()
+          .runUnlogged(
+              callOf("", List.of(), caller, held),
+              (tables, limits) -> query.describe(statement.parameters, tables, settings, limits),
+              _ -> 0)
+          .thenApply(found ->
+              new Description(found.value().parameters(), hasRows ? found.value().fields() : null));
     }
-    Translation.Filled filled =
-        onTables.translation().fill(open.samples(types), types, settings.zone());
-    Statements.Call call = callOf(filled.sql(), filled.values(), caller, null);
-    QueryMemory memory = sql.memory().open();
-    return CompletableFuture.completedFuture(call)
-        .thenCompose(_ -> sql.statements().columnsOf(call, memory))
-        .whenComplete((_, _) -> memory.close())
-        .thenApply(found -> new Description(types, onTables.names().fieldsOf(found)));
+    List<Value> none = Collections.nCopies(statement.parameters.size(), NO_TEXT);
+    Translation translation = onTables.translation();
+    Statements.Call call = callOf(translation, none, caller, held);
+    return typesOf(statement, none, caller, held)
+        .thenCompose(types ->
+            hasRows
+                ? sql.descriptions()
+                    .columnsOf(call, ParameterTypes.marksOf(types, translation.slots()))
+                    .thenApply(found -> new Description(types, fieldsOf(onTables, found)))
+                : CompletableFuture.completedFuture(new Description(types, null)));
   }
 
-  private static Stream<Field> inputsOf(Tokens tokens, List<Listed> tables) {
-    Set<String> names = tokens.list().stream().map(Token::text).collect(Collectors.toSet());
-    return tables.stream()
-        .filter(table -> names.contains(table.name()))
-        .flatMap(table -> table.columns().stream())
-        .map(Field::of);
+  /** The digits of a computed decimal may follow from a parameter's value, so they are not told. */
+  private static List<Field> fieldsOf(Prepared.OnTables query, List<Column> columns) {
+    List<Field> fields = query.names().fieldsOf(columns);
+    if (!query.translation().slots().isEmpty()) {
+      fields.replaceAll(field ->
+          field.hasDigits() && field.precision() > Decimal.MAX_PRECISION
+              ? new Field(field.name(), field.type())
+              : field);
+    }
+    return fields;
   }
 }

@@ -1,11 +1,14 @@
 package io.varve.router.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.http.Access;
+import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.dialect.Command;
 import io.varve.router.postgres.dialect.CommandParser;
@@ -61,6 +64,12 @@ final class Session implements AutoCloseable {
   /** A write waits here for the next message, which tells whether it stands alone. */
   private @Nullable Portal write;
 
+  /** The Closes that came after that write, and are answered after it. */
+  private int unansweredCloses;
+
+  /** Whether a Flush has had a write committed since the last Sync. */
+  private boolean hasWritten;
+
   Session(
       PostgresServer server, Channel channel, Replies replies, String token, Settings settings) {
     this.server = server;
@@ -68,7 +77,7 @@ final class Session implements AutoCloseable {
     this.replies = replies;
     this.token = token;
     this.settings = settings;
-    this.transaction = new Transaction(settings, loop);
+    this.transaction = new Transaction(settings, portals, loop);
     this.execution = new Execution(this, server.sql);
     this.account = server.holdings.open(caller().grant().tenant());
   }
@@ -127,7 +136,7 @@ final class Session implements AutoCloseable {
     betweenStatements = false;
     cancellation = new CompletableFuture<>();
     return DONE.thenCompose(_ ->
-            write == null
+            write == null || message.type == 'C'
                 ? dispatch(message)
                 : settle(write, message).thenCompose(_ -> dispatch(message)))
         .exceptionally(this::failed)
@@ -141,7 +150,14 @@ final class Session implements AutoCloseable {
     if (next.type != 'S' && next.type != 'H') {
       throw notAlone();
     }
-    return execution.execute(waiting, 0);
+    return execution
+        .execute(waiting, 0)
+        .thenRun(() -> {
+          hasWritten = true;
+          for (; unansweredCloses > 0; unansweredCloses--) {
+            replies.add('3');
+          }
+        });
   }
 
   private static VarveException notAlone() {
@@ -157,20 +173,27 @@ final class Session implements AutoCloseable {
     if (failure.code() == ErrorCode.INTERNAL) {
       LOG.error("A message of the Postgres protocol failed", failure);
     }
-    replies.error("ERROR", failure);
+    replies.error("ERROR", hasWritten ? afterWrite(failure) : failure);
+    write = null;
+    unansweredCloses = 0;
     transaction.fail();
     dropping = true;
     return null;
+  }
+
+  /** To a client of Postgres, any other error says that the whole pipeline was rolled back. */
+  private static VarveException afterWrite(VarveException failure) {
+    return SqlState.COMPLETION_UNKNOWN.failure(
+        "An earlier write of this pipeline has taken effect, and cannot be rolled back. "
+            + failure.getMessage());
   }
 
   /** Ends a turn of the client's, and with it all that lasts only for a statement. */
   CompletableFuture<Void> ready() {
     dropping = false;
     betweenStatements = true;
-    if (transaction.status() == Transaction.Status.IDLE) {
-      portals.closePortals(portal -> !portal.lasting);
-      settings.dropLocals();
-    }
+    hasWritten = false;
+    transaction.commitUnlessInBlock();
     settings.tellChanges(replies::status);
     replies.add('Z', out -> out.writeByte(transaction.status().letter));
     return replies.flush();
@@ -286,7 +309,20 @@ final class Session implements AutoCloseable {
   private CompletableFuture<Void> bind(Message message) {
     String name = message.text();
     Prepared statement = portals.statement(message.text());
-    return inTurn(message.size(), () -> bound(statement, message))
+    List<Boolean> formats = formats(message);
+    if (message.int16() != statement.parameters.size()) {
+      throw SqlState.PROTOCOL_VIOLATION.failure(
+          "The statement takes " + statement.parameters.size() + " parameters");
+    }
+    List<@Nullable ByteBuf> values = new ArrayList<>(statement.parameters.size());
+    statement.parameters.forEach(_ -> values.add(message.value()));
+    CompletableFuture<Void> typed =
+        statement.onTables != null && statement.parameters.contains(PgType.UNKNOWN)
+            ? inTurn(message.size(), () -> textsOf(statement, formats, values))
+                .thenCompose(texts -> execution.settleTypes(statement, texts))
+            : DONE;
+    return typed
+        .thenCompose(_ -> inTurn(message.size(), () -> bound(statement, formats, values, message)))
         .thenAccept(portal -> {
           portals.add(name, portal);
           // It may outlive its statement.
@@ -297,21 +333,29 @@ final class Session implements AutoCloseable {
         });
   }
 
-  private Portal bound(Prepared statement, Message message) {
-    List<Boolean> formats = formats(message);
-    if (message.int16() != statement.parameters.size()) {
-      throw SqlState.PROTOCOL_VIOLATION.failure(
-          "The statement takes " + statement.parameters.size() + " parameters");
+  private static List<Value> textsOf(
+      Prepared statement, List<Boolean> formats, List<@Nullable ByteBuf> values) {
+    List<Value> texts = new ArrayList<>(values.size());
+    for (PgType type : statement.parameters) {
+      ByteBuf bytes = values.get(texts.size());
+      boolean isText =
+          !Portal.isBinary(formats, texts.size()) || type == PgType.TEXT || type == PgType.VARCHAR;
+      texts.add(bytes != null && isText ? Value.ofString(bytes.toString(UTF_8)) : Queries.NO_TEXT);
     }
-    List<@Nullable Object> values = new ArrayList<>(statement.parameters.size());
+    return texts;
+  }
+
+  private Portal bound(
+      Prepared statement, List<Boolean> formats, List<@Nullable ByteBuf> given, Message message) {
+    List<@Nullable Object> values = new ArrayList<>(given.size());
     for (PgType type : statement.parameters) {
       boolean binary = Portal.isBinary(formats, values.size());
-      ByteBuf bytes = message.value();
+      ByteBuf bytes = given.get(values.size());
       values.add(
           bytes == null
               ? null
               : binary
-                  ? BinaryValues.read(bytes, type, settings.zone())
+                  ? BinaryValues.read(bytes, type)
                   : TextValues.parse(BinaryValues.text(bytes), type, settings.zone()));
     }
     var portal = new Portal(statement, values, formats(message), message.size());
@@ -332,7 +376,12 @@ final class Session implements AutoCloseable {
   }
 
   private CompletableFuture<Void> execute(Portal portal, int rows) {
-    if (portal.statement.command instanceof Command.Change change) {
+    Command command = portal.statement.command;
+    if (hasWritten
+        && (command instanceof Command.Begin || command.equals(new Command.End(false)))) {
+      throw SqlState.IN_TRANSACTION.failure("Send a Sync before a BEGIN or a ROLLBACK");
+    }
+    if (command instanceof Command.Change change) {
       transaction.admit(change);
       write = portal;
       return DONE;
@@ -346,7 +395,11 @@ final class Session implements AutoCloseable {
     } else {
       portals.closePortal(message.text());
     }
-    replies.add('3');
+    if (write == null) {
+      replies.add('3');
+    } else {
+      unansweredCloses++;
+    }
     return DONE;
   }
 

@@ -10,8 +10,10 @@ import io.varve.router.postgres.dialect.Token;
 import io.varve.router.postgres.types.PgType;
 import io.varve.router.postgres.types.SqlState;
 import io.varve.router.postgres.types.TextValues;
+import io.varve.router.scatter.QueryOptions;
 import io.varve.router.sql.QueryContext;
 import io.varve.router.sql.SqlResult;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -74,7 +76,7 @@ final class Settings implements Client {
           datestyle=ISO, MDY
           standard_conforming_strings=on
           search_path=public
-          default_transaction_isolation=repeatable read
+          default_transaction_isolation=read committed
           default_transaction_read_only=off
           varve.allowpartial=off
           varve.report=off
@@ -322,8 +324,17 @@ final class Settings implements Client {
     return now.context;
   }
 
-  long minCommit() {
-    return Long.parseLong(now.all.getOrDefault("varve.mincommit", "0"));
+  /** Whether the queries of a transaction all read one commit. */
+  boolean repeatsReads() {
+    return !now.all.getOrDefault(ISOLATION, "").startsWith("read ");
+  }
+
+  /** Whether an answer meets the session's {@code minCommit} and {@code maxAgeMillis}. */
+  boolean isRecentEnough(SqlResult answer) {
+    QueryOptions asked = now.context.options(Session.DONE);
+    Duration maxAge = asked.maxAge();
+    return answer.commit() >= asked.minCommit()
+        && (maxAge == null || answer.age().millis() <= maxAge.toMillis());
   }
 
   /** Whether the session itself says which commit its queries read. */

@@ -4,15 +4,18 @@ import io.netty.channel.EventLoop;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.dialect.Command;
 import io.varve.router.postgres.types.SqlState;
+import io.varve.router.scatter.HeldCommit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session's transaction block. It holds no write, so only settings are ever rolled back.
+ * A session's transaction. It holds no write, so only settings and cursors are ever rolled back.
+ * Outside a block, one lasts for a simple query's message, or up to a Sync.
  *
- * <p>Its queries read {@link OneCommit}, unless the client asks for READ COMMITTED.
+ * <p>Each query reads the latest commit. With REPEATABLE READ or SERIALIZABLE, all read {@link
+ * OneCommit}.
  */
 final class Transaction implements AutoCloseable {
   private static final int MAX_SAVEPOINTS = 256;
@@ -30,50 +33,74 @@ final class Transaction implements AutoCloseable {
     }
   }
 
-  private record Savepoint(String name, Settings.State settings) {}
+  /** {@code portals} is how many the session had made by then. */
+  private record Savepoint(String name, Settings.State settings, long portals) {}
 
   private final Settings settings;
+  private final Portals portals;
   private final EventLoop loop;
-
-  /** The first stands for the block's start. */
   private final List<Savepoint> savepoints = new ArrayList<>();
-
+  private Savepoint start;
   private Status status = Status.IDLE;
   private boolean hasRead;
   private @Nullable OneCommit reads;
 
-  Transaction(Settings settings, EventLoop loop) {
+  Transaction(Settings settings, Portals portals, EventLoop loop) {
     this.loop = loop;
     this.settings = settings;
+    this.portals = portals;
+    this.start = present("");
+  }
+
+  private Savepoint present(String name) {
+    return new Savepoint(name, settings.state(), portals.made());
+  }
+
+  private void restore(Savepoint past) {
+    settings.restore(past.settings);
+    portals.closePortals(portal -> portal.number > past.portals);
   }
 
   Status status() {
     return status;
   }
 
+  /** As in Postgres, the block takes in what came before it in the same message or pipeline. */
   void begin() {
     if (status == Status.IDLE) {
       status = Status.OPEN;
-      savepoints.add(new Savepoint("", settings.state()));
     }
   }
 
   /** Tells whether it committed. */
   boolean end(boolean commits) {
     boolean committed = commits && status != Status.FAILED;
-    if (!committed && !savepoints.isEmpty()) {
-      settings.restore(savepoints.getFirst().settings);
+    if (!committed) {
+      restore(start);
     }
+    portals.closePortals(portal -> !portal.lasting);
     settings.dropLocals();
     savepoints.clear();
+    start = present("");
     status = Status.IDLE;
     hasRead = false;
     close();
     return committed;
   }
 
+  /** The client's turn is over. */
+  void commitUnlessInBlock() {
+    if (status == Status.IDLE) {
+      var _ = end(true);
+    }
+  }
+
   void fail() {
-    status = status == Status.IDLE ? status : Status.FAILED;
+    if (status == Status.IDLE) {
+      var _ = end(false);
+    } else {
+      status = Status.FAILED;
+    }
   }
 
   /** Refuses what may not run now. */
@@ -93,7 +120,8 @@ final class Transaction implements AutoCloseable {
         command instanceof Command.Assign assign
             ? assign.values()
             : command instanceof Command.Begin begin ? begin.modes() : Map.of();
-    if (hasRead && modes.containsKey(Settings.ISOLATION)) {
+    String level = modes.get(Settings.ISOLATION);
+    if (hasRead && level != null && !level.equals(settings.setting(Settings.ISOLATION))) {
       throw SqlState.IN_TRANSACTION.failure("The isolation level must be set before any query");
     }
   }
@@ -106,10 +134,10 @@ final class Transaction implements AutoCloseable {
 
   void savepoint(String name) {
     requireOpen("A savepoint");
-    if (savepoints.size() > MAX_SAVEPOINTS) {
+    if (savepoints.size() >= MAX_SAVEPOINTS) {
       throw SqlErrors.pastLimit("number of savepoints", MAX_SAVEPOINTS);
     }
-    savepoints.add(new Savepoint(Session.checkedName(name), settings.state()));
+    savepoints.add(present(Session.checkedName(name)));
   }
 
   void release(String name) {
@@ -118,26 +146,31 @@ final class Transaction implements AutoCloseable {
 
   void rollBackTo(String name) {
     savepoints.subList(placeOf(name) + 1, savepoints.size()).clear();
-    settings.restore(savepoints.getLast().settings);
+    restore(savepoints.getLast());
     status = Status.OPEN;
   }
 
   private int placeOf(String name) {
     requireOpen("A savepoint");
     int place = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
-    if (place < 1) {
+    if (place < 0) {
       throw SqlState.NO_SAVEPOINT.failure("There is no savepoint " + name);
     }
     return place;
   }
 
-  /** Call it before each query on tables. It is null if that is to read a commit of its own. */
-  @Nullable OneCommit reads() {
-    if (status != Status.IDLE && !hasRead) {
+  /** Call it before each query. It is null if that is to read a commit of its own. */
+  @Nullable OneCommit reads(boolean onTables) {
+    if (onTables && !hasRead) {
       hasRead = true;
-      reads = settings.setting(Settings.ISOLATION).startsWith("read ") ? null : new OneCommit(loop);
+      reads = settings.repeatsReads() ? new OneCommit(loop) : null;
     }
     return reads;
+  }
+
+  /** The commit on which a statement is described, if an earlier query has settled one. */
+  @Nullable HeldCommit settled() {
+    return reads == null ? null : reads.held();
   }
 
   @Override

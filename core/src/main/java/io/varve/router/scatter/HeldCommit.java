@@ -15,7 +15,7 @@ public final class HeldCommit implements AutoCloseable {
   /** A query that starts later might find that stores have dropped the commit. */
   private static final Duration LONGEST = Stores.MAX_PIN.multipliedBy(3).dividedBy(4);
 
-  /** Later queries' ages and marks count from {@code askedAtNanos}, as a query's parts' do. */
+  /** Stores keep it for a while from {@code askedAtNanos}. */
   record Choice(ChosenSnapshot chosen, long askedAtNanos, Runnable release) {}
 
   private final Map<Long, Choice> tried = new HashMap<>();

@@ -151,7 +151,7 @@ public final class Scatter implements QueryRunner {
       Function<ScanPlan, CompletableFuture<Answer>> now,
       Function<CompletableFuture<Void>, CompletableFuture<Answer>> later) {
     if (options.settled() != null) {
-      return now.apply(plan).thenApply(found -> requireAccepted(found, plan.demand()));
+      return now.apply(plan); // No wait makes a held commit younger. Its holder judges the age.
     }
     if (!plan.snapshot().olderMarks().applyTo(plan.table())
         && ages.worthWaiting(plan.chosen().served(), plan.table(), plan.demand(), plan.age())) {
@@ -169,14 +169,6 @@ public final class Scatter implements QueryRunner {
           ? later.apply(CompletableFuture.completedFuture(null))
           : answer;
     });
-  }
-
-  private static Answer requireAccepted(Answer answer, Demand demand) {
-    if (!demand.accepts(answer.age())) {
-      throw new VarveException(
-          ErrorCode.UNAVAILABLE, "The transaction's commit is older than maxAgeMillis allows.");
-    }
-    return answer;
   }
 
   /**
@@ -461,9 +453,8 @@ public final class Scatter implements QueryRunner {
   /** A query keeps a quarter of its time for running. */
   private static Demand demandOf(QueryOptions options, boolean live, long deadline) {
     long timeout = options.timeout().toNanos();
-    HeldCommit.Choice settled = options.settled();
-    long askedAt = settled == null ? deadline - timeout : settled.askedAtNanos();
-    return new Demand(askedAt, deadline - timeout / 4, live, options.maxAge(), options.tenant());
+    return new Demand(
+        deadline - timeout, deadline - timeout / 4, live, options.maxAge(), options.tenant());
   }
 
   private ScanPlan plan(

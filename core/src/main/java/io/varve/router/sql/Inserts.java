@@ -89,7 +89,7 @@ record Inserts(
     return !(known instanceof Outcome.Refused no) || no.reason() == Outcome.Reason.CONFLICT;
   }
 
-  private static List<Column> targetsOf(Ddl.Insert insert, Timeline timeline) {
+  static List<Column> targetsOf(Ddl.Insert insert, Timeline timeline) {
     if (timeline.views().has(insert.table())) {
       throw SqlErrors.invalid(insert.table() + " is a view, which takes no rows");
     }

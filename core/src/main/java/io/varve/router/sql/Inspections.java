@@ -63,11 +63,12 @@ public final class Inspections {
       Statements.Call call, BiFunction<List<Listed>, Limits, T> query, ToIntFunction<T> rows) {
     Tenant tenant = call.grant().tenant();
     QueryOptions options = call.options();
+    Timeline settled = options.settledTimeline();
     return runner
         .served(options)
         .thenCompose(present ->
             options.snapshot() == null
-                ? CompletableFuture.completedFuture(present)
+                ? CompletableFuture.completedFuture(Objects.requireNonNullElse(settled, present))
                 : runner.named(options.snapshot()))
         .thenApplyAsync(
             timeline -> {

@@ -69,7 +69,7 @@ public record QueryContext(Map<String, ? extends @Nullable Object> values) {
   }
 
   /** Druid reads a timeout of 0 as none, so here it is the longest. */
-  QueryOptions options(CompletableFuture<?> cancellation) {
+  public QueryOptions options(CompletableFuture<?> cancellation) {
     long timeout = number("timeout", DEFAULT_TIMEOUT_MILLIS);
     if (text("snapshot") != null && (text("replace") != null || minCommit() > 0)) {
       throw VarveException.badInput("A query on a snapshot takes neither minCommit nor replace");

@@ -47,6 +47,7 @@ public final class SqlRoutes {
   /** What another protocol needs to serve the same SQL, and the end of the warm-up. */
   public record Installed(
       Statements statements,
+      Descriptions descriptions,
       Inspections inspections,
       MemoryPool memory,
       CompletableFuture<Void> warm) {}
@@ -147,7 +148,12 @@ public final class SqlRoutes {
                     warming, QueryCopies.of(node, runner, service, cores), recent::count, limit)
                 .thenAccept(LOG::info)
             : CompletableFuture.completedFuture(null);
-    return new Installed(all, new Inspections(runner, cores, memory, log), memory, warm);
+    return new Installed(
+        all,
+        new Descriptions(service, memory),
+        new Inspections(runner, cores, memory, log),
+        memory,
+        warm);
   }
 
   /** Whether a router that starts will find queries to copy. It blocks. */

@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -191,23 +192,60 @@ final class SqlService {
 
   private record Planned(PlannedQuery plan, Timeline timeline) {}
 
+  /** Gives {@code binder} the query, and the tables that it would be planned on. */
+  <T> CompletableFuture<T> bind(
+      SqlQuery query,
+      @Nullable Tenant tenant,
+      QueryOptions options,
+      BiFunction<Lexed, TimelineTables, T> binder) {
+    return CompletableFuture.completedFuture(query)
+        .thenApply(text -> Execution.of(lexed(text, tenant, options), options))
+        .thenCompose(
+            execution -> onTimeline(execution, timeline -> bind(execution, timeline, binder)));
+  }
+
+  /** A query's operators, found without running it. */
+  CompletableFuture<Plan> operators(SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
+    return bind(query, tenant, options, planner::operators);
+  }
+
+  /** Whether a plan suits the tables that a query would be planned on, if that is known at once. */
+  boolean surelyFits(Plan plan, @Nullable Tenant tenant, QueryOptions options) {
+    Timeline settled = options.settledTimeline();
+    Timeline timeline = settled == null ? runner.serving() : settled;
+    return timeline != null
+        && suffices(timeline, options)
+        && plan.fits(new TimelineTables(timeline, table -> SystemTables.columns(table, tenant)));
+  }
+
   private CompletableFuture<Planned> plan(Execution execution) {
+    return onTimeline(
+        execution,
+        timeline ->
+            bind(
+                execution,
+                timeline,
+                (query, tables) -> new Planned(planner.plan(query, tables), timeline)));
+  }
+
+  private <T> CompletableFuture<T> onTimeline(
+      Execution execution, Function<Timeline, CompletableFuture<T>> planning) {
     QueryOptions options = execution.options;
     if (options.snapshot() != null) {
-      return runner.named(options.snapshot()).thenCompose(past -> plan(execution, past));
+      return runner.named(options.snapshot()).thenCompose(planning);
     }
     Timeline settled = options.settledTimeline();
     if (settled != null) {
-      return plan(execution, settled);
+      return planning.apply(settled);
     }
     CompletableFuture<?> chanceToCatchUp =
         runner.stale() ? runner.observe(0) : CompletableFuture.completedFuture(null);
     // A lock keeps the columns of its time, which may have been renamed or dropped since.
     return chanceToCatchUp
-        .thenCompose(_ -> planOnLastKnown(execution))
+        .thenCompose(_ -> onLastKnown(execution, planning))
         .exceptionallyCompose(failure ->
             options.replace() != null && VarveException.of(failure).code() == ErrorCode.SQL_INVALID
-                ? runner.locked(options).thenCompose(past -> plan(execution, past))
+                ? runner.locked(options).thenCompose(planning)
                 : CompletableFuture.failedFuture(failure));
   }
 
@@ -215,26 +253,24 @@ final class SqlService {
    * System tables answer even while scans must wait. A snapshot that scans would not run on may
    * lack a table or a column, though, so it proves no query wrong.
    */
-  private CompletableFuture<Planned> planOnLastKnown(Execution execution) {
+  private <T> CompletableFuture<T> onLastKnown(
+      Execution execution, Function<Timeline, CompletableFuture<T>> planning) {
     boolean stale = runner.stale();
     Timeline last = runner.serving();
+    Supplier<CompletableFuture<T>> onServed =
+        () -> runner.served(execution.afterWaiting().options).thenCompose(planning);
     if (last == null || !suffices(last, execution.options)) {
-      return planOnServed(execution);
+      return onServed.get();
     }
-    CompletableFuture<Planned> planned = plan(execution, last);
-    return stale ? planned.exceptionallyCompose(_ -> planOnServed(execution)) : planned;
+    CompletableFuture<T> planned = planning.apply(last);
+    return stale ? planned.exceptionallyCompose(_ -> onServed.get()) : planned;
   }
 
-  private CompletableFuture<Planned> planOnServed(Execution execution) {
-    return runner
-        .served(execution.afterWaiting().options)
-        .thenCompose(timeline -> plan(execution, timeline));
-  }
-
-  private CompletableFuture<Planned> plan(Execution execution, Timeline timeline) {
+  private <T> CompletableFuture<T> bind(
+      Execution execution, Timeline timeline, BiFunction<Lexed, TimelineTables, T> binder) {
     return withSnapshots(timeline, execution.query)
         .thenApplyAsync(
-            all -> new Planned(planner.plan(execution.query, schemasOf(all, execution)), timeline),
+            all -> binder.apply(execution.query, schemasOf(all, execution)),
             cores.poolOf(execution.query.tenant()));
   }
 
@@ -258,8 +294,10 @@ final class SqlService {
     if (plan.source() instanceof Source.Table) {
       return new TableQuery(execution.afterWaiting(), plan).run();
     }
-    // Only a pinned snapshot is waited for until it is young enough.
-    if (plan.source() instanceof Source.Compound || execution.options.maxAge() != null) {
+    // Only a pinned snapshot is waited for until it is young enough, or is a transaction's.
+    if (plan.source() instanceof Source.Compound
+        || execution.options.maxAge() != null
+        || execution.options.settledTimeline() != null) {
       return runCompound(execution.afterWaiting());
     }
     if (plan.source().equals(RouterTables.COSTS.name())) {
@@ -353,7 +391,7 @@ final class SqlService {
   }
 
   /** The past is read through today's views, so that none shows what has since been hidden. */
-  private Schemas schemasOf(Timeline timeline, Execution execution) {
+  private TimelineTables schemasOf(Timeline timeline, Execution execution) {
     Timeline present = execution.options.readsThePast() ? runner.serving() : null;
     return new TimelineTables(
         timeline,

@@ -10,8 +10,6 @@ import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.HeldCommit;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.Refusal;
-import io.varve.schema.Column;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -136,16 +134,6 @@ public final class Statements {
         yield definitions.change(change, sent).asResult();
       }
     };
-  }
-
-  /** Those of a query's result, found without running it. */
-  public CompletableFuture<List<Column>> columnsOf(Call call, QueryMemory memory) {
-    if (DdlParser.takes(call.query.sql()) && DdlParser.parse(call.query) instanceof Ddl.Show show) {
-      return CompletableFuture.completedFuture(Listings.columnsOf(show));
-    }
-    return service
-        .plan(call.query, call.grant.tenant(), call.options().chargedTo(memory))
-        .thenApply(plan -> plan.explain() ? Explanation.COLUMNS : plan.columns());
   }
 
   /** For a caller's work that is too long for an I/O thread, and that never waits. */

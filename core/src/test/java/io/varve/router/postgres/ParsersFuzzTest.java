@@ -12,6 +12,7 @@ import io.varve.router.postgres.dialect.CommandParser;
 import io.varve.router.postgres.dialect.ParameterTypes;
 import io.varve.router.postgres.dialect.Tokenizer;
 import io.varve.router.postgres.dialect.Tokens;
+import io.varve.router.postgres.dialect.Translation;
 import io.varve.router.postgres.dialect.Translator;
 import io.varve.router.postgres.types.BinaryValues;
 import io.varve.router.postgres.types.PgType;
@@ -22,6 +23,7 @@ import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -84,20 +86,20 @@ final class ParsersFuzzTest {
 
   private static void read(Tokens tokens) {
     var statement = new Prepared(CommandParser.parse(tokens), List.of());
-    var open = new ParameterTypes(statement.tokens(), _ -> PgType.INT8);
-    List<PgType> types = open.complete(statement.parameters);
+    List<Object> values = Collections.nCopies(statement.parameters.size(), "1");
     if (statement.onTables != null) {
-      var _ = statement.onTables.translation().fill(open.samples(types), types, ZoneOffset.UTC);
+      Translation translation = statement.onTables.translation();
+      var _ = ParameterTypes.marksOf(statement.parameters, translation.slots());
+      var _ = translation.fill(values, statement.parameters, ZoneOffset.UTC);
     }
     Limits limits = Limits.NONE.withMaxBytes(1 << 20);
-    Rows rows =
-        new CatalogQuery(statement.tokens())
-            .run(
-                types,
-                open.samples(types),
-                CatalogQueryTest.TABLES,
-                new Settings(Map.of(), 1),
-                limits);
+    var query = new CatalogQuery(statement.tokens());
+    var settings = new Settings(Map.of(), 1);
+    List<PgType> types =
+        query
+            .describe(statement.parameters, CatalogQueryTest.TABLES, settings, limits)
+            .parameters();
+    Rows rows = query.run(types, values, CatalogQueryTest.TABLES, settings, limits);
     if (rows.count() > 0) {
       var _ =
           new Cursor(rows, null).write(rows.count(), _ -> true, ZoneOffset.UTC, Unpooled.buffer());
@@ -120,7 +122,7 @@ final class ParsersFuzzTest {
           value -> translation.fill(List.of(value), List.of(PgType.UNKNOWN), ZoneOffset.UTC);
       mustNotBreak(
           type + Arrays.toString(bytes),
-          () -> use.accept(BinaryValues.read(Unpooled.wrappedBuffer(bytes), type, ZoneOffset.UTC)));
+          () -> use.accept(BinaryValues.read(Unpooled.wrappedBuffer(bytes), type)));
       mustNotBreak(type + text, () -> use.accept(TextValues.parse(text, type, ZoneOffset.UTC)));
     }
   }
@@ -134,8 +136,7 @@ final class ParsersFuzzTest {
       var value = new BigDecimal(random.nextBoolean() ? units : units.negate(), random.nextInt(40));
       ByteBuf cell = Unpooled.buffer();
       BinaryValues.writeCell(value, PgType.NUMERIC, true, ZoneOffset.UTC, cell);
-      assertThat(BinaryValues.read(cell.skipBytes(Integer.BYTES), PgType.NUMERIC, ZoneOffset.UTC))
-          .isEqualTo(value);
+      assertThat(BinaryValues.read(cell.skipBytes(Integer.BYTES), PgType.NUMERIC)).isEqualTo(value);
     }
   }
 }

@@ -9,7 +9,6 @@ import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.Role;
 import io.varve.query.exec.MemoryPool;
 import io.varve.router.freshness.Age;
-import io.varve.router.postgres.dialect.ParameterTypes;
 import io.varve.router.postgres.dialect.Tokenizer;
 import io.varve.router.postgres.dialect.Translation;
 import io.varve.router.postgres.dialect.Translator;
@@ -88,29 +87,6 @@ final class SessionPartsTest {
     }
     assertThat(pool.usedBytes()).isZero();
     assertThat(holdings.bytes()).isZero();
-  }
-
-  /** asyncpg cuts a fraction off to fit the type that it is told. */
-  @ParameterizedTest
-  @CsvSource(
-      delimiterString = "=>",
-      textBlock =
-          """
-          SELECT price FROM t WHERE t.n > $1 AND price > 1.5 => INT8
-          SELECT price + n * 2 / $1 => INT8
-          SELECT COUNT(price) / $1 => INT8
-          SELECT price * n > $1 => NUMERIC
-          SELECT $1 < n + price => NUMERIC
-          SELECT SUM(price) * 100 / $1 => NUMERIC
-          SELECT SUM(price * n) BETWEEN 1 AND $1 => NUMERIC
-          SELECT AVG(n) > $1 => NUMERIC
-          SELECT n::float / 2 > $1 => FLOAT8
-          SELECT * FROM (SELECT AVG(n) AS n FROM t) WHERE n > $1 => NUMERIC
-          """)
-  void aParameterIsWholeOnlyBesideAWholeOperand(String sql, PgType expected) {
-    Map<String, PgType> columns = Map.of("n", PgType.INT8, "price", PgType.NUMERIC);
-    var types = new ParameterTypes(Tokenizer.statementsOf(sql).getFirst(), columns::get);
-    assertThat(types.complete(List.of(PgType.UNKNOWN))).containsExactly(expected);
   }
 
   @ParameterizedTest

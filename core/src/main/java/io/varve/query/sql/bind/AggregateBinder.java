@@ -8,6 +8,7 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
@@ -151,6 +152,9 @@ record AggregateBinder(ExprBinder exprs) {
       Expr estimate = Exprs.call("$THETA_SKETCH_ESTIMATE", ColumnType.DOUBLE, Typed.bare(result));
       return new Expr.Cast(Exprs.call("ROUND", ColumnType.DOUBLE, estimate), ColumnType.LONG);
     }
+    if (kind == Kind.SUM && result.type() == ColumnType.LONG && !Typed.isDecimal(result)) {
+      return exprs.blanks().inPostgres(ParameterType.DECIMAL, result);
+    }
     return name.startsWith("STDDEV") ? Exprs.call("SQRT", ColumnType.DOUBLE, result) : result;
   }
 
@@ -243,7 +247,7 @@ record AggregateBinder(ExprBinder exprs) {
     }
     String separator =
         operands.size() > 1
-            ? exprs.constantText(operands.get(1), "The separator of STRING_AGG")
+            ? exprs.constantText(operands.get(1), "", "The separator of STRING_AGG")
             : "";
     return new Aggregate(
         Kind.STRING_AGG,
@@ -286,7 +290,7 @@ record AggregateBinder(ExprBinder exprs) {
   }
 
   private double fraction(SqlNode node, String function) {
-    Value rank = exprs.constant(node, ColumnType.DOUBLE, "The rank of " + function);
+    Value rank = exprs.constant(node, Value.ofDouble(0), "The rank of " + function);
     if (rank.missing() || !(rank.asDouble() >= 0 && rank.asDouble() <= 1)) {
       throw SqlErrors.invalid("The rank of " + function + " must be from 0 to 1");
     }

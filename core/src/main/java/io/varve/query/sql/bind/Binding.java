@@ -1,5 +1,6 @@
 package io.varve.query.sql.bind;
 
+import io.varve.query.sql.expr.Blanks;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Slips;
@@ -21,7 +22,11 @@ public record Binding(
     Views views,
     HiddenSlips slips) {
   public static Binding of(Lexed statement, Coercion.Use use) {
-    Literals literals = new Literals(statement);
+    return of(statement, use, Blanks.none());
+  }
+
+  static Binding of(Lexed statement, Coercion.Use use, Blanks blanks) {
+    Literals literals = new Literals(statement, blanks);
     Coercion coercion = new Coercion(statement.query.zone(), literals, use);
     return new Binding(
         statement,

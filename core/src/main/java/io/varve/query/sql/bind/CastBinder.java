@@ -7,6 +7,7 @@ import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.SqlTypes;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.Lexer;
@@ -32,7 +33,27 @@ record CastBinder(ExprBinder exprs, boolean trying) {
     if (call.operandCount() != 2 || !(call.operand(1) instanceof SqlDataTypeSpec spec)) {
       throw SqlErrors.unsupported("This form of CAST");
     }
-    return cast(exprs.bind(value), spec);
+    return cast(exprs.blanks().as(typeOfParameter(spec), exprs.bind(value)), spec);
+  }
+
+  private ParameterType typeOfParameter(SqlDataTypeSpec spec) {
+    if (trying) {
+      return ParameterType.TEXT;
+    }
+    if (spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec array) {
+      return elementsOf(array) == STRING ? ParameterType.TEXT_ARRAY : ParameterType.BIGINT_ARRAY;
+    }
+    String name = OperatorBinder.nameOf(spec);
+    return switch (name) {
+      case "DATE" -> ParameterType.DATE;
+      case "TIMESTAMP" -> ParameterType.CLOCK;
+      case "DECIMAL" -> ParameterType.DECIMAL;
+      default -> ParameterType.of(SqlTypes.named(name));
+    };
+  }
+
+  private static ColumnType elementsOf(SqlCollectionTypeNameSpec array) {
+    return SqlTypes.named(String.join(".", array.getElementTypeName().getTypeName().names));
   }
 
   Expr cast(Expr given, SqlDataTypeSpec spec) {
@@ -91,8 +112,7 @@ record CastBinder(ExprBinder exprs, boolean trying) {
   }
 
   private Expr castToArray(Expr given, SqlCollectionTypeNameSpec array) {
-    ColumnType elements =
-        SqlTypes.named(String.join(".", array.getElementTypeName().getTypeName().names));
+    ColumnType elements = elementsOf(array);
     if (trying
         || !Typed.isText(given)
         || !array.getTypeName().names.contains("ARRAY")

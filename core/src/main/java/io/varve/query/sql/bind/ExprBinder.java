@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Blanks;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
@@ -78,6 +79,10 @@ record ExprBinder(
     return binding().coercion();
   }
 
+  Blanks blanks() {
+    return coercion().blanks();
+  }
+
   Expr bind(SqlNode node) {
     binding().size().enter();
     binding().checkIn();
@@ -118,9 +123,17 @@ record ExprBinder(
     return binding().literals().pin(expr);
   }
 
+  /**
+   * For one that may not be null. {@code example} stands in for a parameter that has no value yet.
+   */
+  Value constant(SqlNode node, Value example, String use) {
+    Value value = constant(node, example.type(), use);
+    return value.missing() && blanks().exist() ? example : value;
+  }
+
   /** Text that becomes a part of the plan, which holds a copy for each use. */
-  String constantText(SqlNode node, String use) {
-    String text = longConstantText(node, use);
+  String constantText(SqlNode node, String example, String use) {
+    String text = longConstantText(node, example, use);
     if (text.length() > MAX_CONSTANT_TEXT) {
       throw new VarveException(
           ErrorCode.TOO_LARGE, use + " is past the limit of " + MAX_CONSTANT_TEXT + " characters");
@@ -128,8 +141,8 @@ record ExprBinder(
     return text;
   }
 
-  String longConstantText(SqlNode node, String use) {
-    String text = constant(node, ColumnType.STRING, use).text();
+  String longConstantText(SqlNode node, String example, String use) {
+    String text = constant(node, Value.ofString(example), use).text();
     if (text == null) {
       throw SqlErrors.invalid(use + " cannot be null");
     }
@@ -152,6 +165,11 @@ record ExprBinder(
   }
 
   Expr slot(int slot) {
+    Expr blank = blanks().at(slot, queries.inFrom());
+    if (blank != null) {
+      return blank;
+    }
+
     return sharing ? binding().literals().shared(slot) : binding().literals().separate(slot);
   }
 

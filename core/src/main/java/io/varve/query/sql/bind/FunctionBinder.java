@@ -13,6 +13,7 @@ import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
@@ -67,10 +68,10 @@ record FunctionBinder(ExprBinder exprs) {
     return switch (name) {
       case "COALESCE" -> coalesce(bindAll(name, operands, 1, Integer.MAX_VALUE), coercion);
       case "NVL", "IFNULL" -> coalesce(bindAll(name, operands, 2, 2), coercion);
-      case "NULLIF" -> nullIf(bindAll(name, operands, 2, 2));
-      case "MOD", "%" -> arithmetic(Arithmetic.Op.MODULO, bindAll(name, operands, 2, 2));
-      case "DIV" -> coercion.wholeQuotient(bindAll(name, operands, 2, 2));
-      case "SAFE_DIVIDE" -> safeDivide(bindAll(name, operands, 2, 2));
+      case "NULLIF" -> nullIf(exprs.blanks().alike(bindAll(name, operands, 2, 2)));
+      case "MOD", "%" -> arithmetic(Arithmetic.Op.MODULO, twoNumbers(name, operands));
+      case "DIV" -> coercion.wholeQuotient(twoNumbers(name, operands));
+      case "SAFE_DIVIDE" -> safeDivide(twoNumbers(name, operands));
       case "GREATEST", "LEAST" -> extreme(name, bindAll(name, operands, 1, Integer.MAX_VALUE));
       case "LOOKUP" -> new SubqueryBinder(exprs).lookup(operands);
       case "GROUPING", "GROUPING_ID" -> grouping(bindAll(name, operands, 1, Long.SIZE - 1));
@@ -111,6 +112,10 @@ record FunctionBinder(ExprBinder exprs) {
     return exprs.bindAll(operands);
   }
 
+  private List<Expr> twoNumbers(String name, List<SqlNode> operands) {
+    return exprs.blanks().alikeNumbers(bindAll(name, operands, 2, 2));
+  }
+
   /** Takes the overload whose first parameter fits as it is, or else the widest. */
   private Expr call(String name, List<Expr> arguments) {
     List<Overload> overloads = Functions.overloads(name);
@@ -134,7 +139,8 @@ record FunctionBinder(ExprBinder exprs) {
     return new Expr.Call(name, coerced, chosen.result());
   }
 
-  private Expr argument(String function, Expr argument, ColumnType type) {
+  private Expr argument(String function, Expr given, ColumnType type) {
+    Expr argument = type == LONG ? exprs.blanks().as(ParameterType.BIGINT, given) : given;
     boolean numeric = type == LONG || type == ColumnType.DOUBLE;
     return exprs
         .coercion()
@@ -200,7 +206,8 @@ record FunctionBinder(ExprBinder exprs) {
         new ArrayList<>(
             List.of(
                 Exprs.of(
-                    exprs.longConstantText(operands.getFirst(), "The pattern of STRING_FORMAT"))));
+                    exprs.longConstantText(
+                        operands.getFirst(), "", "The pattern of STRING_FORMAT"))));
     for (SqlNode operand : operands.subList(1, operands.size())) {
       Expr value = Decimals.shown(exprs.bind(operand));
       arguments.add(Typed.bare(value));

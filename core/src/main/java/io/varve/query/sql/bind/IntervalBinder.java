@@ -9,6 +9,7 @@ import io.varve.query.plan.Expr.Arithmetic.Op;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.Respelled;
 import io.varve.query.sql.parse.SqlErrors;
@@ -117,7 +118,7 @@ record IntervalBinder(ExprBinder exprs) {
     }
     Expr moved = inZone(FROM_CALENDAR, shiftTime(onCalendar(time), amount, UTC));
     return Typed.isDate(time) && isOfDays(amount.finest())
-        ? Typed.date(moved)
+        ? exprs.blanks().inPostgres(ParameterType.CLOCK, Typed.date(moved))
         : Typed.timeOfDate(moved);
   }
 
@@ -167,7 +168,8 @@ record IntervalBinder(ExprBinder exprs) {
     SqlCall call = (SqlCall) node;
     if (Respelled.isCall(call, Respelled.INTERVAL)) {
       FunctionBinder.checkArity("INTERVAL", call.getOperandList(), 1, 1);
-      return IntervalText.parse(exprs.constantText(call.operand(0), "An INTERVAL")).stream()
+      return IntervalText.parse(exprs.constantText(call.operand(0), "1 hour", "An INTERVAL"))
+          .stream()
           .map(part -> new Amount(Exprs.of(part.length()), part.finest()))
           .toList();
     }

@@ -11,6 +11,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare.Op;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.SqlTypes;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
@@ -135,7 +136,7 @@ record NestedBinder(ExprBinder exprs) {
   }
 
   private Expr atPath(String function, List<SqlNode> operands) {
-    String path = exprs.constantText(operands.get(1), "A JSON path");
+    String path = exprs.constantText(operands.get(1), "$", "A JSON path");
     var _ = new JsonPath(path);
     return Exprs.call(
         "$" + function,
@@ -157,7 +158,8 @@ record NestedBinder(ExprBinder exprs) {
   }
 
   /** {@code ARRAY[...]}. */
-  Expr array(List<Expr> elements) {
+  Expr array(List<Expr> given) {
+    List<Expr> elements = exprs.blanks().alike(given);
     List<Nested> types =
         elements.stream()
             .filter(each -> !Typed.isUntyped(each))
@@ -202,7 +204,14 @@ record NestedBinder(ExprBinder exprs) {
 
   private Expr element(String name, List<Expr> arguments, int first) {
     Expr array = arguments.getFirst();
-    Expr index = exprs.coercion().cast(exprs.coercion().number(arguments.getLast(), name), LONG);
+    Expr index =
+        exprs
+            .coercion()
+            .cast(
+                exprs
+                    .coercion()
+                    .number(exprs.blanks().as(ParameterType.BIGINT, arguments.getLast()), name),
+                LONG);
     return Exprs.call(
         "$ELEMENT",
         typeOf(array, name).elementType(),
@@ -212,7 +221,7 @@ record NestedBinder(ExprBinder exprs) {
 
   private Expr search(String name, String function, List<Expr> arguments) {
     Nested type = typeOf(arguments.getFirst(), name);
-    Expr given = arguments.getLast();
+    Expr given = exprs.blanks().as(ParameterType.of(type.elementType()), arguments.getLast());
     Expr sought =
         Typed.isUntyped(given)
             ? array(List.of(given), type)

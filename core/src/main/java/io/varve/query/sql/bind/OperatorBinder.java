@@ -9,6 +9,7 @@ import io.varve.query.plan.Expr.Compare;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.Respelled;
@@ -56,8 +57,8 @@ record OperatorBinder(ExprBinder exprs) {
       case LESS_THAN_OR_EQUAL -> compare(Compare.Op.LE, call);
       case GREATER_THAN -> compare(Compare.Op.GT, call);
       case GREATER_THAN_OR_EQUAL -> compare(Compare.Op.GE, call);
-      case IS_NULL -> new Expr.IsNull(operand(call, 0));
-      case IS_NOT_NULL -> new Expr.Not(new Expr.IsNull(operand(call, 0)));
+      case IS_NULL -> isNull(operand(call, 0));
+      case IS_NOT_NULL -> new Expr.Not(isNull(operand(call, 0)));
       case IS_TRUE -> isTrue(truth(call));
       case IS_NOT_TRUE -> new Expr.Not(isTrue(truth(call)));
       case IS_FALSE -> isTrue(new Expr.Not(truth(call)));
@@ -208,6 +209,10 @@ record OperatorBinder(ExprBinder exprs) {
         && call.getParserPosition().startsAt(call.operand(0).getParserPosition());
   }
 
+  private Expr isNull(Expr value) {
+    return new Expr.IsNull(exprs.blanks().byDefaultAs(ParameterType.TEXT, value));
+  }
+
   private static Expr isTrue(Expr condition) {
     return new Expr.Coalesce(List.of(condition, Exprs.FALSE), BOOLEAN);
   }
@@ -219,7 +224,7 @@ record OperatorBinder(ExprBinder exprs) {
     return new Expr.Or(
         List.of(
             isTrue(exprs.coercion().compare(Compare.Op.EQ, left, right)),
-            new Expr.And(List.of(new Expr.IsNull(left), new Expr.IsNull(right)))));
+            new Expr.And(List.of(isNull(left), isNull(right)))));
   }
 
   private Expr between(SqlCall call) {
@@ -241,14 +246,15 @@ record OperatorBinder(ExprBinder exprs) {
     if (!(call.operand(1) instanceof SqlNodeList)) {
       return new SubqueryBinder(exprs).in(call.operand(0), call.operand(1));
     }
-    List<Expr> sides = sides(call);
+    List<Expr> sides = exprs.blanks().alike(sides(call));
     return new Comparisons(exprs.coercion()).in(sides.getFirst(), sides.subList(1, sides.size()));
   }
 
   private Expr like(SqlCall call) {
     SqlLikeOperator operator = (SqlLikeOperator) call.getOperator();
 
-    String escape = call.operandCount() > 2 ? exprs.constantText(call.operand(2), "ESCAPE") : null;
+    String escape =
+        call.operandCount() > 2 ? exprs.constantText(call.operand(2), "\\", "ESCAPE") : null;
     if (escape != null && escape.length() != 1) {
       throw SqlErrors.invalid("ESCAPE takes one character, not '" + escape + "'");
     }
@@ -315,7 +321,8 @@ record OperatorBinder(ExprBinder exprs) {
   }
 
   private Expr arithmetic(Arithmetic.Op op, SqlCall call) {
-    Expr result = exprs.coercion().arithmetic(op, operand(call, 0), operand(call, 1));
+    List<Expr> sides = exprs.blanks().alikeNumbers(List.of(operand(call, 0), operand(call, 1)));
+    Expr result = exprs.coercion().arithmetic(op, sides.getFirst(), sides.getLast());
     if (call.operand(0) instanceof SqlCall start
         && start.getKind() == call.getKind()
         && Stream.concat(start.getOperandList().stream(), Stream.of(call.<SqlNode>operand(1)))

@@ -228,7 +228,7 @@ final class SelectBinder {
 
   private long count(SqlNode node, String clause) {
     Value count =
-        ExprBinder.ofRows(binding, clause, Scope.EMPTY).constant(node, ColumnType.LONG, clause);
+        ExprBinder.ofRows(binding, clause, Scope.EMPTY).constant(node, Value.ofLong(1), clause);
     if (count.missing() || count.bits() < 0) {
       throw SqlErrors.invalid(clause + " must be a whole number from 0 up");
     }

@@ -76,7 +76,7 @@ record SketchBinder(ExprBinder exprs) {
   }
 
   private int size(String function, SqlNode node, int least, int most) {
-    Value size = exprs.constant(node, ColumnType.LONG, "The size of " + function);
+    Value size = exprs.constant(node, Value.ofLong(least), "The size of " + function);
     if (size.missing() || size.bits() < least || size.bits() > most) {
       throw SqlErrors.invalid(
           "The size of %s must be from %d to %d".formatted(function, least, most));

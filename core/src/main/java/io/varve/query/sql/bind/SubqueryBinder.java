@@ -42,9 +42,10 @@ record SubqueryBinder(ExprBinder exprs) {
   }
 
   Expr in(SqlNode tested, SqlNode node) {
-    Expr operand = exprs.bind(tested);
+    Expr given = exprs.bind(tested);
     Relation values = oneColumn(node).asRelation(List.of());
     Expr column = Exprs.references(values.scope().exprs()).getFirst();
+    Expr operand = exprs.blanks().alike(List.of(given, column)).getFirst();
     if (OperatorBinder.isCondition(tested, operand)) {
       new Slips(exprs.coercion()).checkBesideCondition(column, false);
     }
@@ -69,7 +70,13 @@ record SubqueryBinder(ExprBinder exprs) {
   Expr lookup(List<SqlNode> operands) {
     FunctionBinder.checkArity("LOOKUP", operands, 2, 3);
     Relation table =
-        exprs.queries().lookupTable(exprs.constantText(operands.get(1), "The table of LOOKUP"));
+        exprs
+            .queries()
+            .lookupTable(
+                exprs
+                    .blanks()
+                    .withValues(
+                        () -> exprs.constantText(operands.get(1), "", "The table of LOOKUP")));
     Coercion coercion = exprs.coercion();
     List<Expr> columns = Exprs.references(table.scope().exprs());
     Expr given = exprs.bind(operands.getFirst());

@@ -13,6 +13,7 @@ import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.expr.Typed;
@@ -71,7 +72,7 @@ record TimeBinder(ExprBinder exprs) {
       case "FLOOR" -> operands.size() == 2 ? toUnit(in.given(0), in.unit(1), false) : null;
       case "CEIL", "CEILING" -> operands.size() == 2 ? toUnit(in.given(0), in.unit(1), true) : null;
       case "TIME_SHIFT" -> shift(in.count(3, 4));
-      case "TIME_EXTRACT" -> extract(in.count(2, 3).given(0), in.text(1, "unit"), in.zone(2));
+      case "TIME_EXTRACT" -> extract(in.count(2, 3).given(0), in.text(1, Role.UNIT), in.zone(2));
       case "EXTRACT" ->
           extract(in.count(2, 2).given(1), TimeUnits.nameOf(operands.getFirst(), exprs), zone());
       case "TIME_PARSE" -> parse(in.count(1, 3));
@@ -81,7 +82,7 @@ record TimeBinder(ExprBinder exprs) {
       case "TO_DATE" -> day(parseAsPostgres(in.count(2, 2)));
       case "TO_CHAR" -> formatAsPostgres(in.count(2, 2));
       case "DATE_PART" ->
-          extract(in.count(2, 2).given(1), in.text(0, "unit").toUpperCase(Locale.ROOT), zone());
+          extract(in.count(2, 2).given(1), in.text(0, Role.UNIT).toUpperCase(Locale.ROOT), zone());
       case "TIME_IN_INTERVAL" -> inInterval(in.count(2, 2).time(0), in.as(1, STRING));
       case "TIMESTAMPADD" ->
           intervals.add(in.count(3, 3).unit(0), operands.get(1), operands.get(2));
@@ -103,7 +104,9 @@ record TimeBinder(ExprBinder exprs) {
   private Expr toUnit(Expr time, TimeUnits unit, boolean up) {
     Expr.TimeFloor floor = floor(exprs.coercion().cast(time, TIMESTAMP), unit);
     Expr result = up ? ceil(floor) : floor;
-    return Typed.isDate(time) ? Typed.date(result) : Typed.timeFrom(time, result);
+    return Typed.isDate(time)
+        ? exprs.blanks().inPostgres(ParameterType.INSTANT, Typed.date(result))
+        : Typed.timeFrom(time, result);
   }
 
   /** An instant becomes what a zone's clock shows then, and the other way round. */
@@ -131,7 +134,7 @@ record TimeBinder(ExprBinder exprs) {
   private Expr toPeriod(Operands in, boolean up) {
     Expr time = in.given(0);
     Value origin = in.optional(2, TIMESTAMP, "origin");
-    String period = in.text(1, "period");
+    String period = in.text(1, Role.PERIOD);
     Expr zone = in.zone(3);
     Expr.TimeFloor floor =
         new Expr.TimeFloor(
@@ -158,7 +161,7 @@ record TimeBinder(ExprBinder exprs) {
 
   private Expr shift(Operands in) {
     Expr time = in.given(0);
-    String period = in.text(1, "period");
+    String period = in.text(1, Role.PERIOD);
     Expr zone = in.zone(3);
     Expr shifted =
         checked(
@@ -202,7 +205,10 @@ record TimeBinder(ExprBinder exprs) {
         unit.equalsIgnoreCase("EPOCH")
             ? sinceEpoch(given)
             : exprs.coercion().cast(given, TIMESTAMP);
-    return checked("TIME_EXTRACT", LONG, time, Exprs.of(unit), zone);
+    return exprs
+        .blanks()
+        .inPostgres(
+            ParameterType.DECIMAL, checked("TIME_EXTRACT", LONG, time, Exprs.of(unit), zone));
   }
 
   private Expr parse(Operands in) {
@@ -232,7 +238,7 @@ record TimeBinder(ExprBinder exprs) {
 
   /** A constant that does not fit is refused, as one in a cast is. */
   private Expr parseAsPostgres(Operands in) {
-    String pattern = in.text(1, "pattern");
+    String pattern = in.text(1, Role.PATTERN);
     Expr text = in.as(0, STRING);
     if (Exprs.isConstant(text) && PostgresPatterns.isIsoTime(pattern)) {
       return Exprs.call(Comparisons.TIME_LITERAL, TIMESTAMP, text, zone());
@@ -252,7 +258,7 @@ record TimeBinder(ExprBinder exprs) {
     if (time.type() != TIMESTAMP) {
       throw SqlErrors.unsupported("TO_CHAR of anything but a time");
     }
-    Expr joda = Exprs.of(PostgresPatterns.toJoda(in.text(1, "pattern")));
+    Expr joda = Exprs.of(PostgresPatterns.toJoda(in.text(1, Role.PATTERN)));
     return checked("TIME_FORMAT", STRING, Typed.bare(time), joda, zone());
   }
 
@@ -282,6 +288,13 @@ record TimeBinder(ExprBinder exprs) {
     return call;
   }
 
+  /** What a constant operand is for. */
+  private record Role(String name, String example) {
+    static final Role UNIT = new Role("unit", "DAY");
+    static final Role PERIOD = new Role("period", "PT1H");
+    static final Role PATTERN = new Role("pattern", "YYYY");
+  }
+
   /** A call's operands, each bound when it is known what it should be. */
   private record Operands(ExprBinder exprs, String function, List<SqlNode> nodes) {
     Operands count(int least, int most) {
@@ -305,8 +318,9 @@ record TimeBinder(ExprBinder exprs) {
       return TimeUnits.named(TimeUnits.nameOf(nodes.get(index), exprs));
     }
 
-    String text(int index, String role) {
-      return exprs.constantText(nodes.get(index), "The " + role + " of " + function);
+    String text(int index, Role role) {
+      return exprs.constantText(
+          nodes.get(index), role.example, "The " + role.name + " of " + function);
     }
 
     Value optional(int index, ColumnType type, String role) {

@@ -52,7 +52,7 @@ enum TimeUnits {
       case SqlIntervalQualifier unit when unit.timeFrameName != null -> unit.timeFrameName;
       case SqlIntervalQualifier unit -> unit.getStartUnit().name();
       case SqlIdentifier name -> name.names.getLast();
-      default -> exprs.constantText(node, "A time unit");
+      default -> exprs.constantText(node, DAY.name(), "A time unit");
     };
   }
 }

@@ -219,7 +219,7 @@ final class WindowBinder {
   }
 
   private long count(SqlNode node, String use, long least) {
-    Value count = exprs.constant(node, LONG, "The count of " + use);
+    Value count = exprs.constant(node, Value.ofLong(least), "The count of " + use);
     if (count.missing() || count.bits() < least) {
       throw SqlErrors.invalid(
           "The count of " + use + " must be a whole number from " + least + " up");
@@ -275,9 +275,14 @@ final class WindowBinder {
     Expr offset =
         time
             ? new IntervalBinder(exprs).millis(node)
-            : new Comparisons(exprs.coercion()).inFormOf(exprs.bind(node), key);
+            : new Comparisons(exprs.coercion())
+                .inFormOf(
+                    exprs.blanks().alikeNumbers(List.of(exprs.bind(node), key)).getFirst(), key);
     Value length =
         Exprs.isConstant(offset) ? exprs.binding().literals().pin(offset) : Value.nullOf(LONG);
+    if (length.missing() && exprs.blanks().exist()) {
+      return Value.ofLong(0);
+    }
     if (length.missing()
         || !((length.text() == null ? length.asDouble() : wide(length).toDouble()) >= 0)) {
       throw SqlErrors.invalid(

@@ -34,12 +34,16 @@ public record Coercion(String zone, Literals literals, Use use) {
     return literals.decimals();
   }
 
+  public Blanks blanks() {
+    return literals.blanks();
+  }
+
   /** The result has a plain type. */
   public Expr cast(Expr given, ColumnType type) {
     if (type == TIMESTAMP) {
       new Slips(this).checkAsTime(given);
     }
-    return converted(given, type);
+    return converted(blanks().as(ParameterType.of(type), given), type);
   }
 
   /** The time of a number that is known to be epoch milliseconds. */
@@ -129,7 +133,8 @@ public record Coercion(String zone, Literals literals, Use use) {
   }
 
   /** Brings the values that one expression may yield to one type. */
-  public List<Expr> alternatives(List<Expr> given) {
+  public List<Expr> alternatives(List<Expr> values) {
+    List<Expr> given = blanks().alike(values);
     if (given.stream().allMatch(Typed::isUntyped)) {
       return given;
     }
@@ -179,7 +184,8 @@ public record Coercion(String zone, Literals literals, Use use) {
   }
 
   /** A number for arithmetic: text is read as a double, and a boolean as 0 or 1. */
-  public Expr number(Expr expr, String use) {
+  public Expr number(Expr given, String use) {
+    Expr expr = blanks().byDefaultAs(ParameterType.DECIMAL, given);
     if (Typed.isUntyped(expr)) {
       return cast(expr, LONG);
     }
@@ -232,7 +238,9 @@ public record Coercion(String zone, Literals literals, Use use) {
   }
 
   public Expr compare(Expr.Compare.Op op, Expr left, Expr right) {
-    return new Comparisons(this).compare(op, Decimals.shown(left), Decimals.shown(right));
+    List<Expr> sides = blanks().alike(List.of(left, right));
+    return new Comparisons(this)
+        .compare(op, Decimals.shown(sides.getFirst()), Decimals.shown(sides.getLast()));
   }
 
   public Expr condition(Expr expr, String use) {

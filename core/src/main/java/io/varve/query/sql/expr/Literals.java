@@ -30,6 +30,7 @@ import org.apache.calcite.sql.SqlNumericLiteral;
 public final class Literals {
   private final Lexed lexed;
   private final Computation computation;
+  private final Blanks blanks;
   private boolean readsNow;
 
   /** The statement's slots, and then those of the views that it reads. */
@@ -83,7 +84,12 @@ public final class Literals {
   }
 
   public Literals(Lexed lexed) {
+    this(lexed, Blanks.none());
+  }
+
+  public Literals(Lexed lexed, Blanks blanks) {
     this.lexed = lexed;
+    this.blanks = blanks;
     this.computation = new Computation(lexed);
     this.slots = lexed.slots;
     this.kinds = lexed.shape.kinds();
@@ -136,6 +142,10 @@ public final class Literals {
   public boolean isWrittenInteger(SqlNode node) {
     int slot = slotOf(node);
     return slot >= 0 && kinds.charAt(slot) == Lexer.WRITTEN_INTEGER;
+  }
+
+  Blanks blanks() {
+    return blanks;
   }
 
   Decimals decimals() {

@@ -51,4 +51,9 @@ public sealed interface SqlType {
 
   /** That of a bare NULL, which takes whatever type its place needs. */
   record Untyped() implements SqlType {}
+
+  /**
+   * That of a parameter whose type is yet to be {@linkplain Blanks inferred}. It counts as untyped.
+   */
+  record Open(int slot, boolean inFrom) implements SqlType {}
 }

@@ -168,7 +168,8 @@ public record Typed(Expr value, SqlType sqlType) implements Expr.Planned {
    * would.
    */
   public static boolean isUntyped(Expr expr) {
-    return of(expr) instanceof SqlType.Untyped;
+    return expr instanceof Typed(_, SqlType type)
+        && (type instanceof SqlType.Untyped || type instanceof SqlType.Open);
   }
 
   /** The same bits, with their plain type. */

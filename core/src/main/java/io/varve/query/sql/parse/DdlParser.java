@@ -42,6 +42,14 @@ public final class DdlParser {
           Map.entry("STRING", "string"),
           Map.entry("BOOLEAN", "boolean"),
           Map.entry("TIMESTAMP", "timestamp"),
+          Map.entry("INT2", "long"),
+          Map.entry("INT4", "long"),
+          Map.entry("INT8", "long"),
+          Map.entry("FLOAT4", "double"),
+          Map.entry("FLOAT8", "double"),
+          Map.entry("CHAR", "string"),
+          Map.entry("BOOL", "boolean"),
+          Map.entry("TIMESTAMPTZ", "timestamp"),
           Map.entry("JSON", "json"));
 
   private final Lexed lexed;

@@ -5,6 +5,7 @@ import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.plan.Value;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -179,6 +180,13 @@ public final class Lexed {
   /** A shape's text with a question mark for each slot. */
   public static String withMarks(String shape) {
     return shape.replaceAll("\\b[0-9]{4,}\\b", "?");
+  }
+
+  /** For each slot of the statement's own text, the parameter that fills it, or -1. */
+  public IntList parametersBySlot() {
+    Lexer lexer = new Lexer(query);
+    var _ = lexer.lex();
+    return lexer.sources;
   }
 
   /** How many question marks a statement holds. */

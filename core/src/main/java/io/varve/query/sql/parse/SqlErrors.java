@@ -42,4 +42,8 @@ public final class SqlErrors {
         "The token's filter on " + table + " cannot be used: " + cause.getMessage(),
         cause);
   }
+
+  public static VarveException runsAsJob() {
+    return invalid("REPLACE, DELETE, UPDATE and MERGE run as jobs: send this to POST /v1/sql/task");
+  }
 }

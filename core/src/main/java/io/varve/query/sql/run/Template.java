@@ -52,9 +52,10 @@ public final class Template {
 
   /** About what it takes on the heap. */
   public long bytes() {
-    if (pipeline != null) {
-      return pipeline.bytes();
-    }
+    return pipeline == null ? bytesOf(plan) : pipeline.bytes();
+  }
+
+  public static long bytesOf(Plan plan) {
     ExprSize size = ExprSize.ofAllParts(QueryMemory.UNCOUNTED);
     plan.operators().stream().flatMap(Operators::exprsOf).forEach(size::checked);
     return (long) ExprSize.BYTES_A_TERM * size.terms();

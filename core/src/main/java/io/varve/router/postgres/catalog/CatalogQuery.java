@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,23 +73,46 @@ public final class CatalogQuery {
         && SystemRelations.find(List.of(name)) != null;
   }
 
-  /** The columns of the relations that it names. */
-  public Stream<Field> inputs() {
-    return tokens.list().stream()
-        .map(Token::text)
-        .distinct()
-        .flatMap(name -> Stream.of(List.of(name), List.of(Catalog.INFORMATION, name)))
-        .flatMap(name -> Stream.ofNullable(SystemRelations.find(name)))
-        .flatMap(relation -> relation.fields().stream());
+  /** The types of a query's parameters and columns. */
+  public record Description(List<PgType> parameters, List<Field> fields) {}
+
+  /** Gives each open parameter the type that its first use needs, or else text. */
+  public Description describe(
+      List<PgType> declared, List<Listed> tables, Client client, Limits limits) {
+    List<PgType> types = new ArrayList<>(declared);
+    var _ =
+        run(
+            declared,
+            null,
+            tables,
+            client,
+            limits,
+            (type, index) ->
+                types.set(index, types.get(index) == PgType.UNKNOWN ? type : types.get(index)));
+    types.replaceAll(type -> type == PgType.UNKNOWN ? PgType.TEXT : type);
+    return new Description(types, run(types, null, tables, client, limits, (_, _) -> {}).fields());
   }
 
-  /** Without {@code values}, it gives only the columns, and computes nothing. */
   public Rows run(
+      List<PgType> types,
+      List<@Nullable Object> values,
+      List<Listed> tables,
+      Client client,
+      Limits limits) {
+    return run(types, values, tables, client, limits, (_, _) -> {});
+  }
+
+  /**
+   * Without {@code values}, it gives only the columns, and computes nothing. {@code uses} hears of
+   * each type that a parameter is converted to.
+   */
+  private Rows run(
       List<PgType> types,
       @Nullable List<@Nullable Object> values,
       List<Listed> tables,
       Client client,
-      Limits limits) {
+      Limits limits,
+      ObjIntConsumer<PgType> uses) {
     if (tokens.size() > MAX_TOKENS) {
       throw SqlErrors.pastLimit("number of tokens on the catalog", MAX_TOKENS);
     }
@@ -103,7 +126,7 @@ public final class CatalogQuery {
           Term.constant(values == null ? null : Values.cast(values.get(i), type, catalog), type));
     }
     try {
-      var compiler = new QueryCompiler(catalog, parameters);
+      var compiler = new QueryCompiler(catalog, parameters, uses);
       Relation result = compiler.subquery(QueryParser.parse(tokens), new Scope(null));
       List<Field> fields =
           result.fields().stream()

@@ -14,16 +14,20 @@ import io.varve.router.postgres.catalog.Syntax.Select;
 import io.varve.router.postgres.catalog.Syntax.Star;
 import io.varve.router.postgres.catalog.Syntax.With;
 import io.varve.router.postgres.types.Field;
+import io.varve.router.postgres.types.PgType;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,17 +37,29 @@ final class QueryCompiler {
   final Catalog catalog;
   final Instant now = Instant.now();
   private final List<Term> parameters;
+  private final Map<Term, Integer> placesOfParameters = new IdentityHashMap<>();
+  private final ObjIntConsumer<PgType> uses;
 
   /** Each gets the ranges that are read by what is being compiled. */
   private final Deque<Set<Range>> listeners = new ArrayDeque<>();
 
-  QueryCompiler(Catalog catalog, List<Term> parameters) {
+  QueryCompiler(Catalog catalog, List<Term> parameters, ObjIntConsumer<PgType> uses) {
+    this.uses = uses;
     this.catalog = catalog;
     this.parameters = parameters;
+    parameters.forEach(term -> placesOfParameters.put(term, placesOfParameters.size()));
   }
 
   Term parameter(int index) {
     return parameters.get(index);
+  }
+
+  /** Notes the type that a term is used as, if it is a parameter. */
+  void noteUse(Term term, PgType type) {
+    Integer place = placesOfParameters.get(term);
+    if (place != null) {
+      uses.accept(type, place);
+    }
   }
 
   <T> T noting(Set<Range> reads, Supplier<T> compilation) {
@@ -86,8 +102,12 @@ final class QueryCompiler {
     }
     Relation all = ordered(query.body(), query.order(), scope);
     var counts = new TermCompiler(this, scope, null);
-    Term offset = query.offset() == null ? Term.NULL : counts.compile(query.offset());
-    Term limit = query.limit() == null ? Term.NULL : counts.compile(query.limit());
+    Term offset =
+        query.offset() == null
+            ? Term.NULL
+            : counts.cast(counts.compile(query.offset()), PgType.INT8);
+    Term limit =
+        query.limit() == null ? Term.NULL : counts.cast(counts.compile(query.limit()), PgType.INT8);
     return new Relation(
         all.fields(),
         () -> {

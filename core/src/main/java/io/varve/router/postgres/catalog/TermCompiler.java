@@ -73,6 +73,7 @@ record TermCompiler(QueryCompiler queries, Scope scope, @Nullable Selection sele
   }
 
   Term cast(Term term, PgType type) {
+    queries.noteUse(term, type);
     return term.type() == type
         ? term
         : new Term(type, () -> Values.cast(term.value(), type, catalog()));
@@ -203,6 +204,7 @@ record TermCompiler(QueryCompiler queries, Scope scope, @Nullable Selection sele
     }
     boolean untyped = array.type().elementOrUnknown().kind == PgType.Kind.TEXT;
     PgType wanted = untyped && left.type().kind != PgType.Kind.TEXT ? left.type() : PgType.UNKNOWN;
+    queries.noteUse(array, wanted.arrayOrTexts());
     Term elements = array.type() == PgType.UNKNOWN ? cast(array, PgType._TEXT) : array;
     Term sought =
         unified(List.of(left, Term.constant(null, array.type().elementOrUnknown()))).getFirst();

@@ -6,6 +6,7 @@ import io.varve.router.postgres.types.SqlState;
 import io.varve.router.postgres.types.TextValues;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,6 +103,9 @@ final class Values {
   }
 
   private static Object parsed(Object value, PgType type, Catalog catalog) {
-    return TextValues.parse(catalog.spell(value), type, catalog.client.zone());
+    Object read = TextValues.parse(catalog.spell(value), type, catalog.client.zone());
+    return read instanceof LocalDateTime shown
+        ? shown.atZone(catalog.client.zone()).toInstant()
+        : read;
   }
 }

@@ -36,6 +36,15 @@ public final class Constants {
         + StringUtils.defaultString(offset.group(3));
   }
 
+  /** A constant that needs no cast to have a type, if that is one of times. */
+  static String ofType(String text, @Nullable PgType type) {
+    return switch (type) {
+      case DATE -> " DATE " + quoted(TextValues.parse(text, type, ZoneOffset.UTC).toString());
+      case TIMESTAMP, TIMESTAMPTZ -> time(text, type == PgType.TIMESTAMPTZ);
+      case null, default -> toCast(text, type);
+    };
+  }
+
   /** What to cast to a type, where Varve would make null or another value of the text itself. */
   static String toCast(String text, @Nullable PgType type) {
     if (type == null) {

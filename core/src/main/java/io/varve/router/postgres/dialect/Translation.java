@@ -9,12 +9,14 @@ import io.varve.schema.ColumnType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,18 +32,15 @@ public record Translation(String text, List<Slot> slots, String marked) {
   /** What a statement does with a parameter. */
   public enum Use {
     VALUE,
-    /** It is cast to a time with a zone. */
-    INSTANT,
-    /** It is cast to a time without one. */
-    CLOCK,
+
     /** It follows AT TIME ZONE. */
     ZONE,
     /** Its elements follow IN. */
     LIST
   }
 
-  /** A gap at an offset in the text. */
-  public record Slot(int offset, int parameter, Use use) {}
+  /** A gap at an offset in the text. {@code cast} is the type that the statement casts it to. */
+  public record Slot(int offset, int parameter, Use use, @Nullable PgType cast) {}
 
   /** The text with question marks, and their values in order. */
   public record Filled(String sql, List<Value> values) {}
@@ -66,31 +65,19 @@ public record Translation(String text, List<Slot> slots, String marked) {
     List<String> gaps = new ArrayList<>(slots.size());
     List<Value> values = new ArrayList<>(slots.size());
     for (Slot slot : slots) {
-      Object value = parameters.get(slot.parameter);
-      if (value instanceof String given) {
-        value =
-            switch (slot.use) {
-              case VALUE -> given;
-              case INSTANT -> TextValues.parse(given, PgType.TIMESTAMPTZ, zone);
-              case CLOCK -> TextValues.parse(given, PgType.TIMESTAMP, zone);
-              case ZONE -> Constants.zone(given);
-              case LIST -> TextValues.parse(given, PgType._TEXT, zone);
-            };
-      }
-      boolean isClock =
-          slot.use == Use.CLOCK
-              || (slot.use == Use.VALUE && types.get(slot.parameter) == PgType.TIMESTAMP);
-      if (isClock && value instanceof Instant time) {
-        gaps.add(" TIMESTAMP '" + time + "' ");
-      } else if (value instanceof List<?> list) {
+      Object given = parameters.get(slot.parameter);
+      Object value = given instanceof String spelled ? read(spelled, slot, zone) : given;
+      PgType type = types.get(slot.parameter);
+      if (value instanceof List<?> list) {
         var sql = new StringBuilder();
         sql.append(slot.use == Use.LIST ? list.isEmpty() ? NO_ROWS : "" : "ARRAY[");
         for (int i = 0; i < list.size(); i++) {
-          sql.append(i == 0 ? "" : ", ").append(add(list.get(i), zone, values));
+          sql.append(i == 0 ? "" : ", ")
+              .append(add(elementOf(list.get(i), slot, zone), PgType.UNKNOWN, zone, values));
         }
         gaps.add(sql.append(slot.use == Use.LIST ? "" : "]").toString());
       } else {
-        gaps.add(add(value, zone, values));
+        gaps.add(add(value, type, zone, values));
       }
     }
     return new Filled(
@@ -98,19 +85,44 @@ public record Translation(String text, List<Slot> slots, String marked) {
         values);
   }
 
+  /** A cast of text follows Postgres's rules for that type. */
+  private static Object read(String text, Slot slot, ZoneId zone) {
+    return switch (slot.use) {
+      case ZONE -> Constants.zone(text);
+      case LIST ->
+          TextValues.parse(text, Objects.requireNonNullElse(slot.cast, PgType._TEXT), zone);
+      case VALUE -> slot.cast == null ? text : TextValues.parse(text, slot.cast, zone);
+    };
+  }
+
+  /** A list has no place for its array's cast, so each element is read anew. */
+  private static @Nullable Object elementOf(@Nullable Object given, Slot slot, ZoneId zone) {
+    return given == null || slot.cast == null || slot.use != Use.LIST
+        ? given
+        : TextValues.parse(TextValues.spell(given, zone), slot.cast.elementOrUnknown(), zone);
+  }
+
   /**
-   * Gives what stands for a value. Only a literal can hold a time that is finer than a millisecond.
+   * Gives what stands for a value. Only a literal can hold a time that has no zone, or is finer
+   * than a millisecond.
    */
-  private static String add(@Nullable Object value, ZoneId zone, List<Value> values) {
+  private static String add(@Nullable Object value, PgType type, ZoneId zone, List<Value> values) {
     if (values.size() >= Lexer.MAX_LENGTH) {
       throw SqlErrors.pastLimit("number of values", Lexer.MAX_LENGTH);
+    }
+    if (value instanceof LocalDateTime shown) {
+      return Constants.time(shown.toString(), false);
     }
     if (value instanceof Instant time && !time.truncatedTo(ChronoUnit.MILLIS).equals(time)) {
       return Constants.time(time.toString(), true);
     }
+    if (value == null && type == PgType.NUMERIC) {
+      return " CAST(NULL AS DECIMAL(1)) "; // It keeps a division from truncating.
+    }
     values.add(
         switch (value) {
-          case null -> Value.nullOf(ColumnType.STRING);
+          case null ->
+              Value.nullOf(type.kind == PgType.Kind.REAL ? ColumnType.DOUBLE : ColumnType.STRING);
           case Long whole -> Value.ofLong(whole);
           case Double real -> Value.ofDouble(real);
           case BigDecimal digits -> Value.ofDecimal(digits);
@@ -123,12 +135,13 @@ public record Translation(String text, List<Slot> slots, String marked) {
   }
 
   /** The elements of an array's literal, to follow IN. */
-  static String listOf(String array) {
+  static String listOf(String array, @Nullable PgType cast) {
+    PgType element = cast == null ? null : cast.element;
     List<?> elements = (List<?>) TextValues.parse(array, PgType._TEXT, ZoneOffset.UTC);
     return elements.isEmpty()
         ? NO_ROWS
         : elements.stream()
-            .map(each -> each == null ? "NULL" : Constants.quoted(each.toString()))
+            .map(each -> each == null ? "NULL" : Constants.ofType(each.toString(), element))
             .collect(Collectors.joining(", "));
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.sql.parser.SqlAbstractParserImpl;
 import org.apache.calcite.sql.parser.SqlParser;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Respells a statement for Varve's parser, token by token. It folds names, quotes those that only
@@ -31,6 +32,7 @@ public final class Translator {
   private static final Set<String> STARTS_QUERY = Token.words("select with values");
   private static final Set<String> TAKES_UNIT = Token.words("extract timestampadd timestampdiff");
   private static final Set<String> IN_PATTERN = Token.words("|| :: . ( [ over filter");
+  private static final Set<String> COUNTS = Token.words("limit offset first next");
   private static final Set<String> CASTS = Token.words("cast try_cast");
 
   /** Postgres does not reserve these, but they read best as they were written. */
@@ -87,6 +89,14 @@ public final class Translator {
     if (isType && token.isName()) {
       return type(at);
     }
+    if (token.isName() && tokens.get(at + 1).is(".") && !before.is(".")) {
+      if (token.text().equals("pg_catalog")) {
+        return at + 2;
+      }
+      if (token.text().equals("public")) {
+        return put(Source.Table.SCHEMA, at + 1);
+      }
+    }
     return switch (token.kind()) {
       case STRING, PARAMETER -> value(at);
       case WORD -> word(at);
@@ -124,12 +134,15 @@ public final class Translator {
     PgType cast = in.take("::") ? in.typeName().resolved() : null;
     boolean time = cast == PgType.TIMESTAMP || cast == PgType.TIMESTAMPTZ;
     boolean isZone = before.is("zone") && tokens.get(at - 3).is("at");
+    boolean inCast = before.is("(") && callerOf(at).is("cast") && cast == null && in.take("as");
+    cast = inCast ? in.typeName().resolved() : cast;
     if (token.kind() == Token.Kind.PARAMETER) {
-      Use ofTime = cast == PgType.TIMESTAMP ? Use.CLOCK : Use.INSTANT;
-      slot(token, time ? ofTime : isZone ? Use.ZONE : Use.VALUE);
+      slot(token, isZone ? Use.ZONE : Use.VALUE, cast);
+      if (time) {
+        return put("::" + cast, in.position()); // Without its precision.
+      }
       // Varve takes no cast in a limit.
-      boolean isLimit = cast != null && before.isAny(ParameterTypes.COUNTS);
-      return time || isLimit ? in.position() : at + 1;
+      return cast != null && before.isAny(COUNTS) ? in.position() : at + 1;
     }
     if (time) {
       return put(Constants.time(token.text(), cast == PgType.TIMESTAMPTZ), in.position());
@@ -140,14 +153,12 @@ public final class Translator {
     if (callerOf(at).is("substring") && (before.is("from") || before.is(",")) && in.take(")")) {
       throw SqlErrors.unsupported("A pattern in SUBSTRING, in place of REGEXP_EXTRACT,");
     }
-    if (before.is("(") && callerOf(at).is("cast") && cast == null && in.take("as")) {
-      cast = in.typeName().resolved();
-    }
+
     return put(Constants.toCast(token.text(), cast), at + 1);
   }
 
-  private void slot(Token parameter, Use use) {
-    slots.add(new Translation.Slot(out.length(), parameter.parameter(), use));
+  private void slot(Token parameter, Use use, @Nullable PgType cast) {
+    slots.add(new Translation.Slot(out.length(), parameter.parameter(), use, cast));
   }
 
   private int symbol(int at) {
@@ -166,6 +177,9 @@ public final class Translator {
   /** Turns a comparison with an array into a list. It gives -1 for an array that is computed. */
   private int membership(String opening, TokenReader in) {
     if (in.take("array", "[")) {
+      if (!tokens.get(groupEnds[in.position() - 1]).is(")")) {
+        return -1;
+      }
       closings.put(in.position() - 1, "");
       return put(opening, in.position());
     }
@@ -174,14 +188,15 @@ public final class Translator {
       return array.is("select") ? put(opening, in.position()) : -1;
     }
     var _ = in.next();
-    if (in.take("::")) {
-      var _ = in.typeName();
+    PgType cast = in.take("::") ? in.typeName().resolved() : null;
+    if (!in.peek().is(")")) {
+      return -1;
     }
     out.append(opening);
     if (array.kind() == Token.Kind.PARAMETER) {
-      slot(array, Use.LIST);
+      slot(array, Use.LIST, cast);
     } else {
-      out.append(Translation.listOf(array.text()));
+      out.append(Translation.listOf(array.text(), cast));
     }
     return in.position();
   }
@@ -191,12 +206,7 @@ public final class Translator {
     Token next = tokens.get(at + 1);
     TokenReader in = tokens.readerAt(at);
     inOptions &= !token.is("select");
-    if (in.take("pg_catalog", ".")) {
-      return in.position();
-    }
-    if (in.take("public", ".")) {
-      return put(Source.Table.SCHEMA + ".", in.position());
-    }
+
     boolean zoned = in.take("timestamptz") || in.take("timestamp", "with", "time", "zone");
     if (zoned || in.take("timestamp", "without", "time", "zone")) {
       return zoned && in.peek().kind() == Token.Kind.STRING

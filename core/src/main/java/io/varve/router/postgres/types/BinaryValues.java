@@ -122,10 +122,10 @@ public final class BinaryValues {
     array.forEach(each -> writeCell(each, element, true, zone, out));
   }
 
-  /** Reads all of {@code in}. A time without a zone is in {@code zone}. */
-  public static Object read(ByteBuf in, PgType type, ZoneId zone) {
+  /** Reads all of {@code in}. */
+  public static Object read(ByteBuf in, PgType type) {
     try {
-      Object value = readSome(in, type, zone);
+      Object value = readSome(in, type);
       if (!in.isReadable()) {
         return value;
       }
@@ -135,7 +135,7 @@ public final class BinaryValues {
     throw SqlState.INVALID_TEXT.failure("A parameter is not a binary " + type.sqlName);
   }
 
-  private static Object readSome(ByteBuf in, PgType type, ZoneId zone) {
+  private static Object readSome(ByteBuf in, PgType type) {
     return switch (type) {
       case BOOL -> in.readBoolean();
       case INT2 -> (long) in.readShort();
@@ -146,13 +146,13 @@ public final class BinaryValues {
       case FLOAT8 -> in.readDouble();
       case NUMERIC -> readDecimal(in);
       case DATE -> EPOCH.toLocalDate().plusDays(in.readInt());
-      case TIMESTAMP -> EPOCH.plus(in.readLong(), ChronoUnit.MICROS).atZone(zone).toInstant();
+      case TIMESTAMP -> EPOCH.plus(in.readLong(), ChronoUnit.MICROS);
       case TIMESTAMPTZ -> EPOCH.plus(in.readLong(), ChronoUnit.MICROS).toInstant(ZoneOffset.UTC);
       case UUID -> new UUID(in.readLong(), in.readLong()).toString();
       case JSONB -> text(in.skipBytes(1));
       case BYTEA, TIME, INTERVAL ->
           throw SqlErrors.unsupported("A value of the type " + type.sqlName);
-      default -> type.element == null ? text(in) : readArray(in, type.element, zone);
+      default -> type.element == null ? text(in) : readArray(in, type.element);
     };
   }
 
@@ -182,7 +182,7 @@ public final class BinaryValues {
     return sign == NEGATIVE ? value.negate() : value;
   }
 
-  private static List<@Nullable Object> readArray(ByteBuf in, PgType element, ZoneId zone) {
+  private static List<@Nullable Object> readArray(ByteBuf in, PgType element) {
     int dimensions = in.readInt();
     in.skipBytes(Integer.BYTES);
     if (in.readInt() != element.oid || dimensions >>> 1 != 0) {
@@ -192,7 +192,7 @@ public final class BinaryValues {
     List<@Nullable Object> array = new ArrayList<>();
     while (array.size() < count) {
       int length = in.readInt();
-      array.add(length == -1 ? null : read(in.readSlice(length), element, zone));
+      array.add(length == -1 ? null : read(in.readSlice(length), element));
     }
     return array;
   }

@@ -42,6 +42,13 @@ public record Field(String name, PgType type, int modifier) {
     };
   }
 
+  /**
+   * Whether a client reads its values rightly by an earlier description. Some round to its scale.
+   */
+  public boolean canBeReadAs(Field told) {
+    return type == told.type && (!told.hasDigits() || (hasDigits() && scale() == told.scale()));
+  }
+
   public boolean hasDigits() {
     return type == PgType.NUMERIC && modifier >= MODIFIER_OFFSET;
   }

@@ -67,7 +67,7 @@ public enum PgType {
     DECIMAL,
     /** A String. */
     TEXT,
-    /** An Instant, or a LocalDate for a date. */
+    /** An Instant, or a LocalDate or a LocalDateTime for a type without a zone. */
     TIME,
     /** A {@link Named}. */
     NAMED,

@@ -5,17 +5,19 @@ import io.varve.query.function.ExactNumbers;
 import io.varve.query.function.Times;
 import io.varve.query.sql.parse.SqlErrors;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,7 +28,10 @@ public final class TextValues {
   private static final Pattern NEEDS_QUOTES = Pattern.compile("(?i)^(null)?$|[{},\"\\\\\\s]");
   private static final Pattern FRACTION = Pattern.compile("\\.\\d{3}(\\d{1,6})");
   private static final Pattern LOCAL_AND_OFFSET =
-      Pattern.compile("(?i)(\\d++-\\d++-\\d++(?:[ T][0-9:.]++)?+) *+(?:Z|UTC|[+-][0-9:]++)");
+      Pattern.compile(
+          "(?i)(\\d++-\\d++-\\d++(?:[ T][0-9:.]++)?+) *+(?:Z|UTC|[+-][0-9:]++|[a-z]++/\\S++)");
+  private static final Pattern DATE_AND_OFFSET =
+      Pattern.compile("(\\d++-\\d++-\\d++) ++([+-][0-9:]++)");
   private static final int LEAST_PLAIN_EXPONENT = -4;
   private static final int LEAST_SCIENTIFIC_EXPONENT = 15;
 
@@ -109,16 +114,16 @@ public final class TextValues {
   public static Object parse(String text, PgType type, ZoneId zone) {
     try {
       return switch (type.kind) {
-        case TEXT, NAMED -> text;
+        case TEXT, NAMED -> type == PgType.UUID ? uuid(text) : text;
         case TRUTH -> truth(text);
         case WHOLE -> Long.parseLong(text.strip());
         case REAL -> real(text);
         case DECIMAL ->
             Objects.<Number>requireNonNullElseGet(ExactNumbers.parse(text), () -> special(text));
         case TIME ->
-            type == PgType.DATE
-                ? LocalDate.parse(withoutOffset(text))
-                : instant(type == PgType.TIMESTAMP ? withoutOffset(text) : text, zone);
+            type == PgType.TIMESTAMPTZ
+                ? instant(text, zone)
+                : type == PgType.DATE ? clock(text).toLocalDate() : clock(text);
         case ARRAY -> array(text.strip(), type.elementOrUnknown(), zone);
         case OTHER -> throw SqlErrors.unsupported("A value of the type " + type.sqlName);
       };
@@ -156,7 +161,27 @@ public final class TextValues {
     return offset.matches() ? offset.group(1) : text.strip();
   }
 
-  private static Instant instant(String text, ZoneId zone) {
+  /** In the spelling that the binary format gives. */
+  private static String uuid(String text) {
+    ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(text.replaceAll("[-{}]", "")));
+    if (bytes.remaining() != PgType.UUID.length) {
+      throw new IllegalArgumentException();
+    }
+    return new UUID(bytes.getLong(), bytes.getLong()).toString();
+  }
+
+  private static LocalDateTime clock(String text) {
+    String local = withoutOffset(text);
+    Instant inUtc = instant(local, ZoneOffset.UTC);
+    if (inUtc.equals(instant(local, ZoneOffset.MAX))) {
+      throw new IllegalArgumentException(); // It names a zone in some other way.
+    }
+    return LocalDateTime.ofInstant(inUtc, ZoneOffset.UTC);
+  }
+
+  private static Instant instant(String given, ZoneId zone) {
+    Matcher day = DATE_AND_OFFSET.matcher(given);
+    String text = day.matches() ? day.group(1) + " 00:00" + day.group(2) : given;
     Instant millis =
         Instant.ofEpochMilli(Times.parse(text, zone).orElseThrow(IllegalArgumentException::new));
     Matcher finer = FRACTION.matcher(text);
