@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.bench.rig.Processes;
+import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
@@ -136,6 +137,16 @@ class JdbcDriverTest extends OnEventsCluster {
       assertThat(none.getTimestamp(1)).isNull();
       assertThat(none.getString(1)).isNull();
       assertThat(none.wasNull()).isTrue();
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N4168", failsWith = "before the bound")
+  void aTimeKeepsItsMicroseconds() throws SQLException {
+    try (Connection connection = connect("UTC")) {
+      String sql = "SELECT t < ? FROM (VALUES (TIMESTAMP '2027-01-05')) v(t)";
+      Instant bound = Instant.parse("2027-01-05T00:00:00.0005Z");
+      assertThat(firstRow(connection, sql, bound).getBoolean(1)).as("before the bound").isTrue();
     }
   }
 

@@ -11,6 +11,7 @@ import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import io.varve.cli.admin.SecretsCommand;
 import io.varve.cluster.node.Secrets;
+import io.varve.known.KnownBug;
 import io.varve.transport.ClusterKey;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -52,6 +53,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 import tools.jackson.databind.JsonNode;
 
 /** psql, pgjdbc and raw messages, on a cluster with tokens. */
@@ -297,6 +299,65 @@ final class PostgresTest {
   }
 
   @Test
+  @KnownBug(id = "N4169", failsWith = "expected: .-1.")
+  void anExpressionInOrderByReadsTheColumnAndNotTheAlias() throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      assertThat(
+              run(
+                  connection,
+                  "SELECT -id AS id FROM clicks WHERE id IN (1, 2) ORDER BY id + 0 LIMIT 1"))
+          .isEqualTo("-1");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N4170", failsWith = "expected: .0.81.")
+  void textThatIsCastToNumericStaysExact() throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      assertThat(run(connection, "SELECT ROUND(s::numeric * 0.70, 2) FROM (VALUES ('1.15')) v(s)"))
+          .isEqualTo("0.81");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N4171", failsWith = "expected: .1799107200.")
+  void theEpochOfADateIsThatOfUtc() throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      run(connection, "SET TIME ZONE 'Europe/Berlin'");
+      assertThat(run(connection, "SELECT EXTRACT(EPOCH FROM DATE '2027-01-05')"))
+          .isEqualTo("1799107200");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N4172", failsWith = "expected: .ab.")
+  void emptyTextIsNeverReplaced() throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      assertThat(run(connection, "SELECT REPLACE('ab', '', 'x')")).isEqualTo("ab");
+    }
+  }
+
+  @Test
+  void aColumnKeepsItsNameThroughACast() throws Exception {
+    try (Connection connection = connect(ADMIN);
+        Statement statement = connection.createStatement()) {
+      String sql = "SELECT CAST(id AS text), c.price::text FROM clicks c WHERE id = 1";
+      assertThat(text(statement.executeQuery(sql), "id", "price")).isEqualTo("1 -4.63");
+    }
+  }
+
+  @Test
+  void aCancelHasEndedWhenItsConnectionCloses() throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      for (int i = 0; i < 300; i++) {
+        connection.unwrap(PGConnection.class).cancelQuery();
+        assertThat(run(connection, "SELECT COUNT(*) FROM clicks WHERE id < ?", i))
+            .isEqualTo("" + i);
+      }
+    }
+  }
+
+  @Test
   void soDoParameters() throws Exception {
     try (Connection connection = connect(ADMIN)) {
       assertThat(run(connection, "SELECT COUNT(*) FROM clicks WHERE 'a_' || id LIKE ?", "a\\_1_"))
@@ -469,15 +530,16 @@ final class PostgresTest {
   @ParameterizedTest
   @ValueSource(strings = {"preferQueryMode=simple", "preferQueryMode=extended"})
   void aMessageThatFailsIsRolledBackWhole(String options) throws Exception {
-    try (Connection connection = connect(port, ADMIN, options)) {
+    try (Connection connection = connect(port, ADMIN, options);
+        Statement statement = connection.createStatement()) {
       String changes =
           "SET TIME ZONE 'Asia/Tokyo'; DECLARE c CURSOR WITH HOLD FOR SELECT id FROM clicks; ";
-      assertFails("42000", () -> run(connection, changes + "SELECT nope FROM clicks"));
+      assertFails("42000", () -> statement.execute(changes + "SELECT nope FROM clicks"));
       assertThat(run(connection, "SHOW timezone")).isEqualTo("UTC");
       assertFails("34000", () -> run(connection, "FETCH c"));
-      run(connection, changes + "BEGIN; ROLLBACK");
+      statement.execute(changes + "BEGIN; ROLLBACK");
       assertThat(run(connection, "SHOW timezone")).isEqualTo("UTC");
-      assertFails("42000", () -> run(connection, changes + "COMMIT; SELECT nope FROM clicks"));
+      assertFails("42000", () -> statement.execute(changes + "COMMIT; SELECT nope FROM clicks"));
       assertThat(run(connection, "SHOW timezone")).isEqualTo("Asia/Tokyo");
       assertThat(run(connection, "FETCH c")).isNotEmpty();
     }

@@ -18,6 +18,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.IsoFields;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongBiFunction;
@@ -84,6 +85,18 @@ final class TimeFunctions {
             "$TO_CLOCK", TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::toClock),
         Overload.stateful(
             "$FROM_CLOCK", TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::fromClock),
+        Overload.stateful(
+            "$FIRST_SHOWING",
+            TIMESTAMP,
+            List.of(TIMESTAMP, STRING),
+            () -> zoned((in, zone, out) -> out.setLong(reaching(in.getLong(0), 0, zone, false)))),
+        Overload.stateful(
+            "$LAST_REACHING",
+            TIMESTAMP,
+            List.of(TIMESTAMP, LONG, STRING),
+            () ->
+                zoned((in, zone, out) ->
+                    out.setLong(reaching(in.getLong(0), in.getLong(1), zone, true)))),
         inZones("$ZONED_FLOOR", TimeBuckets::floor),
         inZones("$ZONED_CEIL", TimeBuckets::ceil),
         boundary("$TIME_CEIL", true, false),
@@ -153,16 +166,40 @@ final class TimeFunctions {
         millisOf(Times.at(Times.in(in.getLong(0), ZoneOffset.UTC).toLocalDateTime(), zone)));
   }
 
-  /** Takes an instant and the query's zone, in which the result shows the other zone's clock. */
+  /**
+   * The first or the last instant at which a zone's clock passes from below a reading to that or
+   * beyond. It only bounds a comparison, for which the end of the range is as good as beyond it.
+   */
+  private static long reaching(long reading, long millisLater, ZoneId zone, boolean last) {
+    LocalDateTime shown =
+        LocalDateTime.ofInstant(
+            Instant.ofEpochMilli(reading).plusMillis(millisLater), ZoneOffset.UTC);
+    ZoneOffsetTransition change = zone.getRules().getTransition(shown);
+    Instant instant =
+        change != null && change.isGap()
+            ? change.getInstant()
+            : change != null && last && shown.isAfter(change.getDateTimeAfter())
+                ? shown.toInstant(change.getOffsetAfter())
+                : shown.atZone(zone).toInstant();
+    try {
+      return instant.toEpochMilli();
+    } catch (ArithmeticException _) {
+      return reading > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
+    }
+  }
+
+  /**
+   * Takes an instant and a zone, in which the result first shows what the last zone's clock did.
+   */
   private static ScalarFunction toClock() {
     Last<ZoneId> ofQuery = new Last<>(Times::zone);
     return zoned((in, zone, out) -> {
       ZonedDateTime there = Times.in(in.getLong(0), zone);
-      ZonedDateTime here = there.withZoneSameLocal(ofQuery.of(in, 1));
+      ZonedDateTime here = there.toLocalDateTime().atZone(ofQuery.of(in, 1));
       if (!here.toLocalDateTime().equals(there.toLocalDateTime())) {
         throw new VarveException(
             ErrorCode.ARITHMETIC,
-            "AT TIME ZONE gives %s, which the query's zone skips: run the query in UTC"
+            "AT TIME ZONE gives %s, which the query's zone skips: run the query in UTC, or cast that to text"
                 .formatted(there.toLocalDateTime()));
       }
       out.setLong(millisOf(here));

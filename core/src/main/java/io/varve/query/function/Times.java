@@ -55,7 +55,7 @@ public final class Times {
     return stated.find() ? zone(stated.group(1).replaceFirst("^z$", "Z")) : zone;
   }
 
-  static boolean isFinerThanMillis(String text) {
+  public static boolean isFinerThanMillis(String text) {
     int point = Math.max(text.indexOf('.'), text.indexOf(','));
     for (int i = point + 1; point >= 0 && i < text.length() && isDigit(text.charAt(i)); i++) {
       if (i > point + 3 && text.charAt(i) != '0') {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param text the value of a string
  */
 public record Value(ColumnType type, boolean missing, long bits, @Nullable String text) {
+  private static final String DATE = "DATE";
+
   public static Value nullOf(ColumnType type) {
     return new Value(type, true, 0, null);
   }
@@ -25,7 +27,17 @@ public record Value(ColumnType type, boolean missing, long bits, @Nullable Strin
 
   /** A statement's parameter that is a DATE. Its text tells the lexer so. */
   public static Value ofDate(long midnight) {
-    return new Value(ColumnType.TIMESTAMP, false, midnight, "DATE");
+    return new Value(ColumnType.TIMESTAMP, false, midnight, DATE);
+  }
+
+  /** A statement's parameter that is a time finer than a millisecond, which only its text holds. */
+  public static Value ofFineTime(long millis, String text) {
+    return new Value(ColumnType.TIMESTAMP, false, millis, text);
+  }
+
+  /** Whether this came from {@link #ofDate}. */
+  public boolean standsForDate() {
+    return type == ColumnType.TIMESTAMP && DATE.equals(text);
   }
 
   public static Value ofDouble(double value) {

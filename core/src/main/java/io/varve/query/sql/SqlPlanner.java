@@ -178,7 +178,8 @@ public final class SqlPlanner {
   }
 
   private static BoundQuery bound(Statement.Query statement, Binding binding, Schemas schemas) {
-    BoundQuery bound = new QueryBinder(binding, schemas).bind(statement.query()).shown();
+    BoundQuery bound =
+        new QueryBinder(binding, schemas).bind(statement.query()).shown(binding.coercion());
     Long outerLimit = binding.statement().query.outerLimit();
     return outerLimit == null ? bound : bound.limitedTo(outerLimit);
   }

@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Tenant;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.QueryMemory;
-import io.varve.query.sql.bind.Typing;
+import io.varve.query.sql.Typing;
 import io.varve.query.sql.expr.Blanks;
 import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.operator.Operator;

@@ -68,7 +68,9 @@ record SqlRequest(
                     : Times.parseOrFail(text, Times.zone(zone));
             yield type.equalsIgnoreCase("DATE")
                 ? date(time, Times.zone(zone))
-                : Value.ofTimestamp(time);
+                : value instanceof String && Times.isFinerThanMillis(text)
+                    ? Value.ofFineTime(time, text)
+                    : Value.ofTimestamp(time);
           }
         };
       } catch (IllegalArgumentException | ArithmeticException e) {

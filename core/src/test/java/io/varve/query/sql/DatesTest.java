@@ -114,6 +114,13 @@ class DatesTest {
   }
 
   @Test
+  void aTimeParameterKeepsItsMicroseconds() {
+    Instant bound = Instant.ofEpochMilli(SampleSql.START).plusNanos(500_000);
+    Value given = Value.ofFineTime(SampleSql.START, bound.toString());
+    assertThat(tables.select("SELECT COUNT(*) FROM days WHERE __time < ?", given)).isEqualTo("1");
+  }
+
+  @Test
   void aDateParameterIsADate() {
     tables.zone = "Europe/Berlin";
     long midnight = Instant.parse("2026-03-29T22:00:00Z").toEpochMilli();

@@ -93,11 +93,13 @@ class FormsTest {
   }
 
   @Test
-  void aClockThatTheQuerysZoneSkipsIsRefused() {
+  void aClockThatTheQuerysZoneSkipsIsReadButNotShown() {
     tables.zone = "Europe/Berlin";
     String sql = "SELECT HOUR('2026-03-29T0%d:30:00Z'::timestamptz AT TIME ZONE 'UTC')";
     assertThat(tables.select(sql.formatted(1))).isEqualTo("1");
-    assertThatThrownBy(() -> tables.select(sql.formatted(2))).hasMessageContaining("skips");
+    assertThat(tables.select(sql.formatted(2))).isEqualTo("2");
+    assertThatThrownBy(() -> tables.select(sql.formatted(2).replace("HOUR", "")))
+        .hasMessageContaining("skips");
   }
 
   /** N2902. Berlin's clocks go back on that day, and Tokyo's do not. */

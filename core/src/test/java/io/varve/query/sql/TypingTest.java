@@ -3,7 +3,6 @@ package io.varve.query.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.query.plan.Value;
-import io.varve.query.sql.bind.Typing;
 import io.varve.query.sql.expr.Blanks;
 import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.parse.Lexed;

@@ -25,7 +25,7 @@ public record Binding(
     return of(statement, use, Blanks.none());
   }
 
-  static Binding of(Lexed statement, Coercion.Use use, Blanks blanks) {
+  public static Binding of(Lexed statement, Coercion.Use use, Blanks blanks) {
     Literals literals = new Literals(statement, blanks);
     Coercion coercion = new Coercion(statement.query.zone(), literals, use);
     return new Binding(

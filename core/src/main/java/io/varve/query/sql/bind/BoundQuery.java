@@ -2,6 +2,7 @@ package io.varve.query.sql.bind;
 
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
+import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Deferred;
 import io.varve.query.sql.expr.Exprs;
@@ -27,8 +28,17 @@ public record BoundQuery(Stage last, List<String> names) {
   }
 
   /** This query with its columns as a user gets them. */
-  public BoundQuery shown() {
-    return endingIn(Exprs.map(last.select().outputs(), Decimals::shown), last.select().limit());
+  public BoundQuery shown(Coercion coercion) {
+    return endingIn(
+        Exprs.map(
+            last.select().outputs(), column -> coercion.clocks().shown(Decimals.shown(column))),
+        last.select().limit());
+  }
+
+  /** This query with its columns as the query around it gets them. */
+  BoundQuery nested(Coercion coercion) {
+    return endingIn(
+        Exprs.map(last.select().outputs(), coercion.clocks()::asColumn), last.select().limit());
   }
 
   private BoundQuery endingIn(List<Expr> outputs, long limit) {

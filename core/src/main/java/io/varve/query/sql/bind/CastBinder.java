@@ -76,8 +76,8 @@ record CastBinder(ExprBinder exprs, boolean trying) {
     }
     Expr value = trying ? tried(given, type) : exprs.coercion().cast(given, type);
     return switch (name) {
-      case "DATE" -> new TimeBinder(exprs).day(value);
-      case "TIMESTAMP" -> Typed.isForeignClock(given) ? given : Typed.clock(value);
+      case "DATE" -> new TimeBinder(exprs).day(Typed.isReading(given) ? given : value);
+      case "TIMESTAMP" -> Typed.isReading(given) ? given : Typed.clock(value);
       default -> value;
     };
   }

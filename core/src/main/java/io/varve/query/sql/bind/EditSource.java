@@ -64,7 +64,7 @@ final class EditSource {
 
   void addTerm(SqlNode node, ExprBinder exprs) {
     if (node.getKind() == SqlKind.EQUALS) {
-      List<Expr> sides = new OperatorBinder(exprs).sides((SqlCall) node);
+      List<Expr> sides = coercion.comparable(new OperatorBinder(exprs).sides((SqlCall) node));
       Join.Key key = Join.Key.of(sides.getFirst(), sides.getLast(), split);
       if (key != null) {
         Expr sought = new Comparisons(coercion).asKeyFor(key.right(), key.left());

@@ -209,7 +209,7 @@ record FunctionBinder(ExprBinder exprs) {
                     exprs.longConstantText(
                         operands.getFirst(), "", "The pattern of STRING_FORMAT"))));
     for (SqlNode operand : operands.subList(1, operands.size())) {
-      Expr value = Decimals.shown(exprs.bind(operand));
+      Expr value = exprs.coercion().clocks().shown(Decimals.shown(exprs.bind(operand)));
       arguments.add(Typed.bare(value));
       arguments.add(Decimals.formOf(value));
       arguments.add(Exprs.of(Typed.isDecimal(value) ? Decimals.scaleOf(value) : -1));

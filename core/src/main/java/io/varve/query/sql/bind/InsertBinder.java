@@ -12,6 +12,7 @@ import io.varve.query.sql.parse.Parser;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.Statement;
 import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.Schemas;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
@@ -71,6 +72,29 @@ public record InsertBinder(Binding binding, List<Column> targets) {
         .literals()
         .recipeOf(assigned(given, target))
         .apply(binding.literals().computation());
+  }
+
+  /** Gives each open parameter of a VALUES or a query the type of the column that takes it. */
+  public void typeParameters(SqlNode rows, Schemas schemas) {
+    if (rows.getKind() != SqlKind.VALUES) {
+      typeParameters(new QueryBinder(binding, schemas).bind(rows).last().select().outputs());
+      return;
+    }
+    ExprBinder cells = ExprBinder.ofRows(binding, "VALUES", Scope.EMPTY);
+    for (SqlNode row : ((SqlCall) rows).getOperandList()) {
+      typeParameters(cells.bindAll(((SqlCall) row).getOperandList()));
+    }
+  }
+
+  private void typeParameters(List<Expr> row) {
+    requireWidth(row.size());
+    for (int i = 0; i < row.size(); i++) {
+      var _ =
+          binding
+              .coercion()
+              .blanks()
+              .alike(List.of(row.get(i), Typed.reference(i, targets.get(i))));
+    }
   }
 
   /** The rows that a query gave. A column of nulls fits any other. */

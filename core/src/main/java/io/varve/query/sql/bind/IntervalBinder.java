@@ -6,6 +6,7 @@ import static io.varve.schema.ColumnType.TIMESTAMP;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Arithmetic.Op;
+import io.varve.query.sql.expr.Clocks;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
@@ -28,8 +29,7 @@ import org.apache.calcite.sql.SqlNode;
  * calendar and the clock, whatever the unit.
  */
 record IntervalBinder(ExprBinder exprs) {
-  static final String UTC = "UTC";
-  private static final String FROM_CALENDAR = "$FROM_CALENDAR";
+
   private static final List<TimeUnits> FIELDS =
       List.of(
           TimeUnits.YEAR,
@@ -92,31 +92,32 @@ record IntervalBinder(ExprBinder exprs) {
     Coercion coercion = exprs.coercion();
     List<Expr> ends = exprs.bindAll(List.of(fromNode, toNode));
     boolean dates =
-        ends.stream().anyMatch(Typed::isForeignClock)
+        ends.stream().anyMatch(Typed::isReading)
             || (ends.stream().anyMatch(Typed::isFromDate)
                 && (isOfDays(unit) || ends.stream().allMatch(Typed::isClock)));
     List<Expr> times =
-        Exprs.map(ends, end -> dates ? onCalendar(end) : coercion.cast(end, TIMESTAMP));
+        Exprs.map(
+            ends, end -> dates ? coercion.clocks().reading(end) : coercion.cast(end, TIMESTAMP));
     Expr from = times.getFirst();
     Expr to = times.getLast();
     Expr length =
         unit.months > 0
-            ? Exprs.call("$MONTHS_BETWEEN", LONG, from, to, Exprs.of(dates ? UTC : coercion.zone()))
+            ? Exprs.call(
+                "$MONTHS_BETWEEN", LONG, from, to, Exprs.of(dates ? Clocks.UTC : coercion.zone()))
             : coercion.arithmetic(Op.SUBTRACT, coercion.cast(to, LONG), coercion.cast(from, LONG));
     return coercion.arithmetic(Op.DIVIDE, length, Exprs.of(unit.length()));
   }
 
   private Expr shift(Expr time, Amount amount) {
     String zone = exprs.coercion().zone();
-    if (Typed.isForeignClock(time) && !zone.equals(UTC)) {
-      Expr moved = shiftTime(onCalendar(time), amount, UTC);
-      return Typed.foreignClock(
-          Exprs.call("$TO_CLOCK", TIMESTAMP, moved, Exprs.of(zone), Exprs.of(UTC)));
+    Clocks clocks = exprs.coercion().clocks();
+    if (Typed.isReading(time)) {
+      return Typed.like(time, shiftTime(clocks.reading(time), amount, Clocks.UTC));
     }
     if (!Typed.isFromDate(time)) {
       return Typed.timeFrom(time, shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount, zone));
     }
-    Expr moved = inZone(FROM_CALENDAR, shiftTime(onCalendar(time), amount, UTC));
+    Expr moved = clocks.instantOf(shiftTime(clocks.reading(time), amount, Clocks.UTC));
     return Typed.isDate(time) && isOfDays(amount.finest())
         ? exprs.blanks().inPostgres(ParameterType.CLOCK, Typed.date(moved))
         : Typed.timeOfDate(moved);
@@ -124,20 +125,6 @@ record IntervalBinder(ExprBinder exprs) {
 
   private static boolean isOfDays(TimeUnits unit) {
     return unit.compareTo(TimeUnits.DAY) >= 0;
-  }
-
-  /** The same date and clock time in UTC, where every day has 24 hours. */
-  Expr onCalendar(Expr time) {
-    // The way there and back would lose a time that the zone skips.
-    if (Typed.bare(time) instanceof Expr.Call call && call.name().equals(FROM_CALENDAR)) {
-      return call.arguments().getFirst();
-    }
-    return inZone("$ON_CALENDAR", exprs.coercion().cast(time, TIMESTAMP));
-  }
-
-  private Expr inZone(String function, Expr time) {
-    String zone = exprs.coercion().zone();
-    return zone.equals(UTC) ? time : Exprs.call(function, TIMESTAMP, time, Exprs.of(zone));
   }
 
   private Expr shiftTime(Expr time, Amount amount, String zone) {

@@ -54,7 +54,10 @@ final class JoinTerms {
     }
   }
 
-  void add(Expr.Compare.Op op, Expr one, Expr other) {
+  void add(Expr.Compare.Op op, Expr left, Expr right) {
+    List<Expr> both = coercion.comparable(List.of(left, right));
+    Expr one = both.getFirst();
+    Expr other = both.getLast();
     Join.Key key = op == Expr.Compare.Op.EQ ? Join.Key.of(one, other, split) : null;
     if (key == null) {
       List<Expr> sides = nearest ? coercion.decimals().inOneScale(one, other) : List.of(one, other);

@@ -246,7 +246,7 @@ record OperatorBinder(ExprBinder exprs) {
     if (!(call.operand(1) instanceof SqlNodeList)) {
       return new SubqueryBinder(exprs).in(call.operand(0), call.operand(1));
     }
-    List<Expr> sides = exprs.blanks().alike(sides(call));
+    List<Expr> sides = exprs.coercion().comparable(sides(call));
     return new Comparisons(exprs.coercion()).in(sides.getFirst(), sides.subList(1, sides.size()));
   }
 

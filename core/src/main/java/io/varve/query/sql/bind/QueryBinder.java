@@ -100,7 +100,8 @@ public record QueryBinder(
     BoundQuery query =
         new SelectBinder(this, from, select.getWindowList(), ConstantKeys.of(select, from.scope()))
             .bind(select, ending);
-    return new BoundQuery(Correlations.joined(query.last(), from.rows()), query.names());
+    var whole = new BoundQuery(Correlations.joined(query.last(), from.rows()), query.names());
+    return inFrom || !around.isEmpty() ? whole.nested(binding.coercion()) : whole;
   }
 
   private static String describe(SqlNode node) {

@@ -44,8 +44,12 @@ record SubqueryBinder(ExprBinder exprs) {
   Expr in(SqlNode tested, SqlNode node) {
     Expr given = exprs.bind(tested);
     Relation values = oneColumn(node).asRelation(List.of());
-    Expr column = Exprs.references(values.scope().exprs()).getFirst();
-    Expr operand = exprs.blanks().alike(List.of(given, column)).getFirst();
+    List<Expr> sides =
+        exprs
+            .coercion()
+            .comparable(List.of(given, Exprs.references(values.scope().exprs()).getFirst()));
+    Expr operand = sides.getFirst();
+    Expr column = sides.getLast();
     if (OperatorBinder.isCondition(tested, operand)) {
       new Slips(exprs.coercion()).checkBesideCondition(column, false);
     }
@@ -81,7 +85,7 @@ record SubqueryBinder(ExprBinder exprs) {
     List<Expr> columns = Exprs.references(table.scope().exprs());
     Expr given = exprs.bind(operands.getFirst());
     boolean text = Typed.isText(given) || Typed.isText(columns.getFirst());
-    Expr probe = text ? coercion.cast(given, ColumnType.STRING) : given;
+    Expr probe = text ? coercion.cast(given, ColumnType.STRING) : coercion.clocks().shown(given);
     Expr key =
         new Comparisons(coercion)
             .asKeyFor(

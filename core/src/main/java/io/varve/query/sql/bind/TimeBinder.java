@@ -9,6 +9,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare;
 import io.varve.query.plan.TimeBuckets;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Clocks;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
@@ -65,7 +66,7 @@ record TimeBinder(ExprBinder exprs) {
     return switch (name) {
       case "MILLIS_TO_TIMESTAMP" -> exprs.coercion().timeOf(in.count(1, 1).as(0, LONG));
       case "TIMESTAMP_TO_MILLIS" ->
-          exprs.coercion().cast(sinceEpoch(in.count(1, 1).given(0)), LONG);
+          exprs.coercion().cast(placed(in.count(1, 1).given(0), zone()).time, LONG);
       case "TIME_FLOOR" -> toPeriod(in.count(2, 4), false);
       case "TIME_CEIL" -> toPeriod(in.count(2, 4), true);
       case "DATE_TRUNC" -> toUnit(in.count(2, 2).given(1), in.unit(0), false);
@@ -83,7 +84,8 @@ record TimeBinder(ExprBinder exprs) {
       case "TO_CHAR" -> formatAsPostgres(in.count(2, 2));
       case "DATE_PART" ->
           extract(in.count(2, 2).given(1), in.text(0, Role.UNIT).toUpperCase(Locale.ROOT), zone());
-      case "TIME_IN_INTERVAL" -> inInterval(in.count(2, 2).time(0), in.as(1, STRING));
+      case "TIME_IN_INTERVAL" ->
+          inInterval(placed(in.count(2, 2).given(0), zone()), in.as(1, STRING));
       case "TIMESTAMPADD" ->
           intervals.add(in.count(3, 3).unit(0), operands.get(1), operands.get(2));
       case "TIMESTAMPDIFF" ->
@@ -91,22 +93,46 @@ record TimeBinder(ExprBinder exprs) {
       default ->
           FIELD_FUNCTIONS.containsKey(name)
               ? extract(
-                  in.count(1, 1).time(0), Objects.requireNonNull(FIELD_FUNCTIONS.get(name)), zone())
+                  in.count(1, 1).given(0),
+                  Objects.requireNonNull(FIELD_FUNCTIONS.get(name)),
+                  zone())
               : null;
     };
   }
 
-  Expr day(Expr time) {
-    return Typed.date(floor(time, TimeUnits.DAY));
+  /**
+   * A time, and the zone in which a function takes it.
+   *
+   * @param reading whether it is another zone's clock, which the query's zone must not change
+   */
+  private record Placed(Expr given, Expr time, Expr zone, boolean reading) {}
+
+  private Placed placed(Expr given, Expr zone) {
+    return Typed.isReading(given) && zone.equals(zone())
+        ? new Placed(given, Typed.bare(given), Exprs.of(Clocks.UTC), true)
+        : new Placed(given, exprs.coercion().cast(given, TIMESTAMP), zone, false);
+  }
+
+  /** A time that was computed from another, and so has no zone if that has none. */
+  private Expr timeFrom(Placed source, Expr time) {
+    boolean left = Typed.isReading(source.given) && !source.reading;
+    return Typed.timeFrom(source.given, left ? exprs.coercion().clocks().reading(time) : time);
+  }
+
+  Expr day(Expr given) {
+    Placed time = placed(given, zone());
+    Expr midnight = floor(time, TimeUnits.DAY);
+    return Typed.date(time.reading ? exprs.coercion().clocks().instantOf(midnight) : midnight);
   }
 
   /** A DATE stays a DATE. */
-  private Expr toUnit(Expr time, TimeUnits unit, boolean up) {
-    Expr.TimeFloor floor = floor(exprs.coercion().cast(time, TIMESTAMP), unit);
+  private Expr toUnit(Expr given, TimeUnits unit, boolean up) {
+    Placed time = placed(given, zone());
+    Expr.TimeFloor floor = floor(time, unit);
     Expr result = up ? ceil(floor) : floor;
-    return Typed.isDate(time)
+    return Typed.isDate(given)
         ? exprs.blanks().inPostgres(ParameterType.INSTANT, Typed.date(result))
-        : Typed.timeFrom(time, result);
+        : timeFrom(time, result);
   }
 
   /** An instant becomes what a zone's clock shows then, and the other way round. */
@@ -117,14 +143,7 @@ record TimeBinder(ExprBinder exprs) {
       throw SqlErrors.invalid(
           "AT TIME ZONE needs a time: cast text to TIMESTAMP if it is that zone's time, or else to TIMESTAMPTZ");
     }
-    if (Typed.isFromDate(given)) {
-      Expr shown = new IntervalBinder(exprs).onCalendar(given);
-      return Exprs.call("$FROM_CLOCK", TIMESTAMP, shown, Exprs.of(IntervalBinder.UTC), in.zone(1));
-    }
-    Expr time = exprs.coercion().cast(given, TIMESTAMP);
-    return Typed.isClock(given)
-        ? Exprs.call("$FROM_CLOCK", TIMESTAMP, time, zone(), in.zone(1))
-        : Typed.foreignClock(Exprs.call("$TO_CLOCK", TIMESTAMP, time, zone(), in.zone(1)));
+    return exprs.coercion().clocks().at(given, in.zone(1));
   }
 
   private Expr zone() {
@@ -132,22 +151,27 @@ record TimeBinder(ExprBinder exprs) {
   }
 
   private Expr toPeriod(Operands in, boolean up) {
-    Expr time = in.given(0);
+    Placed time = placed(in.given(0), in.zone(3));
     Value origin = in.optional(2, TIMESTAMP, "origin");
+    if (time.reading && !origin.missing()) {
+      origin = exprs.binding().literals().pin(exprs.coercion().clocks().reading(in.given(2)));
+    }
     String period = in.text(1, Role.PERIOD);
-    Expr zone = in.zone(3);
     Expr.TimeFloor floor =
         new Expr.TimeFloor(
-            exprs.coercion().cast(time, TIMESTAMP),
-            period,
-            origin.missing() ? null : origin.bits(),
-            zone instanceof Expr.Literal(Value name) ? String.valueOf(name.text()) : ANY_ZONE);
+            time.time, period, origin.missing() ? null : origin.bits(), nameOf(time.zone));
     TimeBuckets.of(floor.period(), floor.origin(), floor.zone()); // Refuses a bad period now.
     Expr result =
-        zone instanceof Expr.Literal ? up ? ceil(floor) : floor : inZones(floor, zone, up);
-    return origin.missing() && staysDate(time, period, zone)
+        time.zone instanceof Expr.Literal
+            ? up ? ceil(floor) : floor
+            : inZones(floor, time.zone, up);
+    return origin.missing() && staysDate(time, period)
         ? Typed.date(result)
-        : Typed.timeFrom(time, result);
+        : timeFrom(time, result);
+  }
+
+  private static String nameOf(Expr zone) {
+    return zone instanceof Expr.Literal(Value name) ? String.valueOf(name.text()) : ANY_ZONE;
   }
 
   /** The same floor, or its ceiling, in a zone that differs from row to row. */
@@ -160,55 +184,37 @@ record TimeBinder(ExprBinder exprs) {
   }
 
   private Expr shift(Operands in) {
-    Expr time = in.given(0);
+    Placed time = placed(in.given(0), in.zone(3));
     String period = in.text(1, Role.PERIOD);
-    Expr zone = in.zone(3);
     Expr shifted =
-        checked(
-            "TIME_SHIFT",
-            TIMESTAMP,
-            exprs.coercion().cast(time, TIMESTAMP),
-            Exprs.of(period),
-            in.as(2, LONG),
-            zone);
+        checked("TIME_SHIFT", TIMESTAMP, time.time, Exprs.of(period), in.as(2, LONG), time.zone);
     // A date whose midnight was skipped would pass its hour on.
-    return staysDate(time, period, zone) ? day(shifted) : Typed.timeFrom(time, shifted);
+    return staysDate(time, period) ? day(shifted) : timeFrom(time, shifted);
   }
 
   /** Whether this is a DATE, and the period is of whole days in the query's zone. */
-  private boolean staysDate(Expr time, String period, Expr zone) {
-    return Typed.isDate(time)
+  private boolean staysDate(Placed time, String period) {
+    return Typed.isDate(time.given)
         && !period.toUpperCase(Locale.ROOT).contains("T")
-        && zone.equals(zone());
+        && time.zone.equals(zone());
   }
 
-  private Expr.TimeFloor floor(Expr time, TimeUnits unit) {
+  private static Expr.TimeFloor floor(Placed time, TimeUnits unit) {
     // Decades and longer count from the year 2000, not from 1970.
-    String zone = exprs.coercion().zone();
+    String zone = nameOf(time.zone);
     Long origin = unit.months > 12 ? Times.parseOrFail("2000", Times.zone(zone)) : null;
-    return new Expr.TimeFloor(time, unit.period, origin, zone);
+    return new Expr.TimeFloor(time.time, unit.period, origin, zone);
   }
 
   private static Expr ceil(Expr.TimeFloor floor) {
     return TimePredicates.boundary("$TIME_CEIL", floor.time(), floor);
   }
 
-  /** Another zone's clock counts from when it showed 1970. */
-  private Expr sinceEpoch(Expr time) {
-    return Typed.isForeignClock(time)
-        ? new IntervalBinder(exprs).onCalendar(time)
-        : exprs.coercion().cast(time, TIMESTAMP);
-  }
-
   private Expr extract(Expr given, String unit, Expr zone) {
-    Expr time =
-        unit.equalsIgnoreCase("EPOCH")
-            ? sinceEpoch(given)
-            : exprs.coercion().cast(given, TIMESTAMP);
-    return exprs
-        .blanks()
-        .inPostgres(
-            ParameterType.DECIMAL, checked("TIME_EXTRACT", LONG, time, Exprs.of(unit), zone));
+    // Another zone's clock counts from when it showed 1970.
+    Placed time = placed(given, unit.equalsIgnoreCase("EPOCH") ? zone() : zone);
+    Expr field = checked("TIME_EXTRACT", LONG, time.time, Exprs.of(unit), time.zone);
+    return exprs.blanks().inPostgres(ParameterType.DECIMAL, field);
   }
 
   private Expr parse(Operands in) {
@@ -223,11 +229,11 @@ record TimeBinder(ExprBinder exprs) {
   }
 
   private Expr format(Operands in) {
-    Expr zone = in.zone(2);
+    Placed time = placed(in.given(0), in.zone(2));
 
     String pattern =
         Objects.requireNonNullElse(in.optional(1, STRING, "pattern").text(), ISO_PATTERN);
-    return checked("TIME_FORMAT", STRING, in.time(0), Exprs.of(pattern), zone);
+    return checked("TIME_FORMAT", STRING, time.time, Exprs.of(pattern), time.zone);
   }
 
   private Expr fromSeconds(Expr seconds) {
@@ -254,23 +260,24 @@ record TimeBinder(ExprBinder exprs) {
   }
 
   private Expr formatAsPostgres(Operands in) {
-    Expr time = in.given(0);
-    if (time.type() != TIMESTAMP) {
+    Expr given = in.given(0);
+    if (given.type() != TIMESTAMP) {
       throw SqlErrors.unsupported("TO_CHAR of anything but a time");
     }
     Expr joda = Exprs.of(PostgresPatterns.toJoda(in.text(1, Role.PATTERN)));
-    return checked("TIME_FORMAT", STRING, Typed.bare(time), joda, zone());
+    Placed time = placed(given, zone());
+    return checked("TIME_FORMAT", STRING, time.time, joda, time.zone);
   }
 
-  private Expr inInterval(Expr time, Expr interval) {
+  private static Expr inInterval(Placed time, Expr interval) {
     return new Expr.And(
         List.of(
-            new Compare(Compare.Op.GE, time, edge(interval, 0)),
-            new Compare(Compare.Op.LT, time, edge(interval, 1))));
+            new Compare(Compare.Op.GE, time.time, edge(interval, 0, time.zone)),
+            new Compare(Compare.Op.LT, time.time, edge(interval, 1, time.zone))));
   }
 
-  private Expr edge(Expr interval, int which) {
-    return Exprs.call("$INTERVAL_EDGE", TIMESTAMP, interval, Exprs.of(which), zone());
+  private static Expr edge(Expr interval, int which, Expr zone) {
+    return Exprs.call("$INTERVAL_EDGE", TIMESTAMP, interval, Exprs.of(which), zone);
   }
 
   /** A call that was tried once, so that a bad unit or pattern is refused even without rows. */
@@ -308,10 +315,6 @@ record TimeBinder(ExprBinder exprs) {
 
     Expr as(int index, ColumnType type) {
       return exprs.bind(nodes.get(index), type);
-    }
-
-    Expr time(int index) {
-      return as(index, TIMESTAMP);
     }
 
     TimeUnits unit(int index) {

@@ -63,7 +63,8 @@ record ValuesBinder(Binding binding) {
     if (!cells.stream().allMatch(Exprs::isConstant)) {
       throw SqlErrors.invalid("VALUES takes only constants: use a SELECT");
     }
-    return Exprs.map(cells, Typed::markedIfQuoted);
+    return Exprs.map(
+        cells, cell -> binding.coercion().clocks().asColumn(Typed.markedIfQuoted(cell)));
   }
 
   static void put(Value value, int column, RowBatchBuilder rows) {

@@ -81,7 +81,8 @@ public record ViewBinder(Schemas schemas, Limits limits) {
     if (!(Parser.parse(binding.statement()) instanceof Statement.Query text) || text.explain()) {
       throw SqlErrors.invalid("A view takes a SELECT");
     }
-    BoundQuery query = new QueryBinder(binding, schemas).bind(text.query()).shown();
+    BoundQuery query =
+        new QueryBinder(binding, schemas).bind(text.query()).shown(binding.coercion());
     return binding.jobPlan(query).plan();
   }
 

@@ -69,8 +69,8 @@ final class WindowBinder {
 
   /** A RANGE goes by the calendar wherever adding its offset would. */
   private Expr measured(Expr key) {
-    return Typed.isFromDate(key) || Typed.isForeignClock(key)
-        ? new IntervalBinder(exprs).onCalendar(key)
+    return Typed.isFromDate(key) || Typed.isReading(key)
+        ? exprs.coercion().clocks().reading(key)
         : key;
   }
 

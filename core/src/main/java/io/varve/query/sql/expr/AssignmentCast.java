@@ -22,7 +22,7 @@ public final class AssignmentCast {
    * in, or -1 for any other value.
    */
   public static Expr of(Expr given, ToIntFunction<Expr> stored, Column column, Coercion coercion) {
-    Expr value = Decimals.shown(given);
+    Expr value = coercion.clocks().shown(Decimals.shown(given));
     ColumnType to = column.type();
     Decimal decimal = column.decimal();
     if (Exprs.isNull(value)) {

@@ -34,6 +34,10 @@ public record Coercion(String zone, Literals literals, Use use) {
     return literals.decimals();
   }
 
+  public Clocks clocks() {
+    return new Clocks(this);
+  }
+
   public Blanks blanks() {
     return literals.blanks();
   }
@@ -59,7 +63,9 @@ public record Coercion(String zone, Literals literals, Use use) {
     if (Decimals.isFractional(given)) {
       return fromFractional(given, type);
     }
-    Expr expr = Typed.bare(given);
+    boolean reading = Typed.isReading(given);
+    Expr expr =
+        reading && type != STRING ? clocks().instantOf(Typed.bare(given)) : Typed.bare(given);
     Expr operand =
         expr.type() != type && Exprs.isLongLike(type) ? Exprs.withoutRelabelling(expr) : expr;
     ColumnType from = operand.type();
@@ -72,7 +78,8 @@ public record Coercion(String zone, Literals literals, Use use) {
     }
     if (from == TIMESTAMP && type == STRING) {
       String pattern = Typed.isDate(given) ? DATE_PATTERN : "yyyy-MM-dd HH:mm:ss";
-      return Exprs.call("TIME_FORMAT", STRING, operand, Exprs.of(pattern), Exprs.of(zone));
+      return Exprs.call(
+          "TIME_FORMAT", STRING, operand, Exprs.of(pattern), Exprs.of(reading ? Clocks.UTC : zone));
     }
     return new Expr.Cast(type == LONG || type == DOUBLE ? readAsNumber(operand) : operand, type);
   }
@@ -174,8 +181,8 @@ public record Coercion(String zone, Literals literals, Use use) {
     boolean dates = all(typed, Typed::isDate);
     List<Expr> plain = Exprs.map(typed, value -> cast(value, type));
     boolean clocks = all(given, value -> Typed.isClock(value) || Typed.isText(value));
-    if (clocks && typed.stream().anyMatch(Typed::isForeignClock)) {
-      return Exprs.map(plain, Typed::foreignClock);
+    if (clocks && typed.stream().anyMatch(Typed::isReading)) {
+      return clocks().alternatives(typed);
     }
     if (!dates && all(typed, Typed::isFromDate)) {
       return Exprs.map(plain, Typed::timeOfDate);
@@ -237,8 +244,13 @@ public record Coercion(String zone, Literals literals, Use use) {
         Decimals.formOf(divisor));
   }
 
+  /** Prepares values that are compared with each other. */
+  public List<Expr> comparable(List<Expr> values) {
+    return clocks().alike(blanks().alike(values));
+  }
+
   public Expr compare(Expr.Compare.Op op, Expr left, Expr right) {
-    List<Expr> sides = blanks().alike(List.of(left, right));
+    List<Expr> sides = comparable(List.of(left, right));
     return new Comparisons(this)
         .compare(op, Decimals.shown(sides.getFirst()), Decimals.shown(sides.getLast()));
   }

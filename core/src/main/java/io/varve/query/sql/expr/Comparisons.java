@@ -193,7 +193,13 @@ public record Comparisons(Coercion coercion) {
         && firm.type() == TIMESTAMP
         && !Exprs.isConstant(firm)) {
       Expr text = parts.getFirst();
-      return op == Op.EQ || op == Op.NE ? restated(text, firm, op) : fitted(text, firm, op);
+      Comparisons inZone =
+          parts.getLast().equals(Exprs.of(Clocks.UTC))
+              ? new Comparisons(new Coercion(Clocks.UTC, coercion.literals(), coercion.use()))
+              : this;
+      return op == Op.EQ || op == Op.NE
+          ? inZone.restated(text, firm, op)
+          : inZone.fitted(text, firm, op);
     }
     if (firm.type() == TIMESTAMP || value.type() == TIMESTAMP) {
       new Slips(coercion).checkAsTime(firm.type() == TIMESTAMP ? value : firm);

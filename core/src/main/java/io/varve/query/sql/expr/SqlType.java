@@ -22,7 +22,7 @@ public sealed interface SqlType {
 
   /**
    * A TIMESTAMP that stands for what a clock shows, and not for an instant. It is held as the
-   * instant at which the query's zone shows that.
+   * instant at which the query's zone shows that, unless its origin says otherwise.
    */
   record Clock(Origin origin) implements SqlType {
     /**
@@ -35,8 +35,12 @@ public sealed interface SqlType {
       /** A DATE and an interval of less than days. Arithmetic goes by the clock. */
       DATE,
 
-      /** AT TIME ZONE. Arithmetic goes by the clock, and so does its count from 1970. */
-      OTHER_ZONE
+      /**
+       * AT TIME ZONE. It is held as a {@linkplain Clocks reading}, by which all its functions go.
+       */
+      OTHER_ZONE,
+      /** A subquery's TIMESTAMP that the query's zone skips. It is held as a reading too. */
+      SKIPPED
     }
   }
 

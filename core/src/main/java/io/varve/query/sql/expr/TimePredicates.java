@@ -55,6 +55,12 @@ public final class TimePredicates {
   private static Expr bare(Op op, Expr side, Expr constant) {
     Expr value = Exprs.withoutRelabelling(side);
     Expr bound = value.type() == constant.type() ? constant : new Expr.Cast(constant, value.type());
+    if (value instanceof Expr.Call(String name, List<Expr> parts, _)
+        && name.equals(Clocks.TO_CLOCK)
+        && parts.get(1).equals(Exprs.of(Clocks.UTC))
+        && parts.getLast() instanceof Expr.Literal) {
+      return withBounds(new Compare(op, value, bound), parts.getFirst(), parts.getLast());
+    }
     if (!(value instanceof Expr.TimeFloor floor) || !isRange(TimeBuckets.of(floor), bound)) {
       return new Compare(op, value, bound);
     }
@@ -69,6 +75,32 @@ public final class TimePredicates {
           Exprs.and(List.of(bare(Op.GE, floor.time(), from), bare(Op.LT, floor.time(), after)));
       case NE -> new Compare(op, value, bound);
     };
+  }
+
+  /**
+   * Adds the bounds of an instant that follow from a comparison of what a zone's clock shows then.
+   * The comparison stays, since a clock that is set back shows some times twice.
+   */
+  private static Expr withBounds(Compare reading, Expr instant, Expr zone) {
+    List<Expr> terms = new ArrayList<>();
+    Op op = reading.op();
+    if (op == Op.GE || op == Op.GT || op == Op.EQ) {
+      terms.add(
+          bare(
+              Op.GE,
+              instant,
+              Exprs.call("$FIRST_SHOWING", ColumnType.TIMESTAMP, reading.right(), zone)));
+    }
+    if (op == Op.LE || op == Op.LT || op == Op.EQ) {
+      Expr after = Exprs.of(op == Op.LT ? 0 : 1);
+      terms.add(
+          bare(
+              Op.LT,
+              instant,
+              Exprs.call("$LAST_REACHING", ColumnType.TIMESTAMP, reading.right(), after, zone)));
+    }
+    terms.add(reading);
+    return Exprs.and(terms);
   }
 
   /** Whether the times whose floors compare in some way with a constant are one range. */

@@ -63,7 +63,17 @@ public record Typed(Expr value, SqlType sqlType) implements Expr.Planned {
     return isDate(expr) || of(expr).equals(new SqlType.Clock(Origin.DATE));
   }
 
-  public static boolean isForeignClock(Expr expr) {
+  static Expr skippedClock(Expr reading) {
+    return as(new SqlType.Clock(Origin.SKIPPED), reading);
+  }
+
+  /** Whether this is a clock's time that is held as a {@linkplain Clocks reading}. */
+  public static boolean isReading(Expr expr) {
+    return of(expr) instanceof SqlType.Clock(Origin origin)
+        && (origin == Origin.OTHER_ZONE || origin == Origin.SKIPPED);
+  }
+
+  static boolean isOfOtherZone(Expr expr) {
     return of(expr).equals(new SqlType.Clock(Origin.OTHER_ZONE));
   }
 

@@ -74,7 +74,7 @@ public final class LexedTexts {
     return fresh;
   }
 
-  /** The lexer respells dates and decimals. */
+  /** The lexer respells dates, fine times and decimals. */
   private static boolean areSlots(List<Value> parameters) {
     for (Value value : parameters) {
       if (value.text() != null && value.type() != ColumnType.STRING) {

@@ -427,10 +427,16 @@ public final class Lexer {
       addDecimal(new BigDecimal(value.text()));
       return;
     }
-    if (value.type() == ColumnType.TIMESTAMP && value.text() != null) {
+    if (value.standsForDate()) {
       space();
       text.append("DATE");
       addSlot(Value.ofTimestamp(value.bits()), 'T', "'");
+      return;
+    }
+    if (value.type() == ColumnType.TIMESTAMP && value.text() != null) {
+      space();
+      text.append("TIMESTAMP WITH TIME ZONE");
+      addSlot(Value.ofString(value.text()), 'S', "'");
       return;
     }
     addSlot(value, kindOf(value), "");

@@ -35,6 +35,9 @@ public final class ColumnNames {
     if (tokens.get(start).is("case")) {
       return "case";
     }
+    if (tokens.get(start).isName() && tokens.get(start + 1).is(".")) {
+      return nameOf(tokens, openings, start + 2);
+    }
     int end = start + 1;
     if (tokens.get(end).is("(")) {
       do {
@@ -44,6 +47,9 @@ public final class ColumnNames {
     Token after = tokens.get(end);
     boolean alone = after.kind() != Token.Kind.SYMBOL || after.is(",") || after.is("::");
     Token first = tokens.get(start);
+    if (alone && first.is("cast")) {
+      return nameOf(tokens, openings, start + 2);
+    }
     return alone && (first.isName() || first.text().startsWith("current_"))
         ? first.text()
         : "?column?";

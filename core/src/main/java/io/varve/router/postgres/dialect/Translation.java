@@ -102,10 +102,7 @@ public record Translation(String text, List<Slot> slots, String marked) {
         : TextValues.parse(TextValues.spell(given, zone), slot.cast.elementOrUnknown(), zone);
   }
 
-  /**
-   * Gives what stands for a value. Only a literal can hold a time that has no zone, or is finer
-   * than a millisecond.
-   */
+  /** Gives what stands for a value. Only a literal can hold a time that has no zone. */
   private static String add(@Nullable Object value, PgType type, ZoneId zone, List<Value> values) {
     if (values.size() >= Lexer.MAX_LENGTH) {
       throw SqlErrors.pastLimit("number of values", Lexer.MAX_LENGTH);
@@ -113,9 +110,7 @@ public record Translation(String text, List<Slot> slots, String marked) {
     if (value instanceof LocalDateTime shown) {
       return Constants.time(shown.toString(), false);
     }
-    if (value instanceof Instant time && !time.truncatedTo(ChronoUnit.MILLIS).equals(time)) {
-      return Constants.time(time.toString(), true);
-    }
+
     if (value == null && type == PgType.NUMERIC) {
       return " CAST(NULL AS DECIMAL(1)) "; // It keeps a division from truncating.
     }
@@ -127,6 +122,8 @@ public record Translation(String text, List<Slot> slots, String marked) {
           case Double real -> Value.ofDouble(real);
           case BigDecimal digits -> Value.ofDecimal(digits);
           case Boolean truth -> Value.ofBoolean(truth);
+          case Instant time when !time.truncatedTo(ChronoUnit.MILLIS).equals(time) ->
+              Value.ofFineTime(time.toEpochMilli(), time.toString());
           case Instant time -> Value.ofTimestamp(time.toEpochMilli());
           case LocalDate day -> Value.ofDate(day.atStartOfDay(zone).toInstant().toEpochMilli());
           default -> Value.ofString(value.toString());

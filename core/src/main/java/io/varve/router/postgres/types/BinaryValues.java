@@ -152,7 +152,7 @@ public final class BinaryValues {
       case JSONB -> text(in.skipBytes(1));
       case BYTEA, TIME, INTERVAL ->
           throw SqlErrors.unsupported("A value of the type " + type.sqlName);
-      default -> type.element == null ? text(in) : readArray(in, type.element);
+      default -> type.element == null ? text(in) : readArray(type.element, in);
     };
   }
 
@@ -182,7 +182,7 @@ public final class BinaryValues {
     return sign == NEGATIVE ? value.negate() : value;
   }
 
-  private static List<@Nullable Object> readArray(ByteBuf in, PgType element) {
+  private static List<@Nullable Object> readArray(PgType element, ByteBuf in) {
     int dimensions = in.readInt();
     in.skipBytes(Integer.BYTES);
     if (in.readInt() != element.oid || dimensions >>> 1 != 0) {
