@@ -6,6 +6,7 @@ import io.varve.known.KnownBug;
 import io.varve.timeline.Job;
 import io.varve.timeline.SameRows;
 import io.varve.timeline.TableView;
+import io.varve.worker.Rig;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
