@@ -23,7 +23,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -37,7 +36,7 @@ final class QueryCompiler {
   final Catalog catalog;
   final Instant now = Instant.now();
   private final List<Term> parameters;
-  private final Map<Term, Integer> placesOfParameters = new IdentityHashMap<>();
+  private final IdentityHashMap<Term, Integer> placesOfParameters = new IdentityHashMap<>();
   private final ObjIntConsumer<PgType> uses;
 
   /** Each gets the ranges that are read by what is being compiled. */
