@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
+import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.link.MemoryMetadata;
@@ -20,14 +21,19 @@ import io.varve.router.scatter.TableScan;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
 import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.segment.SampleRows;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.View;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.index.Index;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +93,36 @@ final class SqlServiceTest implements QueryRunner {
     caughtUp.completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, "Catching up"));
 
     assertThatThrownBy(answer::join).hasMessageContaining("Catching up");
+  }
+
+  /** N4103. In the snapshot, the name is that of the table that the view now hides. */
+  @Test
+  void aSnapshotIsNotPlannedOnBeforeTodaysViewsAreKnown() {
+    var tenant = new Tenant("acme", Map.of("clicks", "TRUE"));
+    var view =
+        new View(
+            "clicks",
+            "SELECT 1 AS n",
+            List.of(new Column("n", ColumnType.LONG)),
+            List.of(),
+            null,
+            false);
+    QueryOptions past = OPTIONS.withSnapshot("s");
+
+    var planned = service.plan(query("SELECT * FROM clicks"), tenant, past);
+    var answer =
+        service.execute(
+            query("SELECT COLUMN_NAME FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = 'clicks'"),
+            tenant,
+            past,
+            new QueryLog.Caller("id", "acme"),
+            (result, _) -> CompletableFuture.completedFuture(result.rows()));
+    assertThat(planned).isNotDone();
+    assertThat(answer).isNotDone();
+    caughtUp.complete(Timeline.EMPTY.through(Index.of(View.ORDER, List.of(view))));
+
+    assertThat(planned.join().columns()).isEqualTo(view.columns());
+    assertThat(SampleRows.cells(answer.join())).containsExactly(List.of("n"));
   }
 
   @Test
@@ -174,7 +210,7 @@ final class SqlServiceTest implements QueryRunner {
 
   @Override
   public CompletableFuture<Timeline> named(String snapshot) {
-    throw new UnsupportedOperationException();
+    return CompletableFuture.completedFuture(withClicks());
   }
 
   @Override
