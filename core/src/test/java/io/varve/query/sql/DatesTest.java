@@ -125,8 +125,9 @@ class DatesTest {
   @KnownBug(id = "N4173", failsWith = "but was: .0.")
   void aChoiceOfTimesKeepsTheirMicroseconds() {
     Instant bound = Instant.ofEpochMilli(SampleSql.START).plusNanos(500_000);
-    String sql = "SELECT COUNT(*) FROM days WHERE __time < COALESCE(TIMESTAMP '%s', NOW())";
-    assertThat(tables.select(sql.formatted(bound))).isEqualTo("1");
+    String sql =
+        "SELECT COUNT(*) FROM days WHERE __time < COALESCE(TIMESTAMP '%s', NOW())".formatted(bound);
+    assertThat(tables.select(sql)).isEqualTo("1");
   }
 
   @Test
