@@ -396,6 +396,7 @@ final class SqlService {
     RouterTables.requireComplete(part, false, log, execution.options.tenant());
     if (execution.entry != null && part.source() instanceof Source.Table table) {
       execution.entry.reads(table.table());
+      execution.entry.caller.onScan().accept(part);
     }
   }
 
@@ -518,6 +519,7 @@ final class SqlService {
         String table = ((Source.Table) plan.source()).name();
         execution.entry.reads(table);
         execution.entry.caller.onTable().accept(table);
+        execution.entry.caller.onScan().accept(plan);
       }
       CompletableFuture<Answer> answer =
           execution.asking(() -> runner.run(execution.options, this::scanAt));
