@@ -181,7 +181,8 @@ public final class SqlPlanner {
   }
 
   private static BoundQuery bound(Statement.Query statement, Binding binding, Schemas schemas) {
-    BoundQuery bound = new QueryBinder(binding, schemas).bind(statement.query()).shown();
+    BoundQuery bound =
+        new QueryBinder(binding, schemas).bind(statement.query()).shown(binding.coercion());
     Long outerLimit = binding.statement().query.outerLimit();
     return outerLimit == null ? bound : bound.limitedTo(outerLimit);
   }
@@ -190,8 +191,7 @@ public final class SqlPlanner {
     if (Parser.parse(query) instanceof Statement.Query statement) {
       return new Parsed(statement, query.shape.length() + ENTRY_OVERHEAD);
     }
-    throw SqlErrors.invalid(
-        "REPLACE, DELETE, UPDATE and MERGE run as jobs: send this to POST /v1/sql/task");
+    throw SqlErrors.runsAsJob();
   }
 
   /** Plans a REPLACE, a DELETE or an UPDATE, within {@code memory}. */

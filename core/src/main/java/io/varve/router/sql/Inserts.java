@@ -115,7 +115,7 @@ record Inserts(
     }
   }
 
-  private static List<Column> targetsOf(Ddl.Insert insert, Timeline timeline) {
+  static List<Column> targetsOf(Ddl.Insert insert, Timeline timeline) {
     if (timeline.views().has(insert.table())) {
       throw SqlErrors.invalid(insert.table() + " is a view, which takes no rows");
     }

@@ -3,6 +3,7 @@ package io.varve.query.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.known.KnownBug;
 import io.varve.query.plan.Value;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -111,6 +112,22 @@ class DatesTest {
         }
       }
     }
+  }
+
+  @Test
+  void aTimeParameterKeepsItsMicroseconds() {
+    Instant bound = Instant.ofEpochMilli(SampleSql.START).plusNanos(500_000);
+    Value given = Value.ofFineTime(SampleSql.START, bound.toString());
+    assertThat(tables.select("SELECT COUNT(*) FROM days WHERE __time < ?", given)).isEqualTo("1");
+  }
+
+  @Test
+  @KnownBug(id = "N4173", failsWith = "but was: .0.")
+  void aChoiceOfTimesKeepsTheirMicroseconds() {
+    Instant bound = Instant.ofEpochMilli(SampleSql.START).plusNanos(500_000);
+    String sql =
+        "SELECT COUNT(*) FROM days WHERE __time < COALESCE(TIMESTAMP '%s', NOW())".formatted(bound);
+    assertThat(tables.select(sql)).isEqualTo("1");
   }
 
   @Test
