@@ -49,6 +49,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,7 +181,8 @@ public final class SqlPlanner {
   }
 
   private static BoundQuery bound(Statement.Query statement, Binding binding, Schemas schemas) {
-    BoundQuery bound = new QueryBinder(binding, schemas).bind(statement.query()).shown();
+    BoundQuery bound =
+        new QueryBinder(binding, schemas).bind(statement.query()).shown(binding.coercion());
     Long outerLimit = binding.statement().query.outerLimit();
     return outerLimit == null ? bound : bound.limitedTo(outerLimit);
   }
@@ -187,8 +191,7 @@ public final class SqlPlanner {
     if (Parser.parse(query) instanceof Statement.Query statement) {
       return new Parsed(statement, query.shape.length() + ENTRY_OVERHEAD);
     }
-    throw SqlErrors.invalid(
-        "REPLACE, DELETE, UPDATE and MERGE run as jobs: send this to POST /v1/sql/task");
+    throw SqlErrors.runsAsJob();
   }
 
   /** Plans a REPLACE, a DELETE or an UPDATE, within {@code memory}. */
@@ -227,6 +230,19 @@ public final class SqlPlanner {
           throw SqlErrors.invalid(
               "A task must be a REPLACE statement, a DELETE, an UPDATE or a MERGE: send queries to POST /v1/sql");
     };
+  }
+
+  /** The name of the table that a job's statement would change, or "" if it names none. */
+  public static String targetOf(SqlQuery query, QueryMemory memory) {
+    SqlNode target =
+        switch (Parser.parse(
+            Lexed.ofJob(query).within(Limits.within(CHECKING_TIME).chargedTo(memory)))) {
+          case Statement.Replace replace -> replace.target();
+          case Statement.Edit edit ->
+              edit.target() instanceof SqlCall alias ? alias.operand(0) : edit.target();
+          default -> null;
+        };
+    return target instanceof SqlIdentifier name ? name.names.getLast() : "";
   }
 
   /** See {@link ViewBinder#bind}. */
