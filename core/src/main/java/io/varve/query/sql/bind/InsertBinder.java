@@ -12,6 +12,7 @@ import io.varve.query.sql.parse.Parser;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.Statement;
 import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.Schemas;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
@@ -73,6 +74,29 @@ public record InsertBinder(Binding binding, List<Column> targets) {
         .apply(binding.literals().computation());
   }
 
+  /** Gives each open parameter of a VALUES or a query the type of the column that takes it. */
+  public void typeParameters(SqlNode rows, Schemas schemas) {
+    if (rows.getKind() != SqlKind.VALUES) {
+      typeParameters(new QueryBinder(binding, schemas).bind(rows).last().select().outputs());
+      return;
+    }
+    ExprBinder cells = ExprBinder.ofRows(binding, "VALUES", Scope.EMPTY);
+    for (SqlNode row : ((SqlCall) rows).getOperandList()) {
+      typeParameters(cells.bindAll(((SqlCall) row).getOperandList()));
+    }
+  }
+
+  private void typeParameters(List<Expr> row) {
+    requireWidth(row.size());
+    for (int i = 0; i < row.size(); i++) {
+      var _ =
+          binding
+              .coercion()
+              .blanks()
+              .alike(List.of(row.get(i), Typed.reference(i, targets.get(i))));
+    }
+  }
+
   /** The rows that a query gave. A column of nulls fits any other. */
   public RowBatch fitted(List<Column> given, RowBatch rows) {
     requireWidth(given.size());
@@ -102,7 +126,7 @@ public record InsertBinder(Binding binding, List<Column> targets) {
     for (int row = 0; given.type() == ColumnType.STRING && row < given.values().length; row++) {
       if (times.isNull(row) && !given.isNull(row)) {
         throw SqlErrors.invalid(
-            "%s is not a time for the column %s: to store null instead, add a CAST"
+            "%s is not a time for the column %s: to store null instead, add a TRY_CAST"
                 .formatted(
                     BadValue.quote(given.dictionary().get((int) given.values()[row])),
                     target.name()));
@@ -112,7 +136,7 @@ public record InsertBinder(Binding binding, List<Column> targets) {
 
   private Expr assigned(Expr given, Column target) {
     boolean spellsTime = target.type() == ColumnType.TIMESTAMP && Typed.isText(given);
-    Expr value = spellsTime ? binding.coercion().cast(given, ColumnType.TIMESTAMP) : given;
+    Expr value = spellsTime ? binding.coercion().castOrNull(given, ColumnType.TIMESTAMP) : given;
     return AssignmentCast.of(value, _ -> -1, target, binding.coercion());
   }
 
