@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Command;
@@ -32,6 +33,18 @@ final class ManySegmentsTest {
     assertThat(segments()).isZero();
     long staged = outcomes.stream().filter(Outcome.Staged.class::isInstance).count();
     assertThat(staged * SEGMENTS_A_PART * STORE_BYTES_A_SEGMENT)
+        .as("heap that a store needs")
+        .isLessThan(LEAST_HEAP);
+  }
+
+  @Test
+  @KnownBug(id = "N4333", failsWith = "heap that a store needs")
+  void norDoSeveralJobsTogether() {
+    replace(1, 4);
+    replace(1, 8);
+    replace(1, 12);
+
+    assertThat(segments() * STORE_BYTES_A_SEGMENT)
         .as("heap that a store needs")
         .isLessThan(LEAST_HEAP);
   }
