@@ -87,8 +87,8 @@ final class ViewTurns {
   }
 
   private void dismiss(Predicate<Scan> which) {
-    for (Scan scan : waiting.keySet()) {
-      if (which.test(scan) && waiting.remove(scan) != null) {
+    for (Scan scan : waiting.keySet().stream().filter(which).toList()) {
+      if (waiting.remove(scan) != null) {
         refuse(scan);
       }
     }
