@@ -14,10 +14,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
 /** Judges a request by its head, before any of its body is held. */
-record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
+record Admission(HttpRoutes routes, Tokens tokens, Shares bodies) {
   /** A request that was let in. */
   record Exchange(
       HttpRoutes.Route route, HttpRequest head, RequestBody body, HttpRoutes.Handler handler) {
@@ -61,7 +60,7 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
       throw VarveException.badInput("Malformed URL: " + e.getMessage());
     }
     route.checkQuery(request.queryParameters().keySet());
-    var body = new RequestBody(bodyBudget, HttpUtil.getContentLength(head, -1L));
+    var body = new RequestBody(bodies, grant, HttpUtil.getContentLength(head, -1L));
     try {
       return new Exchange(route, request, body, route.opener().apply(request));
     } catch (RuntimeException e) {

@@ -21,7 +21,6 @@ import io.netty.util.ReferenceCountUtil;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.http.Admission.Exchange;
-import io.varve.transport.ReplyBudget;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -67,7 +66,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final Admission admission;
-  private final ReplyBudget unsent;
+  private final Shares unsent;
   private final Executor bulk;
   private final IntConsumer statuses;
   private final Deque<HttpObject> backlog = new ArrayDeque<>();
@@ -83,11 +82,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private int idleChecks;
 
   HttpConnection(
-      Channel channel,
-      Admission admission,
-      ReplyBudget unsent,
-      Executor bulk,
-      IntConsumer statuses) {
+      Channel channel, Admission admission, Shares unsent, Executor bulk, IntConsumer statuses) {
     this.unsent = unsent;
     this.channel = channel;
     this.admission = admission;
@@ -153,7 +148,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean waitsForContinue = HttpUtil.is100ContinueExpected(head);
     Supplier<HttpResponse> shed = admission.routes().refusalOf(head.uri());
     if (shed != null && !waitsForContinue && !shedder.admits(channel.eventLoop())) {
-      respond(new Outgoing(shed.get(), 0), State.DISCARDING);
+      respond(new Outgoing(shed.get(), null), State.DISCARDING);
       return;
     }
     try {
@@ -204,7 +199,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     response.whenComplete((value, failure) -> {
       Outgoing answer =
           failure == null
-              ? Outgoing.within(unsent, value, whole.route().access())
+              ? Outgoing.within(unsent, value, whole.head().grant(), whole.route().access())
               : failed(whole, failure);
       if (channel.eventLoop().inEventLoop()) {
         respond(answer, State.IDLE);
@@ -243,12 +238,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       message = encode(HttpResponse.error(VarveException.of(badHeader)));
     }
     statuses.accept(message.status().code());
-    int heldBytes = outgoing.heldBytes();
+    Shares.Holding held = outgoing.held();
     channel
         .writeAndFlush(message)
         .addListener(written -> {
-          if (heldBytes > 0) {
-            unsent.release(heldBytes);
+          if (held != null) {
+            held.close();
           }
           keepAlive &= written.isSuccess();
           enter(written.isSuccess() ? next : State.IDLE);

@@ -11,13 +11,11 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.varve.transport.ReplyBudget;
 import io.varve.transport.Transport;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -57,13 +55,11 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(
       Transport transport, HttpRoutes routes, Options options, MeterRegistry metrics) {
     this.metrics = metrics;
-    var budget = new Semaphore(options.bodyBudgetBytes());
-    var admission = new Admission(routes, options.tokens(), budget);
+    var bodies = new Shares(options.bodyBudgetBytes());
+    var admission = new Admission(routes, options.tokens(), bodies);
     Gauge.builder("varve.http.connections", connections::size).register(metrics);
-    Gauge.builder(
-            "varve.http.body.bytes", () -> options.bodyBudgetBytes() - budget.availablePermits())
-        .register(metrics);
-    ReplyBudget unsent = new ReplyBudget(options.replyBudgetBytes());
+    Gauge.builder("varve.http.body.bytes", bodies::held).register(metrics);
+    var unsent = new Shares(options.replyBudgetBytes());
     Gauge.builder("varve.http.unsent.bytes", unsent::held).register(metrics);
     listener =
         transport.listen(

@@ -5,15 +5,16 @@ import io.netty.buffer.ByteBufAllocator;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.transport.ReplyBudget;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A response on its way out, with what it holds of the server's budget.
  *
- * @param heldBytes to be released once it is sent, or its connection has failed
+ * @param held to be closed once it is sent, or its connection has failed
  */
-record Outgoing(HttpResponse response, int heldBytes) {
+record Outgoing(HttpResponse response, Shares.@Nullable Holding held) {
   static Outgoing error(VarveException failure) {
-    return new Outgoing(HttpResponse.error(failure), 0);
+    return new Outgoing(HttpResponse.error(failure), null);
   }
 
   /**
@@ -22,25 +23,28 @@ record Outgoing(HttpResponse response, int heldBytes) {
    *
    * @param access what its route demands. A request that changed something is always told so.
    */
-  static Outgoing within(ReplyBudget unsent, HttpResponse response, Access access) {
+  static Outgoing within(Shares unsent, HttpResponse response, Grant grant, Access access) {
     ByteBuf body = response.body();
     int bytes = body.readableBytes();
     if (!ReplyBudget.counts(bytes)) {
-      return new Outgoing(response, 0);
+      return new Outgoing(response, null);
     }
+    Shares.Holding held = unsent.open(grant);
     try {
-      if (unsent.full() && !access.includes(Access.WRITE)) {
+      if (access.includes(Access.WRITE)) {
+        held.insist(bytes);
+      } else if (!held.take(bytes)) {
         return overloaded();
       }
       ByteBuf direct =
           body.isDirect()
               ? body.retain()
               : ByteBufAllocator.DEFAULT.directBuffer(bytes).writeBytes(body);
-      unsent.hold(bytes);
       return new Outgoing(
           new HttpResponse(response.status(), response.contentType(), response.headers(), direct),
-          bytes);
+          held);
     } catch (OutOfMemoryError noDirectMemory) {
+      held.close();
       return overloaded();
     } finally {
       body.release();

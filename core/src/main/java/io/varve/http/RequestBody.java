@@ -6,10 +6,9 @@ import io.varve.base.VarveException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 
 /**
- * A body as it arrives, charged to the node's budget until its request has been answered. It grows
+ * A body as it arrives, charged to its caller's share until its request has been answered. It grows
  * in pieces, so that an I/O thread never stops to allocate or copy megabytes.
  */
 final class RequestBody {
@@ -18,13 +17,17 @@ final class RequestBody {
   /** Bodies up to this size are free, so that uploads can't crowd out queries. */
   private static final int FREE_BYTES = 16 << 10;
 
+  /** No route that is open to all reads a body. */
+  private static final int MAX_BYTES_WITHOUT_TOKEN = 1 << 10;
+
   private static final int MAX_PIECE_BYTES = 128 << 10;
 
   /** A body that trickles in would otherwise hold its part of the budget for ever. */
   private static final Duration ARRIVAL_LIMIT = Duration.ofMinutes(10);
 
   private final long begunNanos = System.nanoTime();
-  private final Semaphore budget;
+  private final Shares.Holding holding;
+  private final boolean stranger;
   private final long declared;
   private final List<byte[]> pieces = new ArrayList<>(1);
   private int size;
@@ -32,8 +35,9 @@ final class RequestBody {
   private int charged;
 
   /** Takes the Content-Length, or -1, so that a request that can't fit is refused unread. */
-  RequestBody(Semaphore budget, long declared) {
-    this.budget = budget;
+  RequestBody(Shares bodies, Grant grant, long declared) {
+    this.holding = bodies.open(grant);
+    this.stranger = grant.access() == Access.OPEN;
     this.declared = declared;
     charge(declared);
   }
@@ -77,10 +81,7 @@ final class RequestBody {
   }
 
   void release() {
-    if (charged > 0) {
-      budget.release(charged);
-      charged = 0;
-    }
+    holding.close();
   }
 
   private void charge(long bytes) {
@@ -88,10 +89,20 @@ final class RequestBody {
       throw new VarveException(
           ErrorCode.TOO_LARGE, "A request's body may be at most 64 MiB; send smaller batches");
     }
+    if (stranger && bytes > MAX_BYTES_WITHOUT_TOKEN) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, "Without a token, a request's body may be at most 1 KiB");
+    }
     if (bytes > FREE_BYTES && bytes > charged) {
-      if (!budget.tryAcquire((int) bytes - charged)) {
+      if (bytes > holding.most()) {
         throw new VarveException(
-            ErrorCode.OVERLOADED, "This node holds as many uploads as it can; try again shortly");
+            ErrorCode.TOO_LARGE,
+            "On this node, this token may send a body of at most " + holding.most() + " bytes");
+      }
+      if (!holding.growTo(bytes)) {
+        throw new VarveException(
+            ErrorCode.OVERLOADED,
+            "This node holds as many uploads as it can for this token; try again shortly");
       }
       charged = (int) bytes;
     }

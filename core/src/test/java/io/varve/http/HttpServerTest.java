@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.varve.base.Tenant;
 import io.varve.http.RawClient.Reply;
 import io.varve.transport.Transport;
 import java.io.IOException;
@@ -29,6 +30,7 @@ final class HttpServerTest {
   private static final int MAX = RequestBody.MAX_BYTES;
   private static final String READER = "reader-0123456789";
   private static final String WRITER = "writer-0123456789";
+  private static final String CONTINUE = "Expect: 100-continue";
 
   record Order(String item, List<Integer> counts) {}
 
@@ -254,6 +256,75 @@ final class HttpServerTest {
       client.reply();
       assertThat(other.ask("POST /hash", upload).status()).isEqualTo(200);
     }
+  }
+
+  @Test
+  void aCallerWithoutATokenCannotReserveRoomForABody() throws IOException {
+    int port = serve(routes, Tokens.of(Map.of(Access.WRITE, List.of(WRITER)))).port();
+    try (var stranger = new RawClient(port);
+        var writer = new RawClient(port)) {
+      assertThat(stranger.head("GET /open", MAX, CONTINUE).reply().status()).isEqualTo(413);
+      assertThat(writer.ask("POST /hash", "x".repeat(100_000), bearer(WRITER)).status())
+          .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aTenantsStalledBodiesLeaveRoomForAppends() throws IOException {
+    routes.add("POST", "/query", Access.TENANT, _ -> text(""));
+    int port = serve(routes, tenantAndWriter()).port();
+    List<RawClient> stalled = new ArrayList<>();
+    for (int size = MAX; size > 16 << 10; ) {
+      stalled.add(new RawClient(port).head("POST /query", size, bearer(READER), CONTINUE));
+      size /= stalled.getLast().reply().status() == 100 ? 1 : 2;
+    }
+
+    try (var writer = new RawClient(port)) {
+      assertThat(writer.ask("POST /hash", "x".repeat(MAX / 2), bearer(WRITER)).status())
+          .isEqualTo(200);
+    }
+    for (RawClient each : stalled) {
+      each.close();
+    }
+  }
+
+  @Test
+  void aTenantsUnreadAnswersLeaveRoomForOthers() throws Exception {
+    ByteBuf large = Unpooled.directBuffer(MAX).writerIndex(MAX);
+    Semaphore asked = new Semaphore(0);
+    routes.add(
+        "GET",
+        "/large",
+        Access.TENANT,
+        _ -> {
+          asked.release();
+          return completedFuture(new HttpResponse(200, "a/b", Map.of(), large.retainedDuplicate()));
+        });
+    int port = serve(routes, tenantAndWriter()).port();
+    List<RawClient> slow = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      slow.add(new RawClient(port).head("GET /large", 0, bearer(READER)));
+      asked.acquire();
+    }
+
+    try (var other = new RawClient(port)) {
+      assertThat(other.ask("GET /large", "", bearer(READER)).status()).isEqualTo(429);
+      assertThat(other.ask("GET /large", "", bearer(WRITER)).status()).isEqualTo(200);
+    }
+    for (RawClient each : slow) {
+      each.close();
+    }
+  }
+
+  private static Tokens tenantAndWriter() {
+    return new Tokens.Builder()
+        .add(new Grant("acme", Access.TENANT, new Tenant("acme", Map.of())), List.of(READER))
+        .add(Access.WRITE, List.of(WRITER))
+        .build();
+  }
+
+  private static String bearer(String token) {
+    return "Authorization: Bearer " + token;
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.varve.router.postgres;
 
 import io.netty.buffer.ByteBuf;
 import io.varve.base.Tenant;
-import io.varve.query.sql.parse.SqlErrors;
 import io.varve.router.postgres.types.Rows;
 import java.time.ZoneId;
 import java.util.function.Consumer;
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A place in a result. Its rows are spelled a chunk at a time, as the client reads them. */
 final class Cursor {
-  private static final int MAX_ROW_BYTES = 16 << 20;
-
   final Rows rows;
 
   /** The filters under which it was made. */
@@ -44,8 +41,8 @@ final class Cursor {
           cells.writeShort(width);
           for (int i = 0; i < width; i++) {
             rows.write(position, i, binary.test(i), zone, cells);
-            if (cells.readableBytes() > MAX_ROW_BYTES) {
-              throw SqlErrors.pastLimit("size of a row in bytes", MAX_ROW_BYTES);
+            if (cells.readableBytes() > Rows.MAX_ROW_BYTES) {
+              throw Rows.rowTooLarge();
             }
           }
         };

@@ -79,7 +79,7 @@ final class Session implements AutoCloseable {
     this.settings = settings;
     this.transaction = new Transaction(settings, portals, loop);
     this.execution = new Execution(this, server.sql);
-    this.account = server.holdings.open(caller().grant().tenant());
+    this.account = server.holdings.open(caller().grant());
   }
 
   /** The token is judged each time, since it may have been revoked or changed. */
@@ -316,20 +316,27 @@ final class Session implements AutoCloseable {
     }
     List<@Nullable ByteBuf> values = new ArrayList<>(statement.parameters.size());
     statement.parameters.forEach(_ -> values.add(message.value()));
-    CompletableFuture<Void> typed =
-        statement.onTables != null && statement.parameters.contains(PgType.UNKNOWN)
-            ? inTurn(message.size(), () -> textsOf(statement, formats, values))
-                .thenCompose(texts -> execution.settleTypes(statement, texts))
-            : DONE;
-    return typed
+    if (name.isEmpty()) {
+      portals.closePortal(name);
+    }
+    // A named portal may outlive its statement.
+    long bytes = name.isEmpty() ? 0 : statement.bytes() + statement.tokens().source().length();
+    Holdings.Held held = account.hold(bytes + (long) HELD_A_BYTE * message.size());
+    return DONE.thenCompose(_ ->
+            statement.onTables != null && statement.parameters.contains(PgType.UNKNOWN)
+                ? inTurn(message.size(), () -> textsOf(statement, formats, values))
+                    .thenCompose(texts -> execution.settleTypes(statement, texts))
+                : DONE)
         .thenCompose(_ -> inTurn(message.size(), () -> bound(statement, formats, values, message)))
         .thenAccept(portal -> {
           portals.add(name, portal);
-          // It may outlive its statement.
-          long bytes =
-              name.isEmpty() ? 0 : statement.bytes() + statement.tokens().source().length();
-          portal.keep(account.hold(bytes + (long) HELD_A_BYTE * message.size()));
+          portal.keep(held);
           replies.add('2');
+        })
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            held.close();
+          }
         });
   }
 

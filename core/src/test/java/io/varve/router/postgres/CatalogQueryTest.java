@@ -3,6 +3,7 @@ package io.varve.router.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.router.postgres.catalog.CatalogQuery;
@@ -14,6 +15,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.Nested;
+import java.lang.management.ManagementFactory;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -50,6 +53,7 @@ final class CatalogQueryTest {
       SELECT c.relname FROM pg_class c LEFT JOIN (pg_attribute a JOIN pg_type t ON t.oid = a.atttypid AND typname = 'numeric') ON a.attrelid = c.oid WHERE c.relname = ANY (ARRAY['clicks', 'Top']) AND t.oid IS NULL => Top
       SELECT relname, amname FROM pg_am RIGHT JOIN pg_class ON relam = pg_am.oid WHERE relname IN ('clicks', 'Top') ORDER BY amname DESC => Top null; clicks heap
       SELECT x, row_number() OVER (PARTITION BY x % 2 ORDER BY x DESC) FROM generate_series(1, 5) x ORDER BY x LIMIT 3 OFFSET 1 => 2 2; 3 2; 4 1
+      SELECT format('%s is 100%% $1 %I, %L.', 'a$', 'B', 'it''s'), to_json(ARRAY['a', NULL]), string_to_array('a,,b', ',') => a$ is 100% $1 "B", 'it''s'. ["a",null] {a,"",b}
       SELECT unnest(ARRAY['a', 'b']), generate_series(1, 3) => a 1; b 2; null 3
       WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 4) SELECT array_agg(n), sum(n) FROM r => {1,2,3,4} 10
       SELECT * FROM (VALUES (1, 'a'), (2, 'b')) v(k, s) JOIN (SELECT 2 AS k UNION SELECT 3) u USING (k) => 2 b
@@ -66,10 +70,13 @@ final class CatalogQueryTest {
     return CASES.lines();
   }
 
+  private static Rows run(String sql, Limits limits) {
+    return new CatalogQuery(Tokenizer.statementsOf(sql).getFirst())
+        .run(List.of(), List.of(), TABLES, new Settings(Map.of(), 1), limits);
+  }
+
   static String rowsOf(String sql) {
-    Rows rows =
-        new CatalogQuery(Tokenizer.statementsOf(sql).getFirst())
-            .run(List.of(), List.of(), TABLES, new Settings(Map.of(), 1), Limits.NONE);
+    Rows rows = run(sql, Limits.NONE);
     return IntStream.range(0, rows.count())
         .mapToObj(row ->
             IntStream.range(0, rows.fields().size())
@@ -100,6 +107,49 @@ final class CatalogQueryTest {
     assertThatThrownBy(() -> rowsOf(sql))
         .isInstanceOf(VarveException.class)
         .hasMessageMatching("(?s).*(limit|MiB).*");
+  }
+
+  static Stream<String> largeWork() {
+    String many = "x, ".repeat(399) + "x";
+    String wide = "lower(s), ".repeat(99) + "s";
+    String rows = " FROM generate_series(1, 1000) n";
+    return Stream.of(
+        "format('" + "%s".repeat(400) + "', " + many + ")",
+        "to_json(ARRAY[" + many + "])",
+        "json_build_object('a', ARRAY[" + many + "])",
+        "(SELECT json_agg(x) FROM generate_series(1, 400))",
+        "ARRAY[" + many + "]",
+        "ARRAY[" + many + "]::int",
+        "(SELECT string_agg('a', ARRAY[" + many + "]))",
+        "row(".repeat(27) + "'a b'" + ")".repeat(27) + "::text",
+        "string_to_array(replace(x, 'a', 'a,a,a,a,a,'), ',')",
+        "string_to_array(x || ',', ',')" + rows,
+        "('{' || x || '}')::text[]" + rows,
+        "x::regproc" + rows,
+        "1 FROM generate_series(1, 5000) n GROUP BY " + "n, ".repeat(4_999) + "n",
+        wide + rows + ", (SELECT '" + "A".repeat(96) + "' AS s) b");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("largeWork")
+  void memoryIsChargedBeforeItIsTaken(String select) {
+    String sql =
+        "SELECT q.* FROM (SELECT '%s'::text AS x) a, LATERAL (SELECT %s) q"
+            .formatted("a".repeat(200_000), select);
+    Limits limits = Limits.NONE.withMaxBytes(8 << 20);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    assertThatThrownBy(() -> run(sql, limits))
+        .hasMessageMatching(".*(bytes of memory|limit|not a number).*");
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(48 << 20);
+  }
+
+  @Test
+  void aResultHoldsOnlyItsOwnRows() {
+    assertThat(run("SELECT count(*) FROM generate_series(1, 100000)", Limits.NONE).bytes())
+        .isLessThan(1_000);
   }
 
   @ParameterizedTest

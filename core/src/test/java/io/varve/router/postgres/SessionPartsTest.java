@@ -1,12 +1,15 @@
 package io.varve.router.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.Role;
+import io.varve.http.Access;
+import io.varve.http.Grant;
 import io.varve.query.exec.MemoryPool;
 import io.varve.router.freshness.Age;
 import io.varve.router.postgres.dialect.Tokenizer;
@@ -73,12 +76,44 @@ final class SessionPartsTest {
   }
 
   @Test
+  void oneCursorThatIsLargerThanTheBudgetLeavesRoomForOthers() {
+    var holdings = new Holdings(new MemoryPool(100 << 20), 40 << 20, 1);
+    try (var greedy =
+            holdings.open(new Grant("acme", Access.TENANT, new Tenant("acme", Map.of())));
+        var other = holdings.open(new Grant("admin", Access.ADMIN, null))) {
+      var _ = greedy.hold(50 << 20);
+      assertThatCode(() -> other.hold(1 << 20)).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void aParameterThatIsNamedOftenIsReadOnce() {
+    Translation.Filled filled = filled("s = ANY($1) OR ".repeat(100), "{text}");
+    assertThat(filled.values())
+        .hasSize(100)
+        .allSatisfy(value -> assertThat(value).isSameAs(filled.values().getFirst()));
+  }
+
+  @Test
+  void literalsThatStandForParametersAreBounded() {
+    String times = "{" + "2027-01-05,".repeat(999) + "2027-01-05}";
+    assertThatThrownBy(() -> filled("c = ANY($1::timestamp[]) OR ".repeat(100), times))
+        .hasMessageContaining("length in characters");
+  }
+
+  private static Translation.Filled filled(String terms, String parameter) {
+    return Translator.translate(
+            Tokenizer.statementsOf("SELECT 1 FROM t WHERE " + terms + "false").getFirst())
+        .fill(List.of(parameter), List.of(PgType.UNKNOWN), ZoneOffset.UTC);
+  }
+
+  @Test
   void oneTenantsUnreadRowsLeaveRoomForOthersAndEndWithItsConnection() {
     var pool = new MemoryPool(100 << 20);
     var holdings = new Holdings(pool, 40 << 20, 1);
-    var acme = new Tenant("acme", Map.of());
+    var acme = new Grant("acme", Access.TENANT, new Tenant("acme", Map.of()));
     try (Holdings.Account greedy = holdings.open(acme);
-        Holdings.Account other = holdings.open(null)) {
+        Holdings.Account other = holdings.open(new Grant("admin", Access.ADMIN, null))) {
       var _ = greedy.hold(11 << 20);
       assertThatThrownBy(() -> greedy.hold(1 << 20)).hasMessageContaining("close some cursors");
       assertThatThrownBy(() -> holdings.open(acme)).hasMessageContaining("connections");

@@ -54,7 +54,9 @@ final class Aggregates {
       return null;
     }
     return switch (name) {
-      case "string_agg" -> catalog.joined(present, Objects.toString(rows.getFirst().getLast(), ""));
+      case "string_agg" ->
+          catalog.joined(
+              present, catalog.spell(Objects.requireNonNullElse(rows.getFirst().getLast(), "")));
       case "max", "bool_or" -> Collections.max(present, Values::compare);
       case "sum" -> {
         if (type == PgType.INT8) {

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The objects that one query on the catalog can see. It holds no table that its client cannot. */
@@ -39,6 +40,7 @@ final class Catalog {
 
   private static final long FIRST_USER_OID = 16_384;
   private static final int KEPT_PATTERNS = 64;
+  private static final int MAX_NAME_CHARS = 1_024;
 
   /**
    * A table or a view.
@@ -201,6 +203,9 @@ final class Catalog {
   }
 
   private static TokenReader reader(String name) {
+    if (name.length() > MAX_NAME_CHARS) {
+      throw SqlErrors.pastLimit("length of a name", MAX_NAME_CHARS);
+    }
     List<Tokens> statements = Tokenizer.statementsOf(name);
     if (statements.size() != 1) {
       throw SqlState.INVALID_TEXT.failure("'" + name + "' is not a name");
@@ -209,12 +214,22 @@ final class Catalog {
   }
 
   String spell(Object value) {
-    if (value instanceof List<?> list) {
-      list.forEach(each -> work.grow(each instanceof String text ? text.length() : 0));
+    if (value instanceof List || value instanceof Map) {
+      work.roomForText(Extent.of(value, work).chars());
     }
     String text = value instanceof String given ? given : TextValues.spell(value, client.zone());
+    work.roomForText(text.length());
     work.steps(text.length() / Long.SIZE);
     return text;
+  }
+
+  /** Reads an array's text. */
+  List<?> elementsOf(Object value) {
+    String text = spell(value);
+    work.roomForParts(StringUtils.countMatches(text, ',') + 1L);
+    List<?> elements = (List<?>) TextValues.parse(text, PgType._TEXT, client.zone());
+    elements.forEach(work::made);
+    return elements;
   }
 
   /** It leaves out nulls. */
@@ -227,10 +242,12 @@ final class Catalog {
         text.add(part);
       }
     }
+    work.roomForText(text.length());
     return text.toString();
   }
 
   String json(@Nullable Object value) {
+    work.roomForText(Extent.of(value, work).chars());
     return Mappers.JSON.writeValueAsString(value);
   }
 

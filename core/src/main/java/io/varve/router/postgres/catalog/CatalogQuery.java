@@ -133,8 +133,8 @@ public final class CatalogQuery {
               .map(field ->
                   field.type() == PgType.UNKNOWN ? new Field(field.name(), PgType.TEXT) : field)
               .toList();
-      return new Rows.Plain(
-          fields, values == null ? List.of() : compiler.rowsAs(fields, result), work.bytes());
+      List<@Nullable Object[]> rows = values == null ? List.of() : compiler.rowsAs(fields, result);
+      return new Rows.Plain(fields, rows, work.bytesOf(rows));
     } catch (StackOverflowError tooDeep) {
       throw SqlErrors.invalid("The query on the catalog is nested too deeply");
     } catch (ArithmeticException failure) {

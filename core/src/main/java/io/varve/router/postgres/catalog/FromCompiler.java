@@ -69,7 +69,7 @@ record FromCompiler(QueryCompiler queries, Scope scope) {
         source.numbered() ? fields : fields.subList(0, 1),
         () -> {
           List<@Nullable Object[]> rows = new ArrayList<>();
-          if (set.value() instanceof List<?> elements) {
+          if (queries.catalog.work.kept(List.of(set)).getFirst() instanceof List<?> elements) {
             queries.catalog.work.hold(2L * elements.size());
             elements.forEach(each -> rows.add(new @Nullable Object[] {each, rows.size() + 1L}));
           }

@@ -2,8 +2,6 @@ package io.varve.router.postgres.catalog;
 
 import io.varve.router.postgres.dialect.Token;
 import io.varve.router.postgres.types.PgType;
-import io.varve.router.postgres.types.TextValues;
-import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,9 +55,7 @@ final class Functions {
 
     List<?> list(int index) {
       List<?> list =
-          get(index) instanceof List<?> given
-              ? given
-              : (List<?>) TextValues.parse(text(index), PgType._TEXT, ZoneOffset.UTC);
+          get(index) instanceof List<?> given ? given : catalog.elementsOf(present(index));
       catalog.work.steps(list.size());
       return list;
     }

@@ -196,11 +196,14 @@ final class GeneralFunctions {
   }
 
   private static List<String> split(Arguments in) {
+    String text = in.text(0);
+    String separator = in.text(1);
+    Work work = in.catalog().work;
+    work.roomForParts(StringUtils.countMatches(text, separator) + 1L);
     List<String> parts =
-        in.text(1).isEmpty()
-            ? List.of(in.text(0))
-            : List.of(in.text(0).split(Pattern.quote(in.text(1)), -1));
-    in.catalog().work.hold(parts.size());
+        separator.isEmpty() ? List.of(text) : List.of(text.split(Pattern.quote(separator), -1));
+    work.hold(parts.size());
+    parts.forEach(work::made);
     return parts;
   }
 
@@ -218,23 +221,29 @@ final class GeneralFunctions {
   }
 
   private static String format(Arguments in) {
-    int[] next = {1};
-    return PLACEHOLDER
-        .matcher(in.text(0))
-        .replaceAll(found ->
-            Matcher.quoteReplacement(
-                switch (found.group()) {
-                  case "%s" -> in.text(next[0]++);
-                  case "%I" -> quotedName(in.text(next[0]++));
-                  case "%L" -> "'" + in.text(next[0]++).replace("'", "''") + "'";
-                  default -> "%";
-                }));
+    Matcher found = PLACEHOLDER.matcher(in.text(0));
+    var text = new StringBuilder();
+    for (int next = 1; found.find(); ) {
+      String part =
+          switch (found.group()) {
+            case "%s" -> in.text(next++);
+            case "%I" -> quotedName(in.text(next++));
+            case "%L" -> "'" + in.text(next++).replace("'", "''") + "'";
+            default -> "%";
+          };
+      in.catalog().work.roomForText((long) text.length() + part.length());
+      found.appendReplacement(text, "");
+      text.append(part);
+    }
+    return found.appendTail(text).toString();
   }
 
   private static String object(Arguments in) {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     for (int i = 0; i < in.count(); i += 2) {
-      fields.put(in.text(i), in.get(i + 1));
+      String name = in.text(i);
+      var _ = in.catalog().work.made(name);
+      fields.put(name, in.get(i + 1));
     }
     return in.catalog().json(fields);
   }
@@ -300,8 +309,11 @@ final class GeneralFunctions {
       return in.text(0) + in.text(1);
     }
     List<@Nullable Object> all = new ArrayList<>();
-    present(in).forEach(each -> all.addAll(each instanceof List<?> list ? list : List.of(each)));
-    in.catalog().work.hold(all.size());
+    for (Object each : present(in).toList()) {
+      List<?> part = each instanceof List<?> list ? list : List.of(each);
+      in.catalog().work.hold(part.size());
+      all.addAll(part);
+    }
     return all;
   }
 
@@ -314,20 +326,18 @@ final class GeneralFunctions {
             true,
             in -> series(in, in.whole(0), in.whole(1), in.count() > 2 ? in.whole(2) : 1)));
     all.add("generate_subscripts", INT4, in -> series(in, 1, in.list(0).size(), 1));
-    all.add(
-        "_pg_expandarray",
-        UNKNOWN,
-        in ->
-            IntStream.range(0, in.list(0).size())
-                .mapToObj(i ->
-                    Map.of(
-                        "x",
-                        Objects.<Object>requireNonNullElse(in.list(0).get(i), ""),
-                        "n",
-                        i + 1L))
-                .toList());
+    all.add("_pg_expandarray", UNKNOWN, GeneralFunctions::numbered);
     all.add("pg_get_keywords", TEXT, _ -> List.copyOf(new TreeSet<>(Token.RESERVED)));
     all.add("pg_partition_ancestors", OID, _ -> List.of());
+  }
+
+  private static List<?> numbered(Arguments in) {
+    List<?> list = in.list(0);
+    in.catalog().work.hold(4L * list.size());
+    return IntStream.range(0, list.size())
+        .mapToObj(
+            i -> Map.of("x", Objects.<Object>requireNonNullElse(list.get(i), ""), "n", i + 1L))
+        .toList();
   }
 
   private static List<Long> series(Arguments in, long first, long last, long step) {

@@ -216,8 +216,8 @@ final class QueryCompiler {
             });
   }
 
-  private static Object keyOf(@Nullable Object[] row) {
-    return Values.keyOf(Arrays.asList(row));
+  private Object keyOf(@Nullable Object[] row) {
+    return Values.keyOf(Arrays.asList(row), catalog.work);
   }
 
   private Relation named(With with, Scope scope) {

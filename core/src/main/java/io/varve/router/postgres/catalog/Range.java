@@ -45,10 +45,12 @@ final class Range implements Scan {
         index.clear();
         work.hold(rows.size());
         for (@Nullable Object[] each : rows) {
-          index.computeIfAbsent(Values.keyOf(each[column]), _ -> new ArrayList<>()).add(each);
+          index.computeIfAbsent(Values.keyOf(each[column], work), _ -> new ArrayList<>()).add(each);
         }
       }
-      return rows.isEmpty() ? rows : index.getOrDefault(Values.keyOf(sought.value()), List.of());
+      return rows.isEmpty()
+          ? rows
+          : index.getOrDefault(Values.keyOf(sought.value(), work), List.of());
     }
   }
 

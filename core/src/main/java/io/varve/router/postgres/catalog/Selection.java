@@ -64,8 +64,8 @@ final class Selection {
 
   /** A key that is the output at an index, or else a term of its own. */
   private record Output(int index, Term term) {
-    @Nullable Object of(List<@Nullable Object> row) {
-      return index >= 0 ? row.get(index) : term.value();
+    Term in(List<@Nullable Object> row) {
+      return index >= 0 ? Term.constant(row.get(index), term.type()) : term;
     }
   }
 
@@ -173,10 +173,10 @@ final class Selection {
           for (Tuple tuple : current.tuples()) {
             enter(tuple);
             if (Scan.allHold(filters)) {
-              List<@Nullable Object> values = Term.valuesOf(arguments);
-              if (!syntax.distinct() || seen.add(Values.keyOf(values))) {
-                catalog.work.hold(values.size());
-                rows.add(new Keyed<>(Term.valuesOf(keys), values));
+              List<@Nullable Object> values = catalog.work.kept(arguments);
+              if (!syntax.distinct() || seen.add(keyOf(values))) {
+                catalog.work.hold(0);
+                rows.add(new Keyed<>(catalog.work.kept(keys), values));
               }
             }
           }
@@ -247,15 +247,22 @@ final class Selection {
   }
 
   private Keyed<Made> output() {
-    catalog.work.hold(outputs.size() + sortKeys.size());
-    List<@Nullable Object> row = Term.valuesOf(outputs);
-    List<@Nullable Object> keys = new ArrayList<>();
-    sortKeys.forEach(key -> keys.add(key.of(row)));
+    catalog.work.hold(0);
+    List<@Nullable Object> row = catalog.work.kept(outputs);
+    List<@Nullable Object> keys = valuesOf(sortKeys, row);
     Object identity =
         distinctKeys.isEmpty()
-            ? select.distinctOn() == null ? row : Values.keyOf(row)
-            : distinctKeys.stream().map(key -> Values.keyOf(key.of(row))).toList();
+            ? select.distinctOn() == null ? row : keyOf(row)
+            : keyOf(valuesOf(distinctKeys, row));
     return new Keyed<>(keys, new Made(row, identity));
+  }
+
+  private List<@Nullable Object> valuesOf(List<Output> keys, List<@Nullable Object> row) {
+    return catalog.work.kept(keys.stream().map(key -> key.in(row)).toList());
+  }
+
+  private Object keyOf(List<@Nullable Object> values) {
+    return Values.keyOf(values, catalog.work);
   }
 
   private List<Group> groups() {
@@ -265,13 +272,14 @@ final class Selection {
     }
     scan.forEach(() -> {
       catalog.work.hold(scope.ranges.size() / 4 + 4);
-      Object key = grouped ? Values.keyOf(Term.valuesOf(groupKeys)) : byKey.size();
+      Object key = grouped ? keyOf(catalog.work.kept(groupKeys)) : byKey.size();
       List<@Nullable Object[]> rows = new ArrayList<>(scope.ranges.size());
       scope.ranges.forEach(range -> rows.add(range.row));
       byKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(new Tuple(rows));
     });
     List<Group> groups = new ArrayList<>();
     for (List<Tuple> tuples : byKey.values()) {
+      catalog.work.grow((long) Long.BYTES * windows.size());
       enter(new Group(tuples, new long[windows.size()]));
       if (having.holds()) {
         groups.add(current);
@@ -286,8 +294,8 @@ final class Selection {
     for (Group group : groups) {
       enter(group);
       partitions
-          .computeIfAbsent(Values.keyOf(Term.valuesOf(window.partition())), _ -> new ArrayList<>())
-          .add(new Keyed<>(Term.valuesOf(window.keys()), group));
+          .computeIfAbsent(keyOf(catalog.work.kept(window.partition())), _ -> new ArrayList<>())
+          .add(new Keyed<>(catalog.work.kept(window.keys()), group));
     }
     String function = window.syntax().name();
     for (List<Keyed<Group>> partition : partitions.values()) {
@@ -307,7 +315,10 @@ final class Selection {
   /** Several sets advance together, and the shorter ones end in nulls. */
   private void forEachElement(Runnable action) {
     List<List<?>> lists = new ArrayList<>();
-    sets.forEach(set -> lists.add(set.value() instanceof List<?> list ? list : List.of()));
+    catalog
+        .work
+        .kept(sets)
+        .forEach(set -> lists.add(set instanceof List<?> list ? list : List.of()));
     int count = lists.stream().mapToInt(List::size).max().orElse(1);
     for (int i = 0; i < count; i++) {
       elements = new ArrayList<>();

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Compares and converts the values of a query on the catalog. */
@@ -21,12 +22,15 @@ final class Values {
   private Values() {}
 
   /** Equal for values that group together. */
-  static Object keyOf(@Nullable Object value) {
+  static Object keyOf(@Nullable Object value, Work work) {
     return switch (value) {
       case null -> NULL_KEY;
       case Named named -> named.oid();
       case BigDecimal digits -> digits.stripTrailingZeros();
-      case List<?> list -> list.stream().map(Values::keyOf).toList();
+      case List<?> list -> {
+        work.grow((long) Long.BYTES * list.size());
+        yield list.stream().map(each -> keyOf(each, work)).toList();
+      }
       default -> value;
     };
   }
@@ -73,6 +77,8 @@ final class Values {
       case Named named -> named.oid();
       case Number real -> Math.round(real.doubleValue());
       case Boolean truth -> truth ? 1 : 0;
+      case List<?> _, Map<?, ?> _ ->
+          throw SqlState.INVALID_TEXT.failure("An array or a row is not a number");
       case null, default ->
           (Long) TextValues.parse(String.valueOf(value), PgType.INT8, ZoneOffset.UTC);
     };
@@ -86,13 +92,12 @@ final class Values {
       case TEXT ->
           value instanceof Boolean || value instanceof String
               ? value.toString()
-              : catalog.spell(value);
+              : catalog.work.made(catalog.spell(value));
       case WHOLE -> whole(value);
-      case NAMED -> catalog.named(type, value);
+      case NAMED -> catalog.work.made(catalog.named(type, value));
       case TRUTH -> value instanceof Long whole ? whole != 0 : parsed(value, type, catalog);
       case ARRAY -> {
-        List<?> given =
-            value instanceof List<?> list ? list : (List<?>) parsed(value, PgType._TEXT, catalog);
+        List<?> given = value instanceof List<?> list ? list : catalog.elementsOf(value);
         catalog.work.hold(given.size());
         List<@Nullable Object> elements = new ArrayList<>();
         given.forEach(each -> elements.add(cast(each, type.elementOrUnknown(), catalog)));

@@ -15,7 +15,9 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -64,25 +66,45 @@ public record Translation(String text, List<Slot> slots, String marked) {
     }
     List<String> gaps = new ArrayList<>(slots.size());
     List<Value> values = new ArrayList<>(slots.size());
+    // A statement may name one large parameter thousands of times.
+    Map<Slot, Filled> byUse = new HashMap<>();
+    long length = 0;
     for (Slot slot : slots) {
       Object given = parameters.get(slot.parameter);
-      Object value = given instanceof String spelled ? read(spelled, slot, zone) : given;
-      PgType type = types.get(slot.parameter);
-      if (value instanceof List<?> list) {
-        var sql = new StringBuilder();
-        sql.append(slot.use == Use.LIST ? list.isEmpty() ? NO_ROWS : "" : "ARRAY[");
-        for (int i = 0; i < list.size(); i++) {
-          sql.append(i == 0 ? "" : ", ")
-              .append(add(elementOf(list.get(i), slot, zone), PgType.UNKNOWN, zone, values));
-        }
-        gaps.add(sql.append(slot.use == Use.LIST ? "" : "]").toString());
-      } else {
-        gaps.add(add(value, type, zone, values));
-      }
+      Filled gap =
+          byUse.computeIfAbsent(
+              new Slot(0, slot.parameter, slot.use, slot.cast),
+              use -> gapOf(given, types.get(use.parameter), use, zone));
+      length += gap.sql.length();
+      requireShort(length);
+      gaps.add(gap.sql);
+      values.addAll(gap.values);
     }
     return new Filled(
         Collections.frequency(gaps, MARK) == gaps.size() ? marked : spelled(text, slots, gaps),
         values);
+  }
+
+  private static Filled gapOf(@Nullable Object given, PgType type, Slot slot, ZoneId zone) {
+    Object value = given instanceof String spelled ? read(spelled, slot, zone) : given;
+    List<Value> values = new ArrayList<>(1);
+    if (!(value instanceof List<?> list)) {
+      return new Filled(add(value, type, zone, values), values);
+    }
+    var sql = new StringBuilder(slot.use == Use.LIST ? list.isEmpty() ? NO_ROWS : "" : "ARRAY[");
+    for (int i = 0; i < list.size(); i++) {
+      sql.append(i == 0 ? "" : ", ")
+          .append(add(elementOf(list.get(i), slot, zone), PgType.UNKNOWN, zone, values));
+      requireShort(sql.length());
+    }
+    return new Filled(sql.append(slot.use == Use.LIST ? "" : "]").toString(), values);
+  }
+
+  /** The lexer would refuse it, but only once it had been made. */
+  private static void requireShort(long length) {
+    if (length > Lexer.MAX_LENGTH) {
+      throw SqlErrors.pastLimit("length in characters", Lexer.MAX_LENGTH);
+    }
   }
 
   /** A cast of text follows Postgres's rules for that type. */
@@ -104,9 +126,6 @@ public record Translation(String text, List<Slot> slots, String marked) {
 
   /** Gives what stands for a value. Only a literal can hold a time that has no zone. */
   private static String add(@Nullable Object value, PgType type, ZoneId zone, List<Value> values) {
-    if (values.size() >= Lexer.MAX_LENGTH) {
-      throw SqlErrors.pastLimit("number of values", Lexer.MAX_LENGTH);
-    }
     if (value instanceof LocalDateTime shown) {
       return Constants.time(shown.toString(), false);
     }

@@ -2,7 +2,9 @@ package io.varve.router.postgres.types;
 
 import io.netty.buffer.ByteBuf;
 import io.varve.base.Mappers;
+import io.varve.base.VarveException;
 import io.varve.query.plan.Rational;
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
@@ -16,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A whole result. Each value is held as its type's {@link PgType.Kind} says. */
 public interface Rows {
+  int MAX_ROW_BYTES = 16 << 20;
+
+  static VarveException rowTooLarge() {
+    return SqlErrors.pastLimit("size of a row in bytes", MAX_ROW_BYTES);
+  }
+
   List<Field> fields();
 
   int count();
