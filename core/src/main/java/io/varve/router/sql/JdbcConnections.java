@@ -3,9 +3,11 @@ package io.varve.router.sql;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Budget;
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
+import io.varve.http.Grant;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,20 +32,13 @@ final class JdbcConnections {
 
   private final Cache<Key, Connection> connections;
 
-  /** Prepared SQL and results that are being fetched, by statement. */
-  private final Cache<Statement, Held> held;
+  private final JdbcStatements<Statement> held;
 
   private final @Nullable String tenant;
 
   JdbcConnections() {
     connections = Caffeine.newBuilder().expireAfterAccess(MAX_IDLE).build();
-    held =
-        Caffeine.newBuilder()
-            .expireAfterAccess(MAX_IDLE)
-            .executor(Runnable::run)
-            .maximumWeight(MAX_HELD_BYTES)
-            .<Statement, Held>weigher((_, it) -> Math.clamp(it.bytes(), 0, Integer.MAX_VALUE))
-            .build();
+    held = new JdbcStatements<>(MAX_HELD_BYTES, MAX_IDLE, Clock.SYSTEM);
     tenant = null;
   }
 
@@ -133,7 +128,7 @@ final class JdbcConnections {
   void close(String id) {
     Connection closed = connections.asMap().remove(new Key(tenant, id));
     if (closed != null) {
-      closed.statements().forEach(statement -> held.invalidate(key(id, statement)));
+      closed.statements().forEach(statement -> held.remove(key(id, statement)));
     }
   }
 
@@ -184,16 +179,16 @@ final class JdbcConnections {
   void closeStatement(String id, int statement) {
     Connection connection = connections.getIfPresent(new Key(tenant, id));
     if (connection != null && connection.statements().remove(statement)) {
-      held.invalidate(key(id, statement));
+      held.remove(key(id, statement));
     }
   }
 
-  void hold(String id, int statement, Held state) {
-    held.put(key(id, statement), state);
+  void hold(String id, int statement, Grant caller, Held state) {
+    held.put(key(id, statement), caller.name(), state);
   }
 
   @Nullable Held held(String id, int statement) {
-    return isOpen(id, statement) ? held.getIfPresent(key(id, statement)) : null;
+    return isOpen(id, statement) ? held.get(key(id, statement)) : null;
   }
 
   private Statement key(String id, int statement) {

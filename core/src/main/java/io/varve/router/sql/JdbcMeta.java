@@ -98,7 +98,7 @@ final class JdbcMeta extends MetaImpl {
             : JdbcTypes.signature(
                 sql, columnsOf(sql, parameters, connections.context(handle.id)), parameters);
     int statement = connections.createStatement(handle.id);
-    connections.hold(handle.id, statement, new Held(sql, null));
+    connections.hold(handle.id, statement, grant, new Held(sql, null));
     return new StatementHandle(handle.id, statement, signature);
   }
 
@@ -149,7 +149,7 @@ final class JdbcMeta extends MetaImpl {
 
   private ExecuteResult execute(
       StatementHandle statement, String sql, List<TypedValue> values, long maxRows) {
-    connections.hold(statement.connectionId, statement.id, new Held(sql, null));
+    connections.hold(statement.connectionId, statement.id, grant, new Held(sql, null));
     if (DdlParser.takes(sql)) {
       QueryContext context = connections.context(statement.connectionId);
       DdlCall call = JdbcDdl.callOf(sql, parametersOf(values, context), context, grant, abandoned);
@@ -167,7 +167,7 @@ final class JdbcMeta extends MetaImpl {
       StatementHandle statement, String sql, List<TypedValue> values, JdbcResult result) {
     Frame first = result.frame(0, memory);
     if (!first.done) {
-      connections.hold(statement.connectionId, statement.id, new Held(sql, result));
+      connections.hold(statement.connectionId, statement.id, grant, new Held(sql, result));
     }
     Signature signature = JdbcTypes.signature(sql, result.result().columns(), values.size());
     if (result.result().stale() || result.result().lagging()) {
