@@ -8,6 +8,6 @@
 
 **Fix.** The lock keeps each part that began and was never stored. A commit without `parts` needs at least one part, and none of those.
 
-**Cost.** A program that emptied an interval with no body must give `"parts": 0`. A part that no router took in, such as one over the size limit, is still unknown, so only `parts` is exact.
+**Cost.** A program that emptied an interval with no body must give `"parts": 0`. A part that reached no router, or had no number, is still unknown, so only `parts` is exact.
 
 **Tests.** `RepeatsTest.aCommitWithoutPartsNeedsAllThatWereSent`.

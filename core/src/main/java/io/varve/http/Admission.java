@@ -61,11 +61,13 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
       throw VarveException.badInput("Malformed URL: " + e.getMessage());
     }
     route.checkQuery(request.queryParameters().keySet());
-    var body = new RequestBody(bodyBudget, HttpUtil.getContentLength(head, -1L));
     try {
-      return new Exchange(route, request, body, route.opener().apply(request));
+      HttpRoutes.Handler handler = route.opener().apply(request);
+      var body = new RequestBody(bodyBudget, HttpUtil.getContentLength(head, -1L));
+      return new Exchange(route, request, body, handler);
     } catch (RuntimeException e) {
-      body.release();
+      // An upload's opener learns so of a body that there is no room for.
+      request.abandoned().complete(null);
       throw VarveException.of(e);
     }
   }

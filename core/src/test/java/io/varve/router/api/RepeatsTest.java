@@ -2,6 +2,7 @@ package io.varve.router.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.http.RawClient;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -180,6 +181,17 @@ final class RepeatsTest extends ApiSetting {
     ok(lock + "/commit", "");
 
     assertThat(sum()).isEqualTo(102);
+  }
+
+  @Test
+  void aPartThatIsTooLargeIsMissedToo() throws Exception {
+    String lock = "POST " + lockFirstHour();
+    try (var client = new RawClient(cluster.routerPort())) {
+      assertThat(client.head(lock + "/data?part=1", 1 << 30, CSV).reply().status()).isEqualTo(413);
+    }
+    ok(lock + "/data?part=0", "ts,n\n1,100\n", CSV);
+
+    assertRefused(409, "Part 1", lock + "/commit", "");
   }
 
   @Test
