@@ -30,4 +30,5 @@ So the catalog now notes whether a name has been sent events or files, and guess
 ## Corrections in a swap
 
 The same note tells whether the original was corrected after it was read. The catalog cannot tell whether the copy got the same correction, so any correction of the copy lets the swap pass.
+A copy is also refused the place of an original that has the only stream, since answers would silently stop growing. To move the stream would skip what it had read since the copy.
 A swap back is not checked, since to go back is what it is for. Rows that were appended after the copy are not checked either, or no table with a producer could be swapped.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.input.ColumnBatch;
+import io.varve.input.ReadingDigest;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnPast;
 import io.varve.schema.ColumnType;
@@ -43,6 +44,7 @@ public final class Api {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
   private static final int MAX_ERROR_BYTES = 64 << 10;
+  private static final Map<String, String> OF_JSON = Map.of("Content-Type", "application/json");
   private static final Set<ErrorCode> PASSING =
       Set.of(ErrorCode.OVERLOADED, ErrorCode.NO_QUORUM, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT);
 
@@ -184,17 +186,32 @@ public final class Api {
   }
 
   Json postRows(String path, String contentType, byte[] rows) {
-    return patiently(() -> exchange("POST", path, contentType, rows, Integer.MAX_VALUE)).json();
+    return postRows(path, Map.of("Content-Type", contentType), rows);
+  }
+
+  /** Refused if the table no longer makes rows of events as this definition does. */
+  Json postRows(String path, byte[] rows, TableSchema readBy) {
+    return postRows(
+        path,
+        Map.of(
+            "Content-Type",
+            ColumnBatch.CONTENT_TYPE,
+            ReadingDigest.HEADER,
+            ReadingDigest.of(readBy)),
+        rows);
+  }
+
+  private Json postRows(String path, Map<String, String> headers, byte[] rows) {
+    return patiently(() -> exchange("POST", path, headers, rows, Integer.MAX_VALUE)).json();
   }
 
   Reply send(String verb, String path, @Nullable Map<String, ?> json) {
-    return exchange(
-        verb, path, "application/json", json == null ? null : Json.write(json), Integer.MAX_VALUE);
+    return exchange(verb, path, OF_JSON, json == null ? null : Json.write(json), Integer.MAX_VALUE);
   }
 
   /** Runs a query once. An answer of more than {@code maxBytes} is {@code TOO_LARGE}. */
   Reply sql(Map<String, ?> request, int maxBytes) {
-    return exchange("POST", "/v1/sql", "application/json", Json.write(request), maxBytes);
+    return exchange("POST", "/v1/sql", OF_JSON, Json.write(request), maxBytes);
   }
 
   /** Repeats a request through an outage. A router that never answered is a wrong address. */
@@ -223,11 +240,11 @@ public final class Api {
   }
 
   private Reply exchange(
-      String verb, String path, String type, byte @Nullable [] body, int maxBytes) {
+      String verb, String path, Map<String, String> headers, byte @Nullable [] body, int maxBytes) {
     try {
       HttpURLConnection http = open(verb, path);
       if (body != null) {
-        http.setRequestProperty("Content-Type", type);
+        headers.forEach(http::setRequestProperty);
         http.setDoOutput(true);
         try (OutputStream out = http.getOutputStream()) {
           out.write(body);

@@ -62,7 +62,7 @@ final class DimensionLoad {
         batch -> {
           // The table compares the last batch that it has, which shows whether they are cut alike.
           if (nextSeq >= sent - 1) {
-            var _ = api.postRows(marks.path(producer, nextSeq), batch.body());
+            var _ = api.postRows(marks.path(producer, nextSeq), batch.body(), batches.schema());
           }
           if (nextSeq++ < sent) {
             present += batch.rows();

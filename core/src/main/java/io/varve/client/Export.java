@@ -151,6 +151,12 @@ public final class Export {
           ErrorCode.CONFLICT,
           "Some of the rows were replaced during the export, or the cluster was restored. Run it again, or give --lock");
     }
+    // Another table may have had the name for some pages, though it is this one's again.
+    Json renamedIn = api.get(Api.tablePath(table) + "/history").get("renamedIn");
+    if (renamedIn.value() != null && renamedIn.number() > before.commit()) {
+      throw new VarveException(
+          ErrorCode.CONFLICT, "The table was renamed or swapped during the export. Run it again");
+    }
     return rows;
   }
 

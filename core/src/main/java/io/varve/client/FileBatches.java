@@ -79,6 +79,10 @@ final class FileBatches {
     return files.stream().mapToLong(file -> Disk.at(file, () -> Files.size(file))).sum();
   }
 
+  TableSchema schema() {
+    return schema;
+  }
+
   int width() {
     return schema.columns().size();
   }

@@ -579,7 +579,8 @@ final class FileLoad {
           job.api()
               .postRows(
                   job.marks().path(lane(producer, next.index() % LANES), next.index() / LANES),
-                  next.batch().body());
+                  next.batch().body(),
+                  job.batches().schema());
       count(next.batch(), answer.get("duplicate").text().equals("true"));
       if (answer.get("repeated").value() != null) {
         job.repeated().add(answer.get("repeated").number());

@@ -21,7 +21,7 @@ final class ExportedNames {
     int digest = 0;
     for (String name : passedNames(table)) {
       int holder = table.indexOf(name);
-      int generation = holder < 0 ? GIVEN_UP : table.columns().get(holder).history().generation();
+      int generation = holder < 0 ? GIVEN_UP : table.columns().get(holder).generationAcrossSwaps();
       digest += (int) Digests.of(name, Integer.toString(generation));
     }
     return digest == 0 ? "" : "@" + HexFormat.of().toHexDigits(digest);
@@ -42,6 +42,16 @@ final class ExportedNames {
     }
   }
 
+  /** An export under another name may be this table's own, from before a rename or a swap. */
+  static void requireNonePassed(TableSchema table) {
+    if (!passedNames(table).isEmpty()) {
+      throw VarveException.badInput(
+          Provenance.askingWhich(
+              "it was exported under another table's name, and one of the names %s has passed between columns here, so its values may reach the wrong column"
+                  .formatted(passedNames(table))));
+    }
+  }
+
   /** What earlier exports may call a column. No other column has had those names. */
   static Stream<String> formerNames(TableSchema table, int column) {
     return table.columns().get(column).history().former().stream()
@@ -57,7 +67,10 @@ final class ExportedNames {
         .flatMap(column -> column.names().stream())
         .map(ColumnPast.Name::text)
         .distinct()
-        .filter(name -> table.passesOf(name) > 0)
+        .filter(name ->
+            table.passesOf(name) > 0
+                || (table.indexOf(name) >= 0
+                    && table.columns().get(table.indexOf(name)).generationAcrossSwaps() > 0))
         .toList();
   }
 }

@@ -46,11 +46,12 @@ record InputLayout(
       try {
         String told = firstMark != null ? firstMark : mark;
         Verdict verdict = provenance.decide(told, mayComeBack);
-        if (verdict == Verdict.STORED
-            && provenance.said() == null
-            && told != null
-            && Provenance.namesATable(told)) {
-          ExportedNames.requireSame(told, table);
+        if (provenance.said() == null && told != null && Provenance.namesATable(told)) {
+          if (verdict == Verdict.STORED) {
+            ExportedNames.requireSame(told, table);
+          } else {
+            ExportedNames.requireNonePassed(table);
+          }
         }
         return of(this, verdict);
       } catch (BadValue bad) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,14 @@ public record Column(
       all.add(new ColumnPast.Name(name, history().generation(), ColumnPast.Name.HELD));
     }
     return all;
+  }
+
+  /** How often its name has passed between columns, also in a table whose place it has taken. */
+  public int generationAcrossSwaps() {
+    return history().inFilters().inherited().stream()
+        .filter(each -> each.matches(Pattern.quote(name) + "#\\d{1,9}"))
+        .mapToInt(each -> Integer.parseInt(each.substring(name.length() + 1)))
+        .reduce(history().generation(), Math::max);
   }
 
   public boolean hasHad(String other) {

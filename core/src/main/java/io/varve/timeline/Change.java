@@ -33,5 +33,6 @@ public record Change(long commit, Kind kind, long job, Interval interval, long m
       List<Change> changes,
       Map<Long, Long> blockers,
       Map<Long, String> obstacles,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reopening> reopenings) {}
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reopening> reopenings,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long renamedIn) {}
 }

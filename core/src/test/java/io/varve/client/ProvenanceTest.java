@@ -20,8 +20,11 @@ import io.varve.input.RowKind;
 import io.varve.input.TimeWindow;
 import io.varve.known.KnownBug;
 import io.varve.output.ParquetEncoder;
+import io.varve.schema.Alteration;
 import io.varve.schema.Column;
+import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
+import io.varve.schema.FilterNames;
 import io.varve.schema.Granularity;
 import io.varve.schema.InputField;
 import io.varve.schema.Nested;
@@ -298,6 +301,21 @@ final class ProvenanceTest {
     assertThat(read(text("ts,email,cost,__varve_export\n5,ann,7,true\n"), MASKING, OTHER))
         .as("the other table's rows")
         .contains(ASKS);
+  }
+
+  @Test
+  void anExportIsNotTakenUnaskedOnceANameHasPassedThoughItsTableIsRenamedOrRebuilt() {
+    List<ColumnChange> changes =
+        List.of(new ColumnChange.Rename("cost", "cents"), new ColumnChange.Rename("email", "cost"));
+    TableSchema changed = Alteration.apply(PLAIN, changes, 9);
+    TableSchema rebuilt =
+        PLAIN.withColumns(
+            changed.withoutFields().columns().stream().map(it -> it.ofGeneration(0)).toList());
+    Path outdated = export(PLAIN, "parquet");
+
+    assertThat(read(outdated, changed, OTHER)).contains("[cost]", ASKS);
+    assertThat(read(outdated, FilterNames.inPlaceOf(changed, rebuilt), OWN))
+        .contains("it was exported before one of the names [cost]");
   }
 
   @ParameterizedTest

@@ -213,6 +213,31 @@ final class InterferenceTest extends OnToolsCluster {
     assertThat(export.failed()).contains("replaced during the export");
   }
 
+  @Test
+  void anExportFailsIfAnotherTableHadItsNameForAPage() throws Exception {
+    fillWide("lent");
+    fillWide("borrower");
+    AtomicInteger pages = new AtomicInteger();
+
+    Ran export =
+        relayed(
+            request -> {
+              int page = request.contains("c199") ? pages.incrementAndGet() : 0;
+              if (page == 2 || page == 3) {
+                client
+                    .sql("ALTER TABLE lent SWAP WITH borrower", Map.of("requestId", "lent" + page))
+                    .orThrow();
+              }
+              return true;
+            },
+            "export",
+            "lent",
+            "lent.csv",
+            "--parallel=1");
+
+    assertThat(export.failed()).contains("swapped during the export");
+  }
+
   /** Has a writer acknowledge 50 rows that no store has seen, and leaves the stores paused. */
   private static void appendUnseen(String table) {
     cluster.nodes("store").forEach(store -> cluster.pause(store.name()));

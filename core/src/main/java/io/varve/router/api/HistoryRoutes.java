@@ -27,11 +27,13 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
 
   private record HistoryView(
       List<ChangeView> changes,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ReopeningView> reopenings) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ReopeningView> reopenings,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long renamedIn) {
     static HistoryView of(Change.History history) {
       return new HistoryView(
           history.changes().stream().map(change -> ChangeView.of(change, history)).toList(),
-          reopeningsOf(history).stream().map(ReopeningView::of).toList());
+          reopeningsOf(history).stream().map(ReopeningView::of).toList(),
+          history.renamedIn());
     }
   }
 

@@ -80,7 +80,7 @@ public record TableDefinition(
           input.required() ? true : null,
           transform.sqlOf(column.name()),
           transform.unstored().contains(column) ? false : null,
-          column.history().generation() == 0 ? null : column.history().generation(),
+          column.generationAcrossSwaps() == 0 ? null : column.generationAcrossSwaps(),
           formerly.isEmpty() ? null : formerly);
     }
   }

@@ -10,6 +10,7 @@ import io.varve.cluster.api.WriterApi.Append;
 import io.varve.cluster.api.WriterApi.Appended;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.input.ReadingDigest;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Node;
@@ -20,6 +21,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands each batch to a writer, and to another when that is sure not to count it twice. A copy may
@@ -53,6 +56,13 @@ final class AppendForwarder {
 
   /** {@code abandoned} completes if the client stops waiting. */
   CompletableFuture<Appended> forward(Append append, Future<?> abandoned) {
+    return forward(append, null, abandoned);
+  }
+
+  /** The same, but only to a table that has a {@link ReadingDigest}, if one is given. */
+  CompletableFuture<Appended> forward(Append append, @Nullable String readBy, Future<?> abandoned) {
+    Predicate<TableView> fits =
+        table -> readBy == null || readBy.equals(ReadingDigest.of(table.schema()));
     List<Node> writers = calls.candidates();
     if (writers.isEmpty()) {
       throw new VarveException(
@@ -60,41 +70,48 @@ final class AppendForwarder {
           "No writer is registered: start one, or check the metadata quorum");
     }
     return windows.pass(
-        append.table(), append.body().length, () -> begin(append, writers, abandoned));
+        append.table(), append.body().length, () -> begin(append, fits, writers, abandoned));
   }
 
   /** This router may not have heard yet of a table that its client has just created. */
   private CompletableFuture<Appended> begin(
-      Append append, List<Node> writers, Future<?> abandoned) {
+      Append append, Predicate<TableView> fits, List<Node> writers, Future<?> abandoned) {
     TableView known = Objects.requireNonNull(feed.current()).table(append.table());
-    return known == null
-        ? toLatestTable(append, writers)
+    return known == null || !fits.test(known)
+        ? toLatestTable(append, fits, writers)
         : attempt(
             append.meantFor(known.id()),
             writers,
             failure ->
                 abandoned.isDone()
                     ? CompletableFuture.failedFuture(failure)
-                    : toLatestTable(append, writers));
+                    : toLatestTable(append, fits, writers));
   }
 
-  private CompletableFuture<Appended> toLatestTable(Append append, List<Node> writers) {
+  private CompletableFuture<Appended> toLatestTable(
+      Append append, Predicate<TableView> fits, List<Node> writers) {
     return metadata
         .latest(feed)
-        .thenApply(timeline -> append.meantFor(timeline.requireTable(append.table()).id()))
-        .thenCompose(
-            meant -> attempt(meant, writers, failure -> unlessDropped(meant, writers, failure)));
+        .thenApply(timeline -> {
+          TableView table = timeline.requireTable(append.table());
+          if (!fits.test(table)) {
+            throw ReadingDigest.outdated(table.name());
+          }
+          return append.meantFor(table.id());
+        })
+        .thenCompose(meant ->
+            attempt(meant, writers, failure -> unlessDropped(meant, fits, writers, failure)));
   }
 
   /** A batch that a swap has overtaken goes to the table that has the name now. */
   private CompletableFuture<Appended> unlessDropped(
-      Append append, List<Node> writers, Throwable failure) {
+      Append append, Predicate<TableView> fits, List<Node> writers, Throwable failure) {
     return metadata
         .latest(feed)
         .thenCompose(timeline ->
             timeline.tableWithId(append.tableId()) == null
                 ? CompletableFuture.failedFuture(failure)
-                : toLatestTable(append, writers));
+                : toLatestTable(append, fits, writers));
   }
 
   /**

@@ -8,9 +8,11 @@ import io.varve.cluster.node.NodeContext;
 import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
+import io.varve.input.ReadingDigest;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +37,8 @@ public final class IngestRoutes {
       Supplier<@Nullable Timeline> serving) {
     HttpRoutes routes = node.routes();
     AppendForwarder appends = new AppendForwarder(node.rpc(), meta, meta.feed(), Clock.SYSTEM);
-    Appends visibly =
-        (append, abandoned) ->
-            appends
-                .forward(append, abandoned)
-                .thenCompose(ack -> observe.apply(ack.commit()).thenApply(_ -> ack));
+    Function<WriterApi.Appended, CompletableFuture<WriterApi.Appended>> seen =
+        ack -> observe.apply(ack.commit()).thenApply(_ -> ack);
     routes.addUpload(
         "POST",
         WriterApi.APPEND_PATH,
@@ -47,10 +46,12 @@ public final class IngestRoutes {
         head -> {
           appends.expect(head.path("table"), head.declaredBytes());
           return request ->
-              visibly
-                  .send(
+              appends
+                  .forward(
                       WriterApi.Append.of(request, node.identity().protocols().finalized()),
+                      request.header(ReadingDigest.HEADER),
                       request.abandoned())
+                  .thenCompose(seen)
                   .thenApply(HttpResponse::json);
         });
 
@@ -78,6 +79,6 @@ public final class IngestRoutes {
         STREAM + "/rejected?limit&skip",
         Access.READ,
         new RejectedListing(meta, node.objects())::get);
-    return visibly;
+    return (append, abandoned) -> appends.forward(append, abandoned).thenCompose(seen);
   }
 }

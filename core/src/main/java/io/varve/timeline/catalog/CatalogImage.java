@@ -330,7 +330,8 @@ public final class CatalogImage {
             .toList(),
         blockers,
         obstacles,
-        reopenings.isEmpty() ? null : reopenings);
+        reopenings.isEmpty() ? null : reopenings,
+        RenameRules.takenAt(state, table));
   }
 
   /** Whether a final job cannot be confirmed until a named snapshot has gone. */

@@ -65,6 +65,17 @@ record ClosingRules(State state) {
     }
   }
 
+  /** The same for an erasure, which no bound on its times can keep away from a closed period. */
+  void admitErasure(TableView table) {
+    if (state.rules.since(Rules.V7)
+        && table.schema().closedBefore() != null
+        && !state.permits.has(state.commit)) {
+      throw Refusal.conflict(
+          "Nothing was changed: table %s is closed before %s, and an erasure may rewrite its files and ends its undo at all times. Repeat the request with \"reopen\": true"
+              .formatted(table.name(), Instant.ofEpochMilli(endOf(table))));
+    }
+  }
+
   /** For a commit that has changed the rows of some buckets, which are sorted. */
   void changed(TableView table, Reopening.Kind kind, long job, long lock, List<Long> starts) {
     List<Long> closed = starts.stream().takeWhile(start -> start < endOf(table)).toList();

@@ -64,6 +64,9 @@ final class JobRules {
     if (spec.kind() == JobSpec.Kind.BACKFILL || spec.kind() == JobSpec.Kind.LOAD) {
       DimensionRules.refuseOutsideRows(table);
     }
+    if (spec.mode() == JobSpec.Mode.FINAL) {
+      new ClosingRules(state).admitErasure(table);
+    }
     if (spec.changesRows()) {
       new ClosingRules(state).admit(table, spec.locked());
     }

@@ -18,7 +18,7 @@ import java.util.Objects;
  */
 record Succession(TableFacts old, TableFacts heir) {
 
-  /** Refuses a swap that would silently lose values or corrections. */
+  /** Refuses a swap that would silently lose values, corrections or a stream. */
   void check(State state) {
     if (old.isFed(heir)) {
       requireSameInput(old.view().schema(), schema());
@@ -26,6 +26,11 @@ record Succession(TableFacts old, TableFacts heir) {
     Descent.Source copy = heir.book().descent().original(old.view().id());
     if (copy == null) {
       return;
+    }
+    if (!old.view().streams().isEmpty() && heir.view().streams().isEmpty()) {
+      throw Refusal.conflict(
+          "Stream %3$s would stay with the original, so %1$s would stop growing. Delete it before you fill %2$s, and start one there at the offsets that it had reached"
+              .formatted(old.name(), heir.name(), old.view().streams().getFirst().name()));
     }
     boolean erasing =
         state.jobs.stream()

@@ -14,12 +14,14 @@ import io.varve.cluster.api.WriterApi.Append;
 import io.varve.cluster.link.MemoryMetadata;
 import io.varve.cluster.metadata.DefinitionChange;
 import io.varve.input.InputFormat;
+import io.varve.input.ReadingDigest;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
 import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.schema.Transform;
 import io.varve.timeline.Node;
 import io.varve.timeline.command.Command;
 import java.time.Duration;
@@ -94,6 +96,23 @@ class RecreatedTableTest implements Rpc {
     fail(ErrorCode.NOT_FOUND);
 
     assertThat(answer).isCompletedExceptionally();
+    assertThat(sent).map(Sent::tableId).containsExactly(first);
+  }
+
+  @Test
+  void rowsThatACommandHasMadeGoToNoTableThatWouldMakeOthers() {
+    CompletableFuture<?> answer =
+        new AppendForwarder(this, meta, meta, loop)
+            .forward(
+                new Append(TABLE, "p", 0, 1, InputFormat.NDJSON, new byte[1]),
+                ReadingDigest.of(SCHEMA),
+                abandoned);
+    TableSchema filtering = SCHEMA.transformedBy(Transform.of(List.of(), List.of(), "FALSE"));
+    meta.apply(new Command.PutTable(++requests, "other", filtering));
+    meta.apply(new Command.RenameTable(++requests, TABLE, "other", true));
+    fail(ErrorCode.NOT_FOUND);
+
+    assertThatThrownBy(answer::join).hasMessageContaining("reads its input in another way");
     assertThat(sent).map(Sent::tableId).containsExactly(first);
   }
 

@@ -56,7 +56,11 @@ final class ClosingRulesTest {
     for (Kind kind : List.of(Kind.REPLACE, Kind.DELETE, Kind.UPDATE, Kind.BACKFILL)) {
       world.refuses(job(kind, Mode.COMMIT, World.hours(0, 2)), Reason.CONFLICT);
     }
-    world.refuses(job(Kind.DELETE, Mode.FINAL, Interval.ALL), Reason.CONFLICT);
+    assertThat(world.refuses(job(Kind.DELETE, Mode.FINAL, Interval.ALL), Reason.CONFLICT))
+        .contains("reopen")
+        .doesNotContain("later times");
+    world.refuses(
+        new Command.PutTable(world.request(), "copy", world.table().schema()), Reason.INVALID);
 
     world.commit(claim(world.done(job(Kind.REPLACE, Mode.DRY_RUN, THE_HOUR))));
     world.commit(claim(world.done(job(Kind.REPLACE, Mode.COMMIT, World.hours(1, 2)))));

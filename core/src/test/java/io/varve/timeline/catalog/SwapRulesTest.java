@@ -13,6 +13,7 @@ import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.timeline.FilePrints;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
 import io.varve.timeline.TakenFiles;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome.Reason;
@@ -97,6 +98,17 @@ final class SwapRulesTest {
     assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("fill copy again");
 
     copy();
+    world.done(swap());
+  }
+
+  @Test
+  void norIsAStreamLeftBehind() {
+    world.join("writer", Node.WRITER);
+    world.startStream(1);
+    copy();
+    assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("would stop growing");
+
+    world.done(new Command.DeleteStream(world.request(), TABLE, World.STREAM));
     world.done(swap());
   }
 
