@@ -17,7 +17,9 @@ final class DimensionLoad {
   private final Output output;
   private long added;
   private long present;
+  private long erased;
   private long nextSeq;
+  private long lastTakenIn;
 
   DimensionLoad(Api api, String table, String label, FileBatches batches, Output output) {
     this.api = api;
@@ -34,11 +36,12 @@ final class DimensionLoad {
     }
     batches.warnOfGaps(output);
     output.result(
-        "Loaded %s into %s, which keeps the last row of each key%s"
+        "Loaded %s into %s, which keeps the last row of each key%s%s"
             .formatted(
                 Output.rows(added),
                 table,
-                present == 0 ? "" : ", and skipped " + Output.rows(present) + " loaded before"));
+                present == 0 ? "" : ", and skipped " + Output.rows(present) + " loaded before",
+                Output.erased(erased)));
     if (added == 0 && present > 0) {
       output.note(
           "Nothing was loaded. To write a file's rows over later changes, give --as with a new name.");
@@ -51,8 +54,14 @@ final class DimensionLoad {
     var marks = new Marks(api, table, batches);
     var print = TableFiles.Print.of(file);
     String load = "load-" + Disk.digestOf(print.path(), print.contents(), label);
-    TableFiles.Answer answer = memory.begin(load, print, true);
-    String producer = load + "-" + (answer.began() == 0 ? UUID.randomUUID() : answer.began());
+    TableFiles.Answer answer = memory.begin(load, print, false);
+    long takenIn =
+        answer.obstacle() == null ? answer.commit() : memory.finish(load, print, true).commit();
+    if (takenIn < lastTakenIn) {
+      // A file before it has changed or is new, and must not win over it.
+      answer = memory.begin(load, print, true);
+    }
+    String producer = load + "-" + (answer.commit() == 0 ? UUID.randomUUID() : answer.commit());
     long sent = answer.obstacle() == null ? marks.nextSeq(producer) : Long.MAX_VALUE;
     nextSeq = 0;
     batches.read(
@@ -61,16 +70,19 @@ final class DimensionLoad {
         batches.width(),
         batch -> {
           // The table compares the last batch that it has, which shows whether they are cut alike.
-          if (nextSeq >= sent - 1) {
-            var _ = api.postRows(marks.path(producer, nextSeq), batch.body(), batches.schema());
-          }
+          long dropped =
+              nextSeq >= sent - 1
+                  ? FileLoad.erasedBy(
+                      api.postRows(marks.path(producer, nextSeq), batch.body(), batches.schema()))
+                  : 0;
           if (nextSeq++ < sent) {
             present += batch.rows();
           } else {
-            added += batch.rows();
+            added += batch.rows() - dropped;
+            erased += dropped;
           }
           progress.advance(batch.fileBytes(), batch.rows());
         });
-    var _ = memory.finish(load, print, true);
+    lastTakenIn = memory.finish(load, print, true).commit();
   }
 }

@@ -60,6 +60,7 @@ final class FileLoad {
       LongAdder added,
       LongAdder present,
       LongAdder repeated,
+      LongAdder erased,
       Map<String, Begun> byFirstRow) {
     Marks marks() {
       return new Marks(api, table, batches);
@@ -581,7 +582,12 @@ final class FileLoad {
                   job.marks().path(lane(producer, next.index() % LANES), next.index() / LANES),
                   next.batch().body(),
                   job.batches().schema());
-      count(next.batch(), answer.get("duplicate").text().equals("true"));
+      boolean present = answer.get("duplicate").text().equals("true");
+      count(next.batch(), present);
+      if (!present) {
+        job.added().add(-erasedBy(answer));
+        job.erased().add(erasedBy(answer));
+      }
       if (answer.get("repeated").value() != null) {
         job.repeated().add(answer.get("repeated").number());
       }
@@ -589,6 +595,11 @@ final class FileLoad {
     } finally {
       job.requests().release();
     }
+  }
+
+  /** The table's filter was applied before the rows were sent, so only tombstones drop any. */
+  static long erasedBy(Json appended) {
+    return appended.get("filtered").value() == null ? 0 : appended.get("filtered").number();
   }
 
   private void count(Batch batch, boolean present) {

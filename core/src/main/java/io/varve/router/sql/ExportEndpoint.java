@@ -40,6 +40,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.RequestKey;
 import io.varve.transport.Protocols;
 import java.util.HexFormat;
 import java.util.List;
@@ -65,7 +66,7 @@ record ExportEndpoint(
     MemoryPool memory,
     Protocols protocols) {
   private static final Set<String> CONTEXT_KEYS =
-      Set.of("sqlTimeZone", "sqlCurrentTimestamp", "minCommit");
+      Set.of("sqlTimeZone", "sqlCurrentTimestamp", "minCommit", "acceptLoss");
 
   /** Finds the URI in its job's statement. */
   static final Pattern STATEMENT = Pattern.compile("To (.*?): ");
@@ -104,7 +105,8 @@ record ExportEndpoint(
         (mayWrite(http) ? "" : ReadersFiles.BY_A_READER)
             + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     var request =
-        new ExportRequest(id, uriOf(body), body.toQuery(System.currentTimeMillis()), http.tenant());
+        new ExportRequest(id, uriOf(body), body.toQuery(System.currentTimeMillis()), http.tenant())
+            .guardedIf(protocols.finalized() >= 7 && !body.queryContext().isOn("acceptLoss"));
     // Each tenant has ids of its own.
     String requestId =
         body.requestId() == null || http.tenant() == null
@@ -114,10 +116,13 @@ record ExportEndpoint(
         requestId == null
             ? 0
             : Digests.of("export", requestId, request.uri(), body.toQuery(0).toJson());
-    return Repeats.unlessKnown(
+    RequestKey key =
+        requestId == null
+            ? null
+            : new RequestKey(RequestKey.Kind.EXPORT, Digests.of(requestId), contents);
+    return Repeats.once(
             metadata,
-            requestId,
-            contents,
+            key,
             () ->
                 metadata
                     .latest(feed)
@@ -139,7 +144,8 @@ record ExportEndpoint(
                                     http)
                                 .meantFor(planned.tables()),
                         Thread::startVirtualThread)
-                    .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
+                    .thenCompose(
+                        command -> metadata.submit(command.asTryOf(key), Outcome.Done.class))
                     .thenApply(Outcome.Done::commit))
         .thenApply(job -> HttpResponse.json(Map.of("job", job)));
   }

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -187,32 +188,72 @@ final class SqlService {
   /** Plans without running. */
   CompletableFuture<PlannedQuery> plan(
       SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
+    return planning(query, tenant, options).thenCompose(this::plan).thenApply(Planned::plan);
+  }
+
+  private CompletableFuture<Execution> planning(
+      SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
     return CompletableFuture.completedFuture(query)
         .thenApply(text -> Execution.of(Lexed.of(text, tenant), options))
         .thenCompose(first ->
-            first.readsThePast() ? knowingToday(first).thenCompose(this::plan) : plan(first))
-        .thenApply(Planned::plan);
+            first.readsThePast() ? knowingToday(first) : CompletableFuture.completedFuture(first));
   }
 
   private record Planned(PlannedQuery plan, Timeline timeline) {}
 
+  /** Gives {@code binder} the query, and the tables that it would be planned on. */
+  <T> CompletableFuture<T> bind(
+      SqlQuery query,
+      @Nullable Tenant tenant,
+      QueryOptions options,
+      BiFunction<Lexed, TimelineTables, T> binder) {
+    return planning(query, tenant, options)
+        .thenCompose(
+            execution -> onTimeline(execution, timeline -> bind(execution, timeline, binder)));
+  }
+
+  /** A query's operators, found without running it. */
+  CompletableFuture<Plan> operators(SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
+    return bind(query, tenant, options, planner::operators);
+  }
+
+  /** Whether a plan suits the tables that a query would be planned on, if that is known at once. */
+  boolean surelyFits(Plan plan, @Nullable Tenant tenant, QueryOptions options) {
+    Timeline settled = options.settledTimeline();
+    Timeline timeline = settled == null ? runner.serving() : settled;
+    return timeline != null
+        && suffices(timeline, options)
+        && plan.fits(new TimelineTables(timeline, table -> SystemTables.columns(table, tenant)));
+  }
+
   private CompletableFuture<Planned> plan(Execution execution) {
+    return onTimeline(
+        execution,
+        timeline ->
+            bind(
+                execution,
+                timeline,
+                (query, tables) -> new Planned(planner.plan(query, tables), timeline)));
+  }
+
+  private <T> CompletableFuture<T> onTimeline(
+      Execution execution, Function<Timeline, CompletableFuture<T>> planning) {
     QueryOptions options = execution.options;
     if (options.snapshot() != null) {
-      return runner.named(options.snapshot()).thenCompose(past -> plan(execution, past));
+      return runner.named(options.snapshot()).thenCompose(planning);
     }
     Timeline settled = options.settledTimeline();
     if (settled != null) {
-      return plan(execution, settled);
+      return planning.apply(settled);
     }
     CompletableFuture<?> chanceToCatchUp =
         runner.stale() ? runner.observe(0) : CompletableFuture.completedFuture(null);
     // A lock keeps the columns of its time, which may have been renamed or dropped since.
     return chanceToCatchUp
-        .thenCompose(_ -> planOnLastKnown(execution))
+        .thenCompose(_ -> onLastKnown(execution, planning))
         .exceptionallyCompose(failure ->
             options.replace() != null && VarveException.of(failure).code() == ErrorCode.SQL_INVALID
-                ? runner.locked(options).thenCompose(past -> plan(execution, past))
+                ? runner.locked(options).thenCompose(planning)
                 : CompletableFuture.failedFuture(failure));
   }
 
@@ -220,26 +261,24 @@ final class SqlService {
    * System tables answer even while scans must wait. A snapshot that scans would not run on may
    * lack a table or a column, though, so it proves no query wrong.
    */
-  private CompletableFuture<Planned> planOnLastKnown(Execution execution) {
+  private <T> CompletableFuture<T> onLastKnown(
+      Execution execution, Function<Timeline, CompletableFuture<T>> planning) {
     boolean stale = runner.stale();
     Timeline last = runner.serving();
+    Supplier<CompletableFuture<T>> onServed =
+        () -> runner.served(execution.afterWaiting().options).thenCompose(planning);
     if (last == null || !suffices(last, execution.options)) {
-      return planOnServed(execution);
+      return onServed.get();
     }
-    CompletableFuture<Planned> planned = plan(execution, last);
-    return stale ? planned.exceptionallyCompose(_ -> planOnServed(execution)) : planned;
+    CompletableFuture<T> planned = planning.apply(last);
+    return stale ? planned.exceptionallyCompose(_ -> onServed.get()) : planned;
   }
 
-  private CompletableFuture<Planned> planOnServed(Execution execution) {
-    return runner
-        .served(execution.afterWaiting().options)
-        .thenCompose(timeline -> plan(execution, timeline));
-  }
-
-  private CompletableFuture<Planned> plan(Execution execution, Timeline timeline) {
+  private <T> CompletableFuture<T> bind(
+      Execution execution, Timeline timeline, BiFunction<Lexed, TimelineTables, T> binder) {
     return withSnapshots(timeline, execution.query)
         .thenApplyAsync(
-            all -> new Planned(planner.plan(execution.query, schemasOf(all, execution)), timeline),
+            all -> binder.apply(execution.query, schemasOf(all, execution)),
             cores.poolOf(execution.query.tenant()));
   }
 
@@ -263,8 +302,10 @@ final class SqlService {
     if (plan.source() instanceof Source.Table) {
       return new TableQuery(execution.afterWaiting(), plan).run();
     }
-    // Only a pinned snapshot is waited for until it is young enough.
-    if (plan.source() instanceof Source.Compound || execution.options.maxAge() != null) {
+    // Only a pinned snapshot is waited for until it is young enough, or is a transaction's.
+    if (plan.source() instanceof Source.Compound
+        || execution.options.maxAge() != null
+        || execution.options.settledTimeline() != null) {
       return runCompound(execution.afterWaiting());
     }
     if (plan.source().equals(RouterTables.COSTS.name())) {
@@ -355,10 +396,11 @@ final class SqlService {
     RouterTables.requireComplete(part, false, log, execution.options.tenant());
     if (execution.entry != null && part.source() instanceof Source.Table table) {
       execution.entry.reads(table.table());
+      execution.entry.caller.onScan().accept(part);
     }
   }
 
-  private static Schemas schemasOf(Timeline timeline, Execution execution) {
+  private static TimelineTables schemasOf(Timeline timeline, Execution execution) {
     return new TimelineTables(
         timeline,
         table -> SystemTables.columns(table, execution.query.tenant()),
@@ -477,6 +519,7 @@ final class SqlService {
         String table = ((Source.Table) plan.source()).name();
         execution.entry.reads(table);
         execution.entry.caller.onTable().accept(table);
+        execution.entry.caller.onScan().accept(plan);
       }
       CompletableFuture<Answer> answer =
           execution.asking(() -> runner.run(execution.options, this::scanAt));

@@ -103,7 +103,7 @@ record TableFacts(
             .withKin(id, other.book.descent())
             .among(each -> each != view.id() && new DescentRules(state).exists(each));
     return new TableFacts(
-        view.withSchema(new Succession(other, this).schema()),
+        view,
         own.with(descent),
         history,
         rejects,

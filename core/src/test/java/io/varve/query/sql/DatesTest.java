@@ -3,6 +3,7 @@ package io.varve.query.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.known.KnownBug;
 import io.varve.query.plan.Value;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -114,6 +115,22 @@ class DatesTest {
   }
 
   @Test
+  void aTimeParameterKeepsItsMicroseconds() {
+    Instant bound = Instant.ofEpochMilli(SampleSql.START).plusNanos(500_000);
+    Value given = Value.ofFineTime(SampleSql.START, bound.toString());
+    assertThat(tables.select("SELECT COUNT(*) FROM days WHERE __time < ?", given)).isEqualTo("1");
+  }
+
+  @Test
+  @KnownBug(id = "N4173", failsWith = "but was: .0.")
+  void aChoiceOfTimesKeepsTheirMicroseconds() {
+    Instant bound = Instant.ofEpochMilli(SampleSql.START).plusNanos(500_000);
+    String sql =
+        "SELECT COUNT(*) FROM days WHERE __time < COALESCE(TIMESTAMP '%s', NOW())".formatted(bound);
+    assertThat(tables.select(sql)).isEqualTo("1");
+  }
+
+  @Test
   void aDateParameterIsADate() {
     tables.zone = "Europe/Berlin";
     long midnight = Instant.parse("2026-03-29T22:00:00Z").toEpochMilli();
@@ -153,7 +170,7 @@ class DatesTest {
           SELECT CAST(s || ' 10:00 Europe/Berlin' AS TIMESTAMP) FROM days LIMIT 1 => 2026-10-25T09:00:00Z
           SELECT CAST(lone.s AS TIMESTAMP) FROM days CROSS JOIN lone => null; null
           SELECT CAST(lone.s || ' 10:00' AS TIMESTAMP) FROM days CROSS JOIN lone => null; null
-          SELECT YEAR((SELECT s FROM lone)) => null
+          SELECT YEAR(CAST((SELECT s FROM lone) AS TIMESTAMP)) => null
           SELECT COUNT(*) FROM days WHERE CAST(s AS TIMESTAMP) < TIMESTAMP '2026-10-25 00:00:00.0005' => 1
           SELECT COUNT(*) FROM days WHERE TIMESTAMP '2026-10-25 00:00:00.0005' <= CAST(s AS DATE) => 1
           SELECT COUNT(*) FROM days WHERE CAST(s AS DATE) IN (TIMESTAMP '2026-10-25 00:00:00.0005', TIMESTAMP '2026-10-26 00:00:00.000000') => 1
@@ -161,6 +178,12 @@ class DatesTest {
           """)
   void textIsReadAlike(String sql, String expected) {
     assertThat(tables.select(sql)).isEqualTo(expected);
+  }
+
+  @Test
+  void aTablesTextThatIsNoTimeFailsAnImplicitConversion() {
+    assertThatThrownBy(() -> tables.select("SELECT YEAR((SELECT s FROM lone))"))
+        .hasMessageContaining("'soon' cannot be read as a TIMESTAMP");
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.SqlTypes;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.Lexer;
@@ -25,14 +26,39 @@ import org.apache.calcite.sql.SqlNode;
  * Binds CAST, {@code ::} and TRY_CAST.
  *
  * @param trying whether a value that the type cannot hold gives null, and not an error
+ * @param lenient whether text that does not parse does so
  */
-record CastBinder(ExprBinder exprs, boolean trying) {
+record CastBinder(ExprBinder exprs, boolean trying, boolean lenient) {
+  CastBinder(ExprBinder exprs, boolean trying) {
+    this(exprs, trying, trying || !exprs.coercion().castsStrictly());
+  }
+
   /** Casts a value to the type that a call of CAST names. */
   Expr bind(SqlNode value, SqlCall call) {
     if (call.operandCount() != 2 || !(call.operand(1) instanceof SqlDataTypeSpec spec)) {
       throw SqlErrors.unsupported("This form of CAST");
     }
-    return cast(exprs.bind(value), spec);
+    return cast(exprs.blanks().as(typeOfParameter(spec), exprs.bind(value)), spec);
+  }
+
+  private ParameterType typeOfParameter(SqlDataTypeSpec spec) {
+    if (trying) {
+      return ParameterType.TEXT;
+    }
+    if (spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec array) {
+      return elementsOf(array) == STRING ? ParameterType.TEXT_ARRAY : ParameterType.BIGINT_ARRAY;
+    }
+    String name = OperatorBinder.nameOf(spec);
+    return switch (name) {
+      case "DATE" -> ParameterType.DATE;
+      case "TIMESTAMP" -> ParameterType.CLOCK;
+      case "DECIMAL" -> ParameterType.DECIMAL;
+      default -> ParameterType.of(SqlTypes.named(name));
+    };
+  }
+
+  private static ColumnType elementsOf(SqlCollectionTypeNameSpec array) {
+    return SqlTypes.named(String.join(".", array.getElementTypeName().getTypeName().names));
   }
 
   Expr cast(Expr given, SqlDataTypeSpec spec) {
@@ -53,12 +79,16 @@ record CastBinder(ExprBinder exprs, boolean trying) {
         return Typed.decimal(given, Decimal.ofScale(0));
       }
     }
-    Expr value = trying ? tried(given, type) : exprs.coercion().cast(given, type);
+    Expr value = trying ? tried(given, type) : converted(given, type);
     return switch (name) {
-      case "DATE" -> new TimeBinder(exprs).day(value);
-      case "TIMESTAMP" -> Typed.isForeignClock(given) ? given : Typed.clock(value);
+      case "DATE" -> new TimeBinder(exprs).day(Typed.isReading(given) ? given : value);
+      case "TIMESTAMP" -> Typed.isReading(given) ? given : Typed.clock(value);
       default -> value;
     };
+  }
+
+  private Expr converted(Expr given, ColumnType type) {
+    return lenient ? exprs.coercion().castOrNull(given, type) : exprs.coercion().cast(given, type);
   }
 
   private Expr tried(Expr given, ColumnType type) {
@@ -69,18 +99,20 @@ record CastBinder(ExprBinder exprs, boolean trying) {
     boolean mayOverflow =
         (type == ColumnType.LONG || type == ColumnType.TIMESTAMP)
             && (given.type() == ColumnType.DOUBLE || Decimals.isFractional(given));
-    return coercion.cast(mayOverflow ? onlyIf(Decimals.fitsLong(given), given) : given, type);
+    return converted(mayOverflow ? onlyIf(Decimals.fitsLong(given), given) : given, type);
   }
 
   private Expr castToDecimal(Expr given, Decimal type) {
     Coercion coercion = exprs.coercion();
     Expr number =
         Typed.isText(given) && !Typed.isUntyped(given)
-            ? coercion.readAsNumber(given)
+            ? (lenient ? given : coercion.readAsNumber(given))
             : coercion.number(given, "DECIMAL");
-    return coercion
-        .decimals()
-        .cast(trying ? onlyIf(Decimals.fits(number, type), number) : number, type);
+    Expr decimal =
+        coercion
+            .decimals()
+            .cast(trying ? onlyIf(Decimals.fits(number, type), number) : number, type);
+    return lenient ? decimal : coercion.unlessUnread(number, decimal);
   }
 
   private static Expr onlyIf(Expr condition, Expr value) {
@@ -91,8 +123,7 @@ record CastBinder(ExprBinder exprs, boolean trying) {
   }
 
   private Expr castToArray(Expr given, SqlCollectionTypeNameSpec array) {
-    ColumnType elements =
-        SqlTypes.named(String.join(".", array.getElementTypeName().getTypeName().names));
+    ColumnType elements = elementsOf(array);
     if (trying
         || !Typed.isText(given)
         || !array.getTypeName().names.contains("ARRAY")

@@ -11,6 +11,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare.Op;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.SqlTypes;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
@@ -61,14 +62,17 @@ record NestedBinder(ExprBinder exprs) {
       return atPath("JSON_VALUE", operands);
     }
     if (operands.size() == 4 && operands.getLast() instanceof SqlDataTypeSpec type) {
-      return returning(operands, type);
+      Expr value = returning(operands, type);
+      return exprs.coercion().castsStrictly() && !Typed.isText(value)
+          ? exprs.coercion().unlessUnread(atPath("JSON_VALUE", operands), value)
+          : value;
     }
     throw SqlErrors.invalid("Expected JSON_VALUE(json, path [RETURNING type])");
   }
 
   /** A number or a boolean is cast as one, and not as its text, unless it is a year. */
   private Expr returning(List<SqlNode> operands, SqlDataTypeSpec spec) {
-    var casts = new CastBinder(exprs, false);
+    var casts = new CastBinder(exprs, false, true);
     Coercion coercion = exprs.coercion();
     Expr json = atPath("JSON_QUERY", operands);
     if (spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec) {
@@ -96,7 +100,8 @@ record NestedBinder(ExprBinder exprs) {
         number = new Expr.Coalesce(List.of(year, number), type);
       }
       return casts.cast(
-          new Expr.Case(List.of(isNumber), List.of(number), coercion.cast(text, type), type), spec);
+          new Expr.Case(List.of(isNumber), List.of(number), coercion.castOrNull(text, type), type),
+          spec);
     }
     Expr unread =
         new Expr.Case(
@@ -135,7 +140,7 @@ record NestedBinder(ExprBinder exprs) {
   }
 
   private Expr atPath(String function, List<SqlNode> operands) {
-    String path = exprs.constantText(operands.get(1), "A JSON path");
+    String path = exprs.constantText(operands.get(1), "$", "A JSON path");
     var _ = new JsonPath(path);
     return Exprs.call(
         "$" + function,
@@ -157,7 +162,8 @@ record NestedBinder(ExprBinder exprs) {
   }
 
   /** {@code ARRAY[...]}. */
-  Expr array(List<Expr> elements) {
+  Expr array(List<Expr> given) {
+    List<Expr> elements = exprs.blanks().alike(given);
     List<Nested> types =
         elements.stream()
             .filter(each -> !Typed.isUntyped(each))
@@ -202,7 +208,14 @@ record NestedBinder(ExprBinder exprs) {
 
   private Expr element(String name, List<Expr> arguments, int first) {
     Expr array = arguments.getFirst();
-    Expr index = exprs.coercion().cast(exprs.coercion().number(arguments.getLast(), name), LONG);
+    Expr index =
+        exprs
+            .coercion()
+            .cast(
+                exprs
+                    .coercion()
+                    .number(exprs.blanks().as(ParameterType.BIGINT, arguments.getLast()), name),
+                LONG);
     return Exprs.call(
         "$ELEMENT",
         typeOf(array, name).elementType(),
@@ -212,7 +225,7 @@ record NestedBinder(ExprBinder exprs) {
 
   private Expr search(String name, String function, List<Expr> arguments) {
     Nested type = typeOf(arguments.getFirst(), name);
-    Expr given = arguments.getLast();
+    Expr given = exprs.blanks().as(ParameterType.of(type.elementType()), arguments.getLast());
     Expr sought =
         Typed.isUntyped(given)
             ? array(List.of(given), type)

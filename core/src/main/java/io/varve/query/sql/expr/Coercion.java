@@ -6,6 +6,7 @@ import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
 
+import io.varve.query.function.Failures;
 import io.varve.query.function.MixedDivision;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
@@ -29,9 +30,34 @@ public record Coercion(String zone, Literals literals, Use use) {
   }
 
   static final String DATE_PATTERN = "yyyy-MM-dd";
+  private static final int QUOTED_CHARS = 60;
 
   public Decimals decimals() {
     return literals.decimals();
+  }
+
+  public Clocks clocks() {
+    return new Clocks(this);
+  }
+
+  public Blanks blanks() {
+    return literals.blanks();
+  }
+
+  /** Whether a CAST that is written out fails for text that does not parse, as all others do. */
+  public boolean castsStrictly() {
+    return use != Use.QUERY || literals.castsStrictly();
+  }
+
+  /** As {@link #cast}, but text that does not parse gives null. */
+  public Expr castOrNull(Expr given, ColumnType type) {
+    if (!Typed.isText(given) || Exprs.isNull(given) || type == STRING) {
+      return cast(given, type);
+    }
+    if (type == TIMESTAMP) {
+      new Slips(this).checkAsTime(given);
+    }
+    return fromText(Typed.bare(given), type);
   }
 
   /** The result has a plain type. */
@@ -39,7 +65,7 @@ public record Coercion(String zone, Literals literals, Use use) {
     if (type == TIMESTAMP) {
       new Slips(this).checkAsTime(given);
     }
-    return converted(given, type);
+    return converted(blanks().as(ParameterType.of(type), given), type);
   }
 
   /** The time of a number that is known to be epoch milliseconds. */
@@ -55,25 +81,61 @@ public record Coercion(String zone, Literals literals, Use use) {
     if (Decimals.isFractional(given)) {
       return fromFractional(given, type);
     }
-    Expr expr = Typed.bare(given);
+    boolean reading = Typed.isReading(given);
+    Expr expr =
+        reading && type != STRING ? clocks().instantOf(Typed.bare(given)) : Typed.bare(given);
     Expr operand =
         expr.type() != type && Exprs.isLongLike(type) ? Exprs.withoutRelabelling(expr) : expr;
     ColumnType from = operand.type();
     if (from == type) {
       return operand;
     }
-    if (from == STRING && type == TIMESTAMP) {
-      String function = Exprs.isOwnConstant(operand) ? "$TIMESTAMP" : "$TIMESTAMP_OR_NULL";
-      return Exprs.call(function, TIMESTAMP, operand, Exprs.of(zone));
+    if (from == STRING) {
+      Expr text = type == LONG || type == DOUBLE ? readAsNumber(operand) : operand;
+      return unlessUnread(text, fromText(text, type));
     }
     if (from == TIMESTAMP && type == STRING) {
       String pattern = Typed.isDate(given) ? DATE_PATTERN : "yyyy-MM-dd HH:mm:ss";
-      return Exprs.call("TIME_FORMAT", STRING, operand, Exprs.of(pattern), Exprs.of(zone));
+      return Exprs.call(
+          "TIME_FORMAT", STRING, operand, Exprs.of(pattern), Exprs.of(reading ? Clocks.UTC : zone));
     }
-    return new Expr.Cast(type == LONG || type == DOUBLE ? readAsNumber(operand) : operand, type);
+    return new Expr.Cast(operand, type);
   }
 
-  /** The value, which is about to be cast to a number. A table's text may give null. */
+  private Expr fromText(Expr text, ColumnType type) {
+    String function = Exprs.isOwnConstant(text) ? "$TIMESTAMP" : "$TIMESTAMP_OR_NULL";
+    return type == TIMESTAMP
+        ? Exprs.call(function, TIMESTAMP, text, Exprs.of(zone))
+        : new Expr.Cast(text, type);
+  }
+
+  /** What was read from a value. Where text gave null it fails, unless that text is blank. */
+  public Expr unlessUnread(Expr given, Expr read) {
+    if (!Typed.isText(given)
+        || Exprs.isNull(given)
+        || (Exprs.isOwnConstant(given) && !literals.isNull(Typed.bare(read)))) {
+      return read;
+    }
+    Expr text = Exprs.call("BTRIM", STRING, Typed.bare(given), Exprs.of(" \t\r\n"));
+    Expr message =
+        Exprs.call(
+            "CONCAT",
+            STRING,
+            Exprs.of("'"),
+            Exprs.call("LEFT", STRING, text, Exprs.of(QUOTED_CHARS)),
+            Exprs.of(
+                "' cannot be read as a %s: correct it, or use TRY_CAST to get null"
+                    .formatted(Typed.typeName(read))));
+    Expr failure =
+        new Expr.Case(
+            List.of(new Expr.Compare(Expr.Compare.Op.NE, text, Exprs.of(""))),
+            List.of(Failures.withMessage(message, read.type())),
+            Exprs.nullOf(read.type()),
+            read.type());
+    return Typed.like(read, new Expr.Coalesce(List.of(Typed.bare(read), failure), read.type()));
+  }
+
+  /** The value, which is about to be cast to a number. A write's own text is checked at once. */
   public Expr readAsNumber(Expr value) {
     if (Exprs.isOwnConstant(value)) {
       requireNumberInWrite(value);
@@ -129,7 +191,8 @@ public record Coercion(String zone, Literals literals, Use use) {
   }
 
   /** Brings the values that one expression may yield to one type. */
-  public List<Expr> alternatives(List<Expr> given) {
+  public List<Expr> alternatives(List<Expr> values) {
+    List<Expr> given = blanks().alike(values);
     if (given.stream().allMatch(Typed::isUntyped)) {
       return given;
     }
@@ -169,8 +232,8 @@ public record Coercion(String zone, Literals literals, Use use) {
     boolean dates = all(typed, Typed::isDate);
     List<Expr> plain = Exprs.map(typed, value -> cast(value, type));
     boolean clocks = all(given, value -> Typed.isClock(value) || Typed.isText(value));
-    if (clocks && typed.stream().anyMatch(Typed::isForeignClock)) {
-      return Exprs.map(plain, Typed::foreignClock);
+    if (clocks && typed.stream().anyMatch(Typed::isReading)) {
+      return clocks().alternatives(typed);
     }
     if (!dates && all(typed, Typed::isFromDate)) {
       return Exprs.map(plain, Typed::timeOfDate);
@@ -179,7 +242,8 @@ public record Coercion(String zone, Literals literals, Use use) {
   }
 
   /** A number for arithmetic: text is read as a double, and a boolean as 0 or 1. */
-  public Expr number(Expr expr, String use) {
+  public Expr number(Expr given, String use) {
+    Expr expr = blanks().byDefaultAs(ParameterType.DECIMAL, given);
     if (Typed.isUntyped(expr)) {
       return cast(expr, LONG);
     }
@@ -189,7 +253,7 @@ public record Coercion(String zone, Literals literals, Use use) {
     return switch (Typed.typeOf(expr)) {
       case LONG, DOUBLE -> expr;
       case BOOLEAN -> cast(expr, LONG);
-      case STRING -> losslessDouble(readAsNumber(expr));
+      case STRING -> unlessUnread(expr, losslessDouble(readAsNumber(expr)));
       case TIMESTAMP ->
           throw SqlErrors.invalid(
               use
@@ -231,8 +295,15 @@ public record Coercion(String zone, Literals literals, Use use) {
         Decimals.formOf(divisor));
   }
 
+  /** Prepares values that are compared with each other. */
+  public List<Expr> comparable(List<Expr> values) {
+    return clocks().alike(blanks().alike(values));
+  }
+
   public Expr compare(Expr.Compare.Op op, Expr left, Expr right) {
-    return new Comparisons(this).compare(op, Decimals.shown(left), Decimals.shown(right));
+    List<Expr> sides = comparable(List.of(left, right));
+    return new Comparisons(this)
+        .compare(op, Decimals.shown(sides.getFirst()), Decimals.shown(sides.getLast()));
   }
 
   public Expr condition(Expr expr, String use) {

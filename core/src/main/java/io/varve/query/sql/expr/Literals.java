@@ -30,6 +30,7 @@ import org.apache.calcite.sql.SqlNumericLiteral;
 public final class Literals {
   private final Lexed lexed;
   private final Computation computation;
+  private final Blanks blanks;
   private boolean readsNow;
 
   /** The statement's slots, and then those of the views that it reads. */
@@ -83,7 +84,12 @@ public final class Literals {
   }
 
   public Literals(Lexed lexed) {
+    this(lexed, Blanks.none());
+  }
+
+  public Literals(Lexed lexed, Blanks blanks) {
     this.lexed = lexed;
+    this.blanks = blanks;
     this.computation = new Computation(lexed);
     this.slots = lexed.slots;
     this.kinds = lexed.shape.kinds();
@@ -138,8 +144,16 @@ public final class Literals {
     return slot >= 0 && kinds.charAt(slot) == Lexer.WRITTEN_INTEGER;
   }
 
+  Blanks blanks() {
+    return blanks;
+  }
+
   Decimals decimals() {
     return new Decimals(lexed.shape.wide());
+  }
+
+  boolean castsStrictly() {
+    return lexed.shape.strictCasts();
   }
 
   public Expr now() {

@@ -5,6 +5,7 @@ import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.plan.Value;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,9 +25,14 @@ public final class Lexed {
    * @param kinds a letter for each slot: see {@link Lexer}
    * @param filters for a tenant, the text of its filter on each of its tables
    * @param wide whether its decimals may outgrow a long, which makes them slower
+   * @param strictCasts as in its {@link SqlQuery}
    */
   public record Shape(
-      String text, String kinds, @Nullable Map<String, String> filters, boolean wide) {
+      String text,
+      String kinds,
+      @Nullable Map<String, String> filters,
+      boolean wide,
+      boolean strictCasts) {
     public int length() {
       return text.length()
           + (filters == null ? 0 : filters.values().stream().mapToInt(String::length).sum());
@@ -113,7 +119,7 @@ public final class Lexed {
     all.add(now);
     return new Lexed(
         query,
-        new Shape(shape.text, kinds.toString(), texts, shape.wide),
+        new Shape(shape.text, kinds.toString(), texts, shape.wide, shape.strictCasts),
         all,
         tokens,
         caller,
@@ -143,7 +149,7 @@ public final class Lexed {
 
   /** The same statement with the same answers, in which no decimal overflows. */
   public Lexed widened() {
-    Shape wide = new Shape(shape.text, shape.kinds, shape.filters, true);
+    Shape wide = new Shape(shape.text, shape.kinds, shape.filters, true, shape.strictCasts);
     return new Lexed(query, wide, slots, tokens, tenant, filters, snapshots, limits);
   }
 
@@ -179,6 +185,13 @@ public final class Lexed {
   /** A shape's text with a question mark for each slot. */
   public static String withMarks(String shape) {
     return shape.replaceAll("\\b[0-9]{4,}\\b", "?");
+  }
+
+  /** For each slot of the statement's own text, the parameter that fills it, or -1. */
+  public IntList parametersBySlot() {
+    Lexer lexer = new Lexer(query);
+    var _ = lexer.lex();
+    return lexer.sources;
   }
 
   /** How many question marks a statement holds. */
