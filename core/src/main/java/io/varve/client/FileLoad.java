@@ -580,7 +580,8 @@ final class FileLoad {
           job.api()
               .postRows(
                   job.marks().path(lane(producer, next.index() % LANES), next.index() / LANES),
-                  next.batch().body());
+                  next.batch().body(),
+                  job.batches().schema());
       boolean present = answer.get("duplicate").text().equals("true");
       count(next.batch(), present);
       if (!present) {

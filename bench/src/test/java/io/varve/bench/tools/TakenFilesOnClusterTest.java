@@ -61,6 +61,11 @@ class TakenFilesOnClusterTest extends OnToolsCluster {
       varve("load", "fees", file).succeeded();
       assertThat(row("SELECT fee FROM fees")).isEqualTo(fee);
     }
+
+    String older = write("older.csv", "id,fee\n1,5\n").toString();
+    varve("load", "fees", older, file).succeeded();
+    assertThat(row("SELECT fee FROM fees")).as("the last file's").isEqualTo("15");
+    varve("load", "fees", older, file).exited(3);
   }
 
   @Test

@@ -50,7 +50,7 @@ record UploadRules(State state) {
       }
     }
     for (TakenFiles taken : same) {
-      if (command.exclusive() || load.equals(taken.load())) {
+      if ((command.exclusive() && !table.schema().keyed()) || load.equals(taken.load())) {
         throw Refusal.conflict(taken.taker() + " has given the table a file with the same bytes");
       }
     }
@@ -75,7 +75,8 @@ record UploadRules(State state) {
     boolean empty = table.buckets().isEmpty() && table.inbox().appends().isEmpty();
     LongSet path = LongSet.of(command.files().stream().findFirst().orElseThrow().path());
     for (TakenFiles taken : memory().of(table.id())) {
-      if (empty || (!load.equals(taken.load()) && taken.files().hasAnyOf(path))) {
+      boolean repeated = command.exclusive() && load.equals(taken.load());
+      if (empty || (!repeated && taken.files().hasAnyOf(path))) {
         memory().forget(taken.commit(), table.id());
       }
     }
