@@ -27,6 +27,7 @@ To drop the append's rows at the commit is impossible once a merge has mixed the
 ## What is a repeat in a dimension table
 
 Equal bytes are not enough there. A flag may be on in Monday's file, off in Tuesday's and on in Wednesday's, under one path or three. So a file is a repeat only if it is the latest of its path.
+To skip each file by itself let a corrected or late file win over the later ones of its directory. So a file is also sent again if the one before it was taken later.
 An empty table has no change to protect, which keeps `DELETE` and `load` working as a refresh.
 
 ## What it costs
