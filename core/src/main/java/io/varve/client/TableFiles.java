@@ -34,12 +34,13 @@ record TableFiles(Api api, String table) {
   /**
    * What the table says to a load.
    *
-   * @param began the commit at which it first did, or 0 if the cluster keeps no record yet
+   * @param commit the one at which the load began or finished, or 0 if the cluster keeps no record
+   *     yet
    * @param obstacle null unless the table has taken the file
    */
-  record Answer(long began, @Nullable String obstacle) {}
+  record Answer(long commit, @Nullable String obstacle) {}
 
-  /** Call it before a file's first batch. Only the same load is in the way of one {@code again}. */
+  /** Call it before a file's first batch. {@code again} insists on it. */
   Answer begin(String load, Print file, boolean again) {
     return tell(List.of(file), Map.of("load", load, "again", again));
   }
