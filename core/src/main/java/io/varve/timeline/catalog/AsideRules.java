@@ -180,7 +180,7 @@ record AsideRules(State state, FileRules files) {
   }
 
   /** Why the streams' positions do not part the rows of some buckets from those yet to come. */
-  static @Nullable String whyNoPositions(TableView table, Interval interval) {
+  static @Nullable String whyNoPositions(State state, TableView table, Interval interval) {
     List<Inbox.Append> asides = table.inbox().asides();
     if (asides.isEmpty()) {
       return null;
@@ -189,11 +189,19 @@ record AsideRules(State state, FileRules files) {
     for (Bucket bucket : table.buckets(interval)) {
       List<Inbox.Append> own = table.inbox().asidesOf(bucket.start());
       boolean closedSince = !own.isEmpty() && own.getFirst().mark().since() == first.since();
-      if (!closedSince && !bucket.committedAfter(first.since() - 1).isEmpty()) {
+      if (!closedSince && hasRowsAfter(state, table, bucket, first.since() - 1)) {
         return "The streams' positions are held back by the rows that are set aside in %s, and %s has newer rows. Mend the first of these buckets by itself, and then take this lock"
             .formatted(Instant.ofEpochMilli(first.bucket()), Instant.ofEpochMilli(bucket.start()));
       }
     }
     return null;
+  }
+
+  /** A newer row is among the spares if a replace with an earlier cut has brought its event too. */
+  private static boolean hasRowsAfter(State state, TableView table, Bucket bucket, long commit) {
+    return !bucket.committedAfter(commit).isEmpty()
+        || (state.rules.since(Rules.V7)
+            && state.book(table.name()).replacedSince(bucket.start(), commit)
+            && !table.inbox().sparesOf(bucket.start()).committedAfter(commit).isEmpty());
   }
 }

@@ -55,7 +55,7 @@ record BackfillCutRules(State state, JobRecords records) {
     }
     LockPositions positions = requireNonNull(state.lockPositions.find(arrival.id()));
     if (positions.streams().isEmpty() && !table.streams().isEmpty()) {
-      String misplaced = AsideRules.whyNoPositions(table, hours);
+      String misplaced = AsideRules.whyNoPositions(state, table, hours);
       throw Refusal.conflict(misplaced == null ? UNPLACED : misplaced);
     }
     arrivals().put(name, arrival.with(locked));
@@ -86,7 +86,7 @@ record BackfillCutRules(State state, JobRecords records) {
       throw Refusal.conflict(lead + LateCutRules.EVENTS_SINCE);
     }
     LockPositions then = requireNonNull(state.lockPositions.find(arrival.id()));
-    BackfillRules.keepPositions(table, hours, locks);
+    BackfillRules.keepPositions(state, table, hours, locks);
     LockPositions positions = arrivals().positionsAt(arrival, then, table).filedUnder(arrival.id());
     state.lockPositions = state.lockPositions.without(state.commit).with(positions);
     return arrival.with(cutOf(arrival).filledIn(state.commit));

@@ -107,7 +107,7 @@ record BackfillRules(State state) {
   Arrival begin(TableView table, Interval hours, boolean awaitsStreams, LockRules locks) {
     String name = table.name();
     Refusal.limit(table.arrivals().size() + 1, MAX_ARRIVALS, "waiting backfills of a table");
-    keepPositions(table, hours, locks);
+    keepPositions(state, table, hours, locks);
     var arrival = new Arrival(state.commit, hours, state.now + PREPARATION_MILLIS, 0);
     if (state.rules.since(Rules.V6)) {
       for (Arrival other : table.arrivals()) {
@@ -247,8 +247,8 @@ record BackfillRules(State state) {
         .endingAt(arrival, table);
   }
 
-  static void keepPositions(TableView table, Interval interval, LockRules locks) {
-    locks.keepPositions(table, AsideRules.whyNoPositions(table, interval) == null, 0);
+  static void keepPositions(State state, TableView table, Interval interval, LockRules locks) {
+    locks.keepPositions(table, AsideRules.whyNoPositions(state, table, interval) == null, 0);
   }
 
   boolean hasChangedSince(long commit, TableView table, Interval hours) {

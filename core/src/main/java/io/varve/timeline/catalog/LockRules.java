@@ -166,7 +166,8 @@ final class LockRules {
       }
     }
     String misplaced =
-        AsideRules.whyNoPositions(table, interval.equals(Interval.NONE) ? Interval.ALL : interval);
+        AsideRules.whyNoPositions(
+            state, table, interval.equals(Interval.NONE) ? Interval.ALL : interval);
     if (misplaced != null && job == 0) {
       throw Refusal.conflict(misplaced);
     }

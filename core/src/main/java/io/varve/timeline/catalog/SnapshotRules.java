@@ -112,7 +112,7 @@ final class SnapshotRules {
     for (TableView table : tables) {
       // No offset divides the rows of a unique table that has set some aside.
       Map<String, Map<Integer, Long>> offsets =
-          AsideRules.whyNoPositions(table, Interval.ALL) == null
+          AsideRules.whyNoPositions(state, table, Interval.ALL) == null
               ? StreamPositions.of(table, TakeBackRules.sealedBook(state, table.name()))
               : Map.of();
       long retained = LockRules.retainedFrom(state, table.name());

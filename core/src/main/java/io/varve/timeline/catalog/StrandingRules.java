@@ -25,7 +25,7 @@ record StrandingRules(State state, JobRecords records) {
   void queue(TableView table, Interval interval, long announced, LockRules locks) {
     Arrival arrival = table.arrivalIndex().find(announced);
     LockPositions then = state.lockPositions.find(announced);
-    BackfillRules.keepPositions(table, interval, locks);
+    BackfillRules.keepPositions(state, table, interval, locks);
     if (arrival != null && then != null) {
       arrivals().put(table.name(), arrival.queuedAs(state.commit));
       turnBackPositions(arrival, then, table);

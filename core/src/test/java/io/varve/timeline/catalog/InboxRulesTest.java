@@ -782,7 +782,10 @@ final class InboxRulesTest {
     world.refuses(rival, Reason.CONFLICT);
     assertThat(world.rows()).hasSize(10);
     assertThat(world.offsets()).containsEntry(0, 13L);
-    assertThat(AsideRules.whyNoPositions(world.table(), World.hours(0, 1))).isNull();
+    assertThat(
+            AsideRules.whyNoPositions(
+                world.catalog.image().thaw(), world.table(), World.hours(0, 1)))
+        .isNull();
 
     world.restart();
     world.done(sealThatOpensTheHour());
