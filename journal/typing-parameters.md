@@ -32,3 +32,18 @@ Three details were needed to agree with Postgres.
 - `__time::timestamp` stays an instant here, as in Druid.
 - A function cuts microseconds (N4173).
 - `SUM(LENGTH(s)) / $1` keeps its fraction. Postgres sums an `integer` as a `bigint`, and Varve has only one whole type.
+
+## Speed
+
+A prepared statement is typed once. One that is parsed anew for each run finds its types in a cache, which holds them for as long as its tables keep their columns.
+A statement that reads a named snapshot is not served from that cache, and is bound once more for each parse.
+
+`pgbench -c 8 -R 5000 -T 8` sent a grouped query with three untyped parameters to a cluster of each build at the same time, on 8 cores of a machine whose load was over 100.
+The figures are the router's CPU time in microseconds a query, for six runs after a warm-up.
+
+| | 0.6.0 | Now |
+| --- | --- | --- |
+| `-M prepared` | 65, 63, 71, 63, 62, 63 | 62, 68, 65, 62, 64, 61 |
+| `-M extended` | 72, 67, 66, 65, 66, 68 | 69, 81, 64, 66, 66, 65 |
+
+Four earlier runs, in turn and without a fixed rate, told less, since the machine's load doubled meanwhile. They gave 45 to 80 against 54 to 65 for prepared statements, and 50 to 68 against 53 to 78 for the others.

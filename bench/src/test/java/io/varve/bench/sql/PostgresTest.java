@@ -595,6 +595,7 @@ final class PostgresTest {
       assertThat(run(reader, "SELECT SUM(n) FROM fees")).isEqualTo("5");
       run(writer, "DROP TABLE fees");
       assertThat(run(reader, "SELECT MAX(n) FROM fees")).isEqualTo("5");
+      assertThat(run(reader, "SHOW TABLES")).contains("fees");
       assertThat(run(reader, "SELECT COUNT(*) FROM pg_tables WHERE tablename = 'fees'"))
           .isEqualTo("1");
       assertThat(run(reader, "SELECT SUM(num_rows) FROM sys.segments WHERE datasource = 'fees'"))

@@ -88,11 +88,17 @@ record DdlService(
   }
 
   SqlResult show(Ddl.Show statement, DdlCall call) {
+    return show(statement, call, null);
+  }
+
+  /** {@code settled} is the commit that its transaction reads, if any. */
+  SqlResult show(Ddl.Show statement, DdlCall call, @Nullable Timeline settled) {
     QueryOptions options = call.options();
     Timeline present = runner.served(options).join();
     if (options.snapshot() == null) {
       SqlResult result =
-          new Listings(present, call.grant()).of(statement, runner.stale(), runner.age());
+          new Listings(settled == null ? present : settled, call.grant())
+              .of(statement, runner.stale(), runner.age());
       if (call.context().refusesMarked(call.grant())) {
         result.requireUnmarked();
       }

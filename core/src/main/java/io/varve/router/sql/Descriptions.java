@@ -15,11 +15,13 @@ import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.run.Template;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.schema.Column;
+import io.varve.timeline.Timeline;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class Descriptions {
   private static final int MAX_CACHED_CHARACTERS = 1 << 19;
   private static final int ENTRY_OVERHEAD = 64;
   private static final int BYTES_A_CHARACTER = 40;
+  private static final Source DEFINITIONS = new Source.SystemTable("INFORMATION_SCHEMA", "TABLES");
   private static final Set<Source> OF_THE_ROUTER =
       Set.of(RouterTables.QUERIES.name(), RouterTables.COSTS.name());
 
@@ -40,6 +43,9 @@ public final class Descriptions {
   private final SqlService service;
   private final MemoryPool memory;
 
+  /** An INSERT writes to today's table, even if it reads a snapshot. */
+  private final Supplier<Timeline> present;
+
   /** Some drivers prepare each query anew, and leave every type open. */
   private final Cache<Question, Typing> known =
       Caffeine.newBuilder()
@@ -48,7 +54,8 @@ public final class Descriptions {
           .executor(Runnable::run)
           .build();
 
-  Descriptions(SqlService service, MemoryPool memory) {
+  Descriptions(SqlService service, MemoryPool memory, Supplier<Timeline> present) {
+    this.present = present;
     this.service = service;
     this.memory = memory;
   }
@@ -80,7 +87,7 @@ public final class Descriptions {
                       options,
                       (rows, tables) ->
                           Typing.ofInserted(
-                              rows, marks, Inserts.targetsOf(insert, tables.timeline()), tables)));
+                              rows, marks, Inserts.targetsOf(insert, present.get()), tables)));
       case Ddl.CreateTable table when table.query() != null ->
           bound(call, table.query(), marks).thenApply(Typing::inferred);
       case null, default -> CompletableFuture.completedFuture(Map.of());
@@ -100,7 +107,7 @@ public final class Descriptions {
   /** The tables, views and system tables that a query reads, and whose rows a commit decides. */
   public CompletableFuture<List<Source>> inputsOf(Statements.Call call) {
     if (DdlParser.takes(call.query().sql())) {
-      return CompletableFuture.completedFuture(List.of());
+      return CompletableFuture.completedFuture(List.of(DEFINITIONS));
     }
     return charged(call, options -> service.operators(call.query(), call.grant().tenant(), options))
         .thenApply(plan ->

@@ -148,12 +148,9 @@ public final class SqlRoutes {
                     warming, QueryCopies.of(node, runner, service, cores), recent::count, limit)
                 .thenAccept(LOG::info)
             : CompletableFuture.completedFuture(null);
+    var inspections = new Inspections(runner, cores, memory, log);
     return new Installed(
-        all,
-        new Descriptions(service, memory),
-        new Inspections(runner, cores, memory, log),
-        memory,
-        warm);
+        all, new Descriptions(service, memory, inspections::serving), inspections, memory, warm);
   }
 
   /** Whether a router that starts will find queries to copy. It blocks. */

@@ -128,7 +128,7 @@ public final class Statements {
   private static SqlResult define(DdlService definitions, Call call, Runnable checkAsWrite) {
     var sent = new DdlCall(call.query, call.context, call.requestId, call.grant, call.cancellation);
     return switch (DdlParser.parse(call.query)) {
-      case Ddl.Show show -> definitions.show(show, sent);
+      case Ddl.Show show -> definitions.show(show, sent, call.options().settledTimeline());
       case Ddl.Change change -> {
         checkAsWrite.run();
         yield definitions.change(change, sent).asResult();
