@@ -566,6 +566,17 @@ final class PostgresTest {
   }
 
   @Test
+  void aFailedParseLeavesNoEarlierStatementToRun() throws Exception {
+    try (var wire = PostgresWire.admitted(port, ADMIN)) {
+      wire.send(
+          message('P', "", "SELECT 1", NONE), message('P', "", "SELECT '", NONE), message('S'));
+      assertThat(wire.replies()).isEqualTo("1E(42601)Z");
+      wire.send(message('B', "", "", NONE, NONE, NONE), message('S'));
+      assertThat(wire.replies()).isEqualTo("E(26000)Z");
+    }
+  }
+
+  @Test
   void aCursorWhoseFetchFailedGivesNoMoreRows() throws Exception {
     try (var wire = PostgresWire.admitted(port, ADMIN)) {
       String wide = String.join(", ", Collections.nCopies(300, "w"));

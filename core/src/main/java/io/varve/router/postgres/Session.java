@@ -274,6 +274,9 @@ final class Session implements AutoCloseable {
 
   private CompletableFuture<Void> parse(Message message) {
     String name = message.text();
+    if (name.isEmpty()) {
+      portals.closeStatement(name); // Or else a Bind after a failed Parse would run the one before.
+    }
     String sql = message.text();
     List<PgType> types = new ArrayList<>();
     for (int count = message.int16(); types.size() < count; ) {
