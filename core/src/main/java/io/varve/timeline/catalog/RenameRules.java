@@ -91,16 +91,26 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
       }
     }
     new ViewRules(state).swap(one, other);
-    new TombstoneRules(state, tasks).share(one, other);
+    if (state.rules.since(Rules.V7)) {
+      // Tombstones must be fitted to the definitions that the tables will have.
+      prepare(one.name(), other.name());
+      prepare(other.name(), one.name());
+    }
+    new TombstoneRules(state, tasks).share(state.table(one.name()), state.table(other.name()));
     TableFacts first = TableFacts.of(state, one.name());
     TableFacts second = TableFacts.of(state, other.name());
     takeOver(first, second);
     takeOver(second, first);
   }
 
+  private void prepare(String old, String heir) {
+    var succession = new Succession(TableFacts.of(state, old), TableFacts.of(state, heir));
+    succession.check(state);
+    state.put(state.table(heir).withSchema(succession.schema()));
+  }
+
   private void takeOver(TableFacts old, TableFacts heir) {
     if (state.rules.since(Rules.V7)) {
-      new Succession(old, heir).check(state);
       new TakenFileRules(state).share(old.view().id(), heir.view().id(), heir.lastFrom(old));
     }
     heir.inPlaceOf(old, state).enter(state);

@@ -1135,7 +1135,8 @@ public sealed interface Command {
    * that the table has taken. {@link Outcome.Done}, with the commit at which that load began, while
    * it is unfinished.
    *
-   * @param exclusive otherwise only an earlier run of the same load is in the way
+   * @param exclusive otherwise only an earlier run of the same load is in the way. In a dimension
+   *     table only that ever is, and otherwise nothing.
    */
   @Since(7)
   record TakeFiles(
