@@ -24,3 +24,15 @@ A sweep visits all that waits, so sweeps are now spaced by four times their own 
 So stores count, and use the signal that they already have for full tails. No message changes. Writers used to forget that signal after two idle seconds, so a producer with longer pauses was never refused. They now keep asking for a minute while it is set.
 
 What this leaves: while no store runs, nothing holds writers back. A held task still reads a chunk every 15 s. The streams of unique tables do not hear the signal.
+
+## Runs
+
+Each was run once, with heaps of 512 MiB, on 8 cores of a 32-core virtual machine whose load was 70 to 190. Every batch had one row in each hour.
+
+| Load | Result |
+| --- | --- |
+| 2,000 hours, a batch a second, for 10 minutes | No sampled hour ever had over 49 segments, and no batch was refused. On 0.6.0, most were never merged. |
+| 8,760 hours, as fast as one producer could, for 200 s | The writer took 0.45 batches a second. No sampled hour had over 15 segments. |
+| The same from six producers, with the worker paused for 95% of each second | Segments stopped at 192,726, with the batches that were under way. Then that table got 429, and another did not. No node died. 25 s after the pauses, 8,763 were left, and the count of rows was exact. |
+
+The standard run was not timed before and after, and no stream was run on real processes.

@@ -15,4 +15,6 @@ A view has 93 bytes an entry and 20 a bucket when encoded, and three to four tim
 **Cost.** Large scans of different views take turns, and one that has waited for half of its time gets 429. So does one that finds a quarter of a store's pool taken by waiting views, as from many routers.
 A view whose image needs over twice the pool gets 413, and is not divided. The files that such a scan opens are [not charged](N4333-jobs-together-fill-a-store.md).
 
+The tester's 96 queries now kill no store. On 8 cores of an overloaded machine, 58 were answered in one run and 23 in another, and the others got 429 after waiting 22 s. Where their time goes was not profiled.
+
 **Tests.** `ViewTurnsTest` and `AdHocImagesTest`.
