@@ -1,0 +1,9 @@
+# N4274: a stream stays for five minutes with a follower that is out of sync
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A stream with `client.rack` read from a follower, which lost its link to the leader. The stream read nothing for 294 s, as `running` and with no error. Answers were marked lagging.
+
+**Cause,** read from the code. `PartitionCursor.broker` keeps the replica for its whole lease, whatever the list of replicas in sync or the leader's end says.
+
+**Open.** `HalfWorkingBrokersTest.aStreamLeavesAFollowerThatIsOutOfSync` is expected to fail.
