@@ -50,6 +50,11 @@ public record NeededFile(
     return listOf(walk -> walk.state(image));
   }
 
+  /** The same without what only an undo could read. */
+  public static List<NeededFile> withoutUndoIn(CatalogImage image) {
+    return listOf(walk -> walk.present(image));
+  }
+
   /** What running replaces read, and what they and the builds of rollups have staged. */
   public static List<NeededFile> byLocksIn(CatalogImage image) {
     return listOf(walk -> walk.locks(image));
@@ -116,26 +121,27 @@ public record NeededFile(
    */
   private record Walk(Consumer<NeededFile> each, Predicate<Object> enters) {
     void state(CatalogImage image) {
+      present(image);
+      for (TableHistory history : image.thaw().histories) {
+        history.revisions().forEach(revision -> revision(history, revision));
+        if (history.dropped() != null) {
+          TableView dropped = history.dropped().table();
+          inbox(dropped);
+          rollups("the dropped table ", dropped);
+          history.dropped().keptRejects().forEach(this::rejects);
+        }
+      }
+    }
+
+    void present(CatalogImage image) {
       State state = image.thaw();
       timeline("", image.timeline());
       state.snapshots.forEach(snapshot ->
           timeline(
               "snapshot " + snapshot.name() + " of ",
               Objects.requireNonNull(state.named.find(snapshot.commit()))));
-      state.histories.forEach(
-          history -> history.revisions().forEach(revision -> revision(history, revision)));
       state.tables.forEach(this::inbox);
-      for (TableHistory history : state.histories) {
-        if (history.dropped() != null) {
-          TableView dropped = history.dropped().table();
-          inbox(dropped);
-          rollups("the dropped table ", dropped);
-        }
-      }
-      for (RejectBook book : state.rejectBooks) {
-        String what = "rejected records of stream " + book.stream() + " of " + book.table();
-        book.files().forEach(kept -> each.accept(new NeededFile(what, kept.file(), null)));
-      }
+      state.rejectBooks.forEach(this::rejects);
       for (Job job : state.jobs) {
         FileRef request = job.spec().request();
         if (request != null && !job.finished()) {
@@ -148,6 +154,11 @@ public record NeededFile(
           readAgainBy(job, image.input(lock.id()));
         }
       }
+    }
+
+    private void rejects(RejectBook book) {
+      String what = "rejected records of stream " + book.stream() + " of " + book.table();
+      book.files().forEach(kept -> each.accept(new NeededFile(what, kept.file(), null)));
     }
 
     private void readAgainBy(Job job, Timeline input) {
