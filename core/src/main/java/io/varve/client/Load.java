@@ -56,6 +56,7 @@ public final class Load {
     LongAdder added = new LongAdder();
     LongAdder present = new LongAdder();
     LongAdder repeated = new LongAdder();
+    LongAdder erased = new LongAdder();
     try (var progress = new Progress(output, "Loading", FileBatches.size(files));
         var loading = new InFlight<FileLoad.Loaded>(FileBatches.filesAtATime(files), loaded::add)) {
       var job =
@@ -72,6 +73,7 @@ public final class Load {
               added,
               present,
               repeated,
+              erased,
               new ConcurrentHashMap<>());
       for (Path file : files) {
         loading.start(() -> FileLoad.run(job, file));
@@ -102,7 +104,8 @@ public final class Load {
                 : ", and skipped " + Output.rows(present.sum()) + " loaded before")
             + (repeated.sum() == 0
                 ? ""
-                : ". It is unique, and left out " + Output.rows(repeated.sum()) + " as repeated"));
+                : ". It is unique, and left out " + Output.rows(repeated.sum()) + " as repeated")
+            + Output.erased(erased.sum()));
     List<FileLoad.Loaded> gone =
         loaded.stream().filter(file -> isGone(file, repeated.sum())).toList();
     gone.forEach(each ->

@@ -108,7 +108,11 @@ final class TableRules {
       throw Refusal.invalid(
           "A new table cannot have a closedBefore: leave it out, and POST to the table's /close once it is filled");
     }
-    return store(name, wanted);
+    Outcome stored = store(name, wanted);
+    if (old == null) {
+      new FilterRules(state).created(state.table(name));
+    }
+    return stored;
   }
 
   private Outcome store(String name, TableSchema wanted) {
@@ -127,7 +131,7 @@ final class TableRules {
       TableSchema schema =
           Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(state, old));
       if (state.rules.since(Rules.V6)) {
-        schema = TombstoneRules.notingOtherSources(old.schema(), schema);
+        schema = TombstoneRules.notingOtherSources(state, old, schema);
         ArchiveRules.requireFit(old, schema);
         schema = new ArchiveRules(state).refusingRepeats(old, schema);
         new ClosingRules(state).redefined(old, schema);
@@ -207,6 +211,7 @@ final class TableRules {
   Outcome drop(String name) {
     TableView table = state.table(name);
     new ViewRules(state).requireUnread(table);
+    new FilterRules(state).leaving(table);
     new ClosingRules(state).requireOpen(table);
     new InsertRules(state).tableDropped(name);
     streams.tableDropped(name);

@@ -1,19 +1,13 @@
 package io.varve.worker.job;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.base.Interval;
-import io.varve.base.Mappers;
 import io.varve.cluster.ErasedRows;
-import io.varve.cluster.api.BackfillRequest;
-import io.varve.cluster.api.JobRequest;
-import io.varve.input.BackfillGuards;
+import io.varve.known.KnownBug;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
-import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
 import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
@@ -21,8 +15,6 @@ import io.varve.schema.Transform;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
-import io.varve.timeline.Job;
-import io.varve.timeline.JobSpec;
 import io.varve.timeline.JobSpec.Kind;
 import io.varve.timeline.JobSpec.Mode;
 import io.varve.timeline.TableView;
@@ -31,30 +23,16 @@ import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.Rig;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What comes back of rows that are sent again after a final erasure. */
-final class TombstonesTest {
+final class TombstonesTest extends OnATableWithErasures {
   private static final String PEOPLE = "ts,key,text\n1,7,ann\n1,7,\n1,8,bob\n";
-
-  @TempDir Path scratch;
-  private Rig rig;
-  private long requests;
-
-  @BeforeEach
-  void startAWorker() {
-    rig = new Rig(scratch);
-    rig.startWorker();
-  }
 
   @ParameterizedTest
   @ValueSource(
@@ -99,9 +77,14 @@ final class TombstonesTest {
   void anEventStaysErasedThoughItsRowHadBeenUpdated(String correction) {
     read(Kind.LOAD, PEOPLE);
     correct(correction, Mode.COMMIT);
+    endTheUndoHistory();
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
 
-    read(Kind.BACKFILL, PEOPLE + "2,7,ann\n");
+    assertThat(read(Kind.BACKFILL, PEOPLE).error()).contains(ErasedRows.DOUBT);
+    assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n").error()).contains(ErasedRows.DOUBT);
+    assertThat(read(Kind.LOAD, "ts,key,text\n1,9,ann\n").error()).as("the very row").isNull();
+    assertThat(people()).hasSize(2);
+    read(Kind.BACKFILL, "ts,key,text\n1,7,\n1,8,bob\n2,7,ann\n");
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "2 7 ann");
   }
@@ -153,9 +136,94 @@ final class TombstonesTest {
     rig.define(schema.withColumns(columns));
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
 
-    read(Kind.LOAD, "ts,other,text\n1,5,ann\n1,5,cat\n");
+    assertThat(read(Kind.LOAD, "ts,other,text\n1,5,ann\n").error()).contains(ErasedRows.DOUBT);
+    read(Kind.LOAD, "ts,other,text\n1,7,ann\n1,5,cat\n");
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob", "1 5 cat");
+  }
+
+  /** N4201. */
+  @ParameterizedTest
+  @ValueSource(strings = {"gross", "amount", "text"})
+  void anEventStaysErasedThoughAColumnIsLaterReadOtherwise(String column) {
+    String header = "ts,key,text,amount,other\n";
+    defineGross("amount * 2", "");
+    read(Kind.LOAD, header + "1,7,ann,5,6\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    defineGross(column.equals("gross") ? "amount * 3" : "amount * 2", column);
+
+    assertThat(read(Kind.LOAD, header + "1,7,ann,5,6\n").error()).contains(ErasedRows.DOUBT);
+    assertThat(read(Kind.LOAD, header + "1,8,ann,5,6\n").error()).isNull();
+    assertThat(people()).hasSize(1);
+  }
+
+  /** {@code moved} is read from another field, if it is read from one. */
+  private void defineGross(String sql, String moved) {
+    TableSchema schema = SampleRows.schema(List.of("key"));
+    List<Column> columns = new ArrayList<>(schema.columns());
+    columns.replaceAll(
+        it -> it.name().equals(moved) ? it.readFrom(new InputField(null, false, "other")) : it);
+    columns.add(new Column("gross", ColumnType.LONG));
+    var gross = new Transform.Derived("gross", sql);
+    rig.define(
+        schema.withColumns(columns).transformedBy(Transform.of(List.of(), List.of(gross), null)));
+  }
+
+  @Test
+  void anAddedColumnThatOnlyFollowsFromTheOthersRaisesNoDoubt() {
+    read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+    defineGross("amount * 2", "");
+
+    assertThat(read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n1,8,bob,5\n").error()).isNull();
+    assertThat(people()).containsExactly("1 8 bob");
+  }
+
+  @Test
+  void aDefinitionThatItsTombstonesCannotFollowIsRefused() {
+    read(Kind.LOAD, PEOPLE);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
+    List<Column> columns = new ArrayList<>(schema.columns());
+    columns
+        .subList(3, columns.size())
+        .replaceAll(it -> it.readFrom(new InputField(null, false, "new_" + it.name())));
+
+    Outcome outcome =
+        rig.apply(new Command.PutTable(++requests, Rig.TABLE, schema.withColumns(columns)));
+
+    assertThat(outcome.toString()).contains("Refused", "tombstones");
+  }
+
+  /** N4209. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE text = 'ann'",
+        "REPLACE INTO t OVERWRITE ALL SELECT * FROM t WHERE text IS DISTINCT FROM 'ann'"
+      })
+  void aRowThatACorrectionHadTakenGetsATombstoneToo(String correction) {
+    read(Kind.LOAD, PEOPLE);
+    correct(correction, Mode.COMMIT);
+    correct("DELETE FROM t WHERE text = 'bob'", Mode.COMMIT);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n1,8,bob\n").error()).isNull();
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
+  }
+
+  @Test
+  @KnownBug(id = "N4217", failsWith = "the erased row's event")
+  void anEventStaysErasedThoughTheErasureWentByACorrectedValue() {
+    read(Kind.LOAD, "ts,key,text\n1,7,anm\n");
+    correct("UPDATE t SET text = 'ann'", Mode.COMMIT);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, "ts,key,text\n1,7,anm\n");
+
+    assertThat(rig.entries()).as("the erased row's event").isEmpty();
   }
 
   /** N2640. */
@@ -229,7 +297,8 @@ final class TombstonesTest {
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'bob'");
     erase(Kind.DELETE, "DELETE FROM t WHERE " + condition);
 
-    read(Kind.LOAD, events + "1,7,cat,x\n");
+    assertThat(read(Kind.LOAD, events).error()).contains(ErasedRows.DOUBT);
+    read(Kind.LOAD, "ts,key,text,later\n1,7,ann,\n1,8,bob,\n1,7,cat,x\n");
 
     assertThat(people()).containsExactly("1 7 cat");
   }
@@ -304,6 +373,7 @@ final class TombstonesTest {
           "REPLACE INTO t OVERWRITE ALL SELECT MILLIS_TO_TIMESTAMP(1) AS __time, key * 10 AS key, text, \"real\", wide, flag, amount, \"unset\" FROM t WHERE text = 'ann'",
           Mode.COMMIT);
     }
+    endTheUndoHistory();
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
 
     assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n").error())
@@ -366,53 +436,5 @@ final class TombstonesTest {
     assertThat(read(Kind.LOAD, "ts,key,text,later\n1,7,ann,x\n").error())
         .contains("may be an erased row");
     assertThat(people()).containsExactly("1 8 bob");
-  }
-
-  private void addColumn(String name) {
-    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
-    List<Column> columns = new ArrayList<>(schema.columns());
-    columns.add(new Column(name, ColumnType.STRING));
-    rig.define(schema.withColumns(columns));
-  }
-
-  private Outcome drop(String column) {
-    List<ColumnChange> changes = List.of(new ColumnChange.Drop(column));
-    return rig.apply(new Command.AlterColumns(++requests, Rig.TABLE, changes, null, null, 0));
-  }
-
-  private List<String> people() {
-    return SampleRows.cells(rig.visible()).stream()
-        .map(row -> row.get(0) + " " + row.get(1) + " " + row.get(2))
-        .toList();
-  }
-
-  private void correct(String sql, Mode mode) {
-    run(sql.startsWith("UPDATE") ? Kind.UPDATE : Kind.REPLACE, mode, sql);
-  }
-
-  private void erase(Kind kind, String sql) {
-    run(kind, Mode.FINAL, sql);
-  }
-
-  private void run(Kind kind, Mode mode, String sql) {
-    var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
-    Job job = run(kind, mode, Interval.ALL, new JobRequest(query, false, true).toJson());
-    assertThat(job.error()).isNull();
-    assertThat(job.state()).isEqualTo(Job.State.SUCCEEDED);
-  }
-
-  private Job read(Kind kind, String csv) {
-    rig.lake.open("lake").put("a.csv", csv.getBytes(UTF_8));
-    var allowed = new BackfillGuards.Allowed(false, Set.of("text"));
-    var request =
-        new BackfillRequest("lake", rig.lake.open("lake").list(1), 0, true, null, allowed, false);
-    Interval hours = kind == Kind.LOAD ? Interval.NONE : Rig.hours(0, 1);
-    return run(kind, Mode.COMMIT, hours, Mappers.JSON.writeValueAsString(request));
-  }
-
-  private Job run(Kind kind, Mode mode, Interval hours, String request) {
-    var spec =
-        new JobSpec(Rig.TABLE, hours, request, null, kind, mode, null, null, null, List.of());
-    return rig.await(rig.done(new Command.SubmitJob(++requests, spec)));
   }
 }
