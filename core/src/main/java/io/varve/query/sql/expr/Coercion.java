@@ -36,6 +36,14 @@ public record Coercion(String zone, Literals literals, Use use) {
     return literals.decimals();
   }
 
+  public Clocks clocks() {
+    return new Clocks(this);
+  }
+
+  public Blanks blanks() {
+    return literals.blanks();
+  }
+
   /** Whether a CAST that is written out fails for text that does not parse, as all others do. */
   public boolean castsStrictly() {
     return use != Use.QUERY || literals.castsStrictly();
@@ -57,7 +65,7 @@ public record Coercion(String zone, Literals literals, Use use) {
     if (type == TIMESTAMP) {
       new Slips(this).checkAsTime(given);
     }
-    return converted(given, type);
+    return converted(blanks().as(ParameterType.of(type), given), type);
   }
 
   /** The time of a number that is known to be epoch milliseconds. */
@@ -73,7 +81,9 @@ public record Coercion(String zone, Literals literals, Use use) {
     if (Decimals.isFractional(given)) {
       return fromFractional(given, type);
     }
-    Expr expr = Typed.bare(given);
+    boolean reading = Typed.isReading(given);
+    Expr expr =
+        reading && type != STRING ? clocks().instantOf(Typed.bare(given)) : Typed.bare(given);
     Expr operand =
         expr.type() != type && Exprs.isLongLike(type) ? Exprs.withoutRelabelling(expr) : expr;
     ColumnType from = operand.type();
@@ -86,7 +96,8 @@ public record Coercion(String zone, Literals literals, Use use) {
     }
     if (from == TIMESTAMP && type == STRING) {
       String pattern = Typed.isDate(given) ? DATE_PATTERN : "yyyy-MM-dd HH:mm:ss";
-      return Exprs.call("TIME_FORMAT", STRING, operand, Exprs.of(pattern), Exprs.of(zone));
+      return Exprs.call(
+          "TIME_FORMAT", STRING, operand, Exprs.of(pattern), Exprs.of(reading ? Clocks.UTC : zone));
     }
     return new Expr.Cast(operand, type);
   }
@@ -180,7 +191,8 @@ public record Coercion(String zone, Literals literals, Use use) {
   }
 
   /** Brings the values that one expression may yield to one type. */
-  public List<Expr> alternatives(List<Expr> given) {
+  public List<Expr> alternatives(List<Expr> values) {
+    List<Expr> given = blanks().alike(values);
     if (given.stream().allMatch(Typed::isUntyped)) {
       return given;
     }
@@ -220,8 +232,8 @@ public record Coercion(String zone, Literals literals, Use use) {
     boolean dates = all(typed, Typed::isDate);
     List<Expr> plain = Exprs.map(typed, value -> cast(value, type));
     boolean clocks = all(given, value -> Typed.isClock(value) || Typed.isText(value));
-    if (clocks && typed.stream().anyMatch(Typed::isForeignClock)) {
-      return Exprs.map(plain, Typed::foreignClock);
+    if (clocks && typed.stream().anyMatch(Typed::isReading)) {
+      return clocks().alternatives(typed);
     }
     if (!dates && all(typed, Typed::isFromDate)) {
       return Exprs.map(plain, Typed::timeOfDate);
@@ -230,7 +242,8 @@ public record Coercion(String zone, Literals literals, Use use) {
   }
 
   /** A number for arithmetic: text is read as a double, and a boolean as 0 or 1. */
-  public Expr number(Expr expr, String use) {
+  public Expr number(Expr given, String use) {
+    Expr expr = blanks().byDefaultAs(ParameterType.DECIMAL, given);
     if (Typed.isUntyped(expr)) {
       return cast(expr, LONG);
     }
@@ -282,8 +295,15 @@ public record Coercion(String zone, Literals literals, Use use) {
         Decimals.formOf(divisor));
   }
 
+  /** Prepares values that are compared with each other. */
+  public List<Expr> comparable(List<Expr> values) {
+    return clocks().alike(blanks().alike(values));
+  }
+
   public Expr compare(Expr.Compare.Op op, Expr left, Expr right) {
-    return new Comparisons(this).compare(op, Decimals.shown(left), Decimals.shown(right));
+    List<Expr> sides = comparable(List.of(left, right));
+    return new Comparisons(this)
+        .compare(op, Decimals.shown(sides.getFirst()), Decimals.shown(sides.getLast()));
   }
 
   public Expr condition(Expr expr, String use) {
