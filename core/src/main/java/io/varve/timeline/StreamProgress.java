@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.timeline.command.LogPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param commit at which all this held, or 0 from release 0.4.0
  * @param heldFiles of rejected records that are not listed only because earlier rows are set aside
  * @param latestEvents the greatest event time of each partition that has had an event
+ * @param epochs those of the committed positions, or none from release 0.6.0
  */
 public record StreamProgress(
     Map<Integer, Long> committed,
@@ -30,11 +32,20 @@ public record StreamProgress(
     List<FormerSource> formerSources,
     long commit,
     List<RejectFile> heldFiles,
-    Map<Integer, Long> latestEvents) {
+    Map<Integer, Long> latestEvents,
+    Map<Integer, Integer> epochs) {
   public StreamProgress {
     formerSources = Objects.requireNonNullElse(formerSources, List.of());
     heldFiles = Objects.requireNonNullElse(heldFiles, List.of());
     latestEvents = Objects.requireNonNullElse(latestEvents, Map.of());
+    epochs = Objects.requireNonNullElse(epochs, Map.of());
+  }
+
+  /** It is the log's start for a partition that has none yet. */
+  public LogPosition position(int partition) {
+    return new LogPosition(
+        Math.max(0, committed.getOrDefault(partition, 0L)),
+        epochs.getOrDefault(partition, LogPosition.NO_EPOCH));
   }
 
   /** Whether some partition is to go on from an end of its log that no writer has found yet. */
@@ -72,6 +83,7 @@ public record StreamProgress(
         formerSources,
         commit,
         heldFiles,
-        latestEvents);
+        latestEvents,
+        epochs);
   }
 }

@@ -79,7 +79,7 @@ final class Broker {
             ends.put(partition, topic.ranges().get(partition).latest());
           }
           ends.values().removeIf(end -> end == 0);
-          return new WriterApi.TopicEnds(topic.id(), ends, topic.openFrom());
+          return new WriterApi.TopicEnds(topic.id(), ends, topic.openFrom(), topic.leaders());
         });
   }
 

@@ -69,7 +69,6 @@ class OpenTransactionCutTest extends OnStreams {
 
   /** The second transaction stands for any lag that began after the cut. */
   @Test
-  @KnownBug(id = "N4279", failsWith = "the repeated request")
   void aRepeatWaitsOnlyForTheRecordsBeforeItsCut() {
     kafka.createTopic(name, 1);
     startStream();

@@ -3,7 +3,6 @@ package io.varve.bench.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.KafkaBroker;
-import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -64,7 +63,6 @@ class PartedLogsTest extends OnStreams {
   }
 
   @Test
-  @KnownBug(id = "N4270", failsWith = "each event once")
   void aResetReadsNothingTwiceOnceTheOldLogIsBack() {
     readFrom(oldLeader.address());
     awaitCommitted();
@@ -84,7 +82,6 @@ class PartedLogsTest extends OnStreams {
 
   /** The task keeps its connection to the old leader, as it does until it hears of the election. */
   @Test
-  @KnownBug(id = "N4271", failsWith = "the check before a backfill")
   void aStreamHasNotCaughtUpWithALogThatEndsBeforeItsOffset() throws IOException {
     try (var bootstrap = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       Thread.startVirtualThread(() -> lead(bootstrap));

@@ -15,6 +15,7 @@ import io.varve.rpc.Wire;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.LogPosition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -225,9 +226,23 @@ public final class WriterApi {
    *
    * @param openFrom where their first open transactions begin. It is null from release 0.4.0, whose
    *     offsets end there.
+   * @param leaders each leader's epoch, and where the earlier epochs end in its log. It is null
+   *     from release 0.6.0.
    */
   public record TopicEnds(
-      String topicId, Map<Integer, Long> offsets, @Nullable Map<Integer, Long> openFrom) {
+      String topicId,
+      Map<Integer, Long> offsets,
+      @Nullable Map<Integer, Long> openFrom,
+      @Nullable Map<Integer, LogPosition> leaders) {
+    /** Whether a position lies past records that the leader does not have. */
+    public boolean partsFrom(int partition, LogPosition position) {
+      LogPosition leader = leaders == null ? null : leaders.get(partition);
+      return leader != null
+          && position.epoch() != LogPosition.NO_EPOCH
+          && position.epoch() < leader.epoch()
+          && position.offset() > leader.offset();
+    }
+
     public boolean hadOpenTransactionBy(int partition, long offset) {
       return openFrom != null && openFrom.getOrDefault(partition, Long.MAX_VALUE) <= offset;
     }

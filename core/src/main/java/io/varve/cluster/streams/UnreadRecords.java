@@ -10,7 +10,9 @@ import io.varve.cluster.api.WriterApi.TopicEnds;
 import io.varve.cluster.link.MetaClient;
 import io.varve.cluster.metadata.MetaApi.StreamName;
 import io.varve.rpc.Rpc;
+import io.varve.timeline.Arrival;
 import io.varve.timeline.Node;
+import io.varve.timeline.StreamProgress;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
@@ -204,11 +206,18 @@ public final class UnreadRecords {
     }
 
     private Optional<Behind> unreadBefore(TopicEnds target, TableView table) {
-      Map<Integer, Long> committed = meta.progress(name.table(), name.stream()).join().committed();
+      StreamProgress progress = meta.progress(name.table(), name.stream()).join();
+      for (int partition : progress.committed().keySet()) {
+        if (target.partsFrom(partition, progress.position(partition))) {
+          return behind(
+              "has read records of partition %d that its new leader lacks.".formatted(partition),
+              false);
+        }
+      }
       long unread = 0;
       String transaction = "";
-      for (Map.Entry<Integer, Long> end : target.offsets().entrySet()) {
-        long at = Math.max(0, committed.getOrDefault(end.getKey(), 0L));
+      for (Map.Entry<Integer, Long> end : goal(target, table).entrySet()) {
+        long at = progress.position(end.getKey()).offset();
         unread += Math.max(0, end.getValue() - at);
         if (at < end.getValue() && target.hadOpenTransactionBy(end.getKey(), at)) {
           transaction =
@@ -232,6 +241,15 @@ public final class UnreadRecords {
                 new Command.RequestFlush(request, name.table(), Interval.ALL).meantFor(table));
       }
       return behind("is %d offsets behind Kafka.".formatted(unread) + transaction, false);
+    }
+
+    /** A repeat has its first try's cut, and needs nothing that came after that. */
+    private Map<Integer, Long> goal(TopicEnds found, TableView table) {
+      Arrival known = table.arrivalIndex().find(arrival);
+      if (known == null || known.cut() == null) {
+        return found.offsets();
+      }
+      return known.fills() ? known.ends().getOrDefault(found.topicId(), found.offsets()) : Map.of();
     }
 
     private @Nullable TopicEnds askForEnds() {

@@ -229,7 +229,8 @@ public final class CatalogImage {
         new FormerSourceRules(state).of(rejects),
         timeline.commit(),
         TakeBackRules.heldFiles(state, rejects),
-        stream == null ? Map.of() : book.latestEvents(stream));
+        stream == null ? Map.of() : book.latestEvents(stream),
+        stream == null ? Map.of() : book.epochs(stream));
   }
 
   /**

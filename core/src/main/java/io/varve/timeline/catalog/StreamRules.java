@@ -7,6 +7,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.LostRecords;
 import io.varve.timeline.command.OlderColumns;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.ReadSpan;
@@ -212,6 +213,7 @@ final class StreamRules {
           }
           new TombstoneRules(state, tasks).beforeReset(table, topicId, partition);
           place(table, topicId, partition, LogPosition.at(offset));
+          resets.afterMove(command, topicId, partition);
         });
     update(
         table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()), false);
@@ -260,7 +262,7 @@ final class StreamRules {
                 why,
                 old.shown(),
                 old.span(),
-                resets.afterStop(old, command.lostFrom()),
+                resets.afterStop(old, command),
                 old.latest())));
     return state.done();
   }
@@ -322,13 +324,14 @@ final class StreamRules {
     Map<Integer, String> stopped = book.stopped(command.topicId(), task.partitions());
     if (!state.rules.since(Rules.V5)) {
       return new Outcome.TaskStarted(
-          positions, state.retentionMillis(), stopped, null, null, null, null);
+          positions, state.retentionMillis(), stopped, null, null, null, null, null);
     }
     Map<Integer, Integer> epochs = new TreeMap<>();
     Map<Integer, LogPosition> debts = new TreeMap<>();
     Map<Integer, ReadSpan> spans = new TreeMap<>();
     Map<Integer, Long> owed = new TreeMap<>();
     Map<Integer, List<OlderColumns>> older = new TreeMap<>();
+    Map<Integer, List<LostRecords>> lost = new TreeMap<>();
     for (int partition : task.partitions()) {
       TableBook.Offset offset = Objects.requireNonNull(book.offset(command.topicId(), partition));
       epochs.put(partition, command.ranges().get(partition).epoch());
@@ -336,11 +339,19 @@ final class StreamRules {
       spans.computeIfAbsent(partition, _ -> offset.span());
       owed.put(partition, offset.owedBelow());
       older.put(partition, offset.olderColumns());
+      lost.computeIfAbsent(partition, _ -> offset.past() == null ? null : offset.past().lost());
     }
     older.values().removeIf(List::isEmpty);
     state.taskBooks = state.taskBooks.with(tasks.book(task.id()).withEpochsOfAtLeast(epochs));
     return new Outcome.TaskStarted(
-        positions, state.retentionMillis(), stopped, debts, spans, owed, older);
+        positions,
+        state.retentionMillis(),
+        stopped,
+        debts,
+        spans,
+        owed,
+        older,
+        lost.isEmpty() ? null : lost);
   }
 
   private @Nullable String obstacleToReading(

@@ -5,7 +5,9 @@ import io.varve.base.Interval;
 import io.varve.base.Since;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StreamView;
+import io.varve.timeline.command.Command.StopPartition.Cause;
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.LostRecords;
 import io.varve.timeline.command.OlderColumns;
 import io.varve.timeline.command.ReadSpan;
 import io.varve.timeline.index.Index;
@@ -125,10 +127,25 @@ record TableBook(
    * @param lostFrom while it is stopped, from where on Kafka has lost the records that were read
    * @param rewoundIn its latest reset, if that went back to all that was not sealed, and the
    *     partition has not stopped since. Otherwise 0.
+   * @param cause while it is stopped, why
+   * @param lost what resets have left behind after unclean elections, oldest first
    */
   @Since(6)
-  record Past(@Nullable Long taken, @Nullable Long lostFrom, long rewoundIn) {
-    static final Past NONE = new Past(null, null, 0);
+  record Past(
+      @Nullable Long taken,
+      @Nullable Long lostFrom,
+      long rewoundIn,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Cause cause,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<LostRecords> lost) {
+    static final Past NONE = new Past(null, null, 0, null, null);
+
+    Past withTaken(@Nullable Long other) {
+      return new Past(other, lostFrom, rewoundIn, cause, lost);
+    }
+
+    Past withoutLost() {
+      return new Past(taken, lostFrom, rewoundIn, cause, null);
+    }
   }
 
   /**
@@ -277,6 +294,17 @@ record TableBook(
       Index.of(OFFSETS, offsets)
           .between(new Partition(topicId, 0), new Partition(topicId, Integer.MAX_VALUE))
           .forEach(offset -> result.put(offset.partition().number(), offset.next().offset()));
+    }
+    return result;
+  }
+
+  /** The epoch of each position in a stream's topic. */
+  Map<Integer, Integer> epochs(StreamView stream) {
+    Map<Integer, Integer> result = new TreeMap<>();
+    for (Offset offset : offsets) {
+      if (offset.partition().topicId().equals(stream.topicId())) {
+        result.put(offset.partition().number(), offset.next().epoch());
+      }
     }
     return result;
   }

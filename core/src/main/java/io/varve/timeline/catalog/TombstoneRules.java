@@ -8,6 +8,7 @@ import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.OlderRecords;
 import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Tombstones;
 import io.varve.timeline.command.Command;
@@ -70,7 +71,7 @@ record TombstoneRules(State state, TaskRules tasks) {
       Tombstones.Scope scope = each.form().scope();
       if (obstacle(each.form(), schema) == null) {
         boolean isDated = scope.dropsOlder() || (strict && scope == Tombstones.Scope.ROW);
-        Tombstones dated = isDated ? each.with(recordsSoFar(lock.table())) : each;
+        Tombstones dated = isDated ? each.with(recordsSoFar(lock.table(), scope)) : each;
         following(fitted(dated, schema), reread, schema)
             .forEach(some -> add(state.table(lock.table()), some));
       } else if (scope == Tombstones.Scope.ROW) {
@@ -159,7 +160,7 @@ record TombstoneRules(State state, TaskRules tasks) {
   }
 
   /** Rows that wait to be sealed come after the erasure. */
-  private OlderRecords recordsSoFar(String table) {
+  private OlderRecords recordsSoFar(String table, Tombstones.Scope scope) {
     Map<String, List<Long>> offsets = new TreeMap<>();
     for (TableBook.Offset offset : TakeBackRules.sealedBook(state, table).offsets()) {
       List<Long> ends =
@@ -167,7 +168,23 @@ record TombstoneRules(State state, TaskRules tasks) {
       ends.addAll(Collections.nCopies(offset.partition().number() - ends.size(), 0L));
       ends.add(Math.max(offset.taken(), offset.committed()));
     }
-    return new OlderRecords(state.wallMillis, offsets);
+    Map<String, Long> unread = new TreeMap<>();
+    // Other scopes are about one row's event, which the table had read.
+    if (state.rules.since(Rules.V7) && scope == Tombstones.Scope.OLDER_RECORDS) {
+      offsets.keySet().stream()
+          .filter(topicId -> !keepsUp(state.table(table), topicId))
+          .forEach(topicId -> unread.put(topicId, state.wallMillis));
+    }
+    return new OlderRecords(state.wallMillis, offsets, unread);
+  }
+
+  private static boolean keepsUp(TableView table, String topicId) {
+    return table.streams().stream()
+        .filter(each -> each.state() == StreamView.State.RUNNING && topicId.equals(each.topicId()))
+        .filter(each -> each.rejecting() != StreamView.Rejecting.FULL)
+        .anyMatch(each ->
+            table.tasksOf(each.name()).stream()
+                .noneMatch(task -> task.lacksWriter() || task.lagging() || task.error() != null));
   }
 
   /** Records that take the offsets of those that Kafka has lost are new. */

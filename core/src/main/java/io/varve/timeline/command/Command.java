@@ -258,8 +258,27 @@ public sealed interface Command {
       long task,
       int partition,
       String why,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lostFrom)
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lostFrom,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Cause cause)
       implements Command {
+    @Since(7)
+    public enum Cause {
+      /** The position has expired. Later records may be there still, whatever lostFrom says. */
+      EXPIRY,
+
+      /** A later leader lacks the records, and an earlier one may come back with them. */
+      ELECTION
+    }
+
+    public StopPartition(long task, int partition, String why, @Nullable Long lostFrom) {
+      this(task, partition, why, lostFrom, null);
+    }
+
+    @Override
+    public Command beforeVersion7() {
+      return new StopPartition(task, partition, why, lostFrom);
+    }
+
     @Override
     public Command beforeVersion6() {
       return new StopPartition(task, partition, why, null);

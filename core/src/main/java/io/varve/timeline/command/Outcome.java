@@ -35,6 +35,7 @@ public sealed interface Outcome {
    * @param spans what earlier tasks have read
    * @param owedBelow for each partition, the offset from which on no row can have been shown
    * @param olderColumns for the partitions whose rows were shown before a column was added
+   * @param lost the committed records that Kafka may give again
    */
   record TaskStarted(
       Map<Integer, LogPosition> positions,
@@ -45,7 +46,9 @@ public sealed interface Outcome {
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> owedBelow,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
-          @Nullable Map<Integer, List<OlderColumns>> olderColumns)
+          @Nullable Map<Integer, List<OlderColumns>> olderColumns,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable Map<Integer, List<LostRecords>> lost)
       implements Outcome {
     public TaskStarted {
       stopped = Objects.requireNonNullElse(stopped, Map.of());

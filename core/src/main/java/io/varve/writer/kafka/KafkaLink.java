@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.Metadata;
@@ -50,6 +51,9 @@ final class KafkaLink implements AutoCloseable {
 
   /** A leader that is this late with an answer is no better to ask than any other broker. */
   private static final Duration OVERDUE = Duration.ofSeconds(1);
+
+  /** How long the first bootstrap server has to itself, which leaves a backfill's cut in time. */
+  private static final Duration HEAD_START = Duration.ofMillis(200);
 
   private final String topic;
   private final ConsumerConfig config;
@@ -182,6 +186,12 @@ final class KafkaLink implements AutoCloseable {
 
   Metadata.LeaderAndEpoch leaderOf(int partition) {
     return metadata.currentLeader(new TopicPartition(topic, partition));
+  }
+
+  /** Goes by what it last heard. */
+  boolean isInSync(int partition, int broker) {
+    PartitionInfo info = metadata.fetch().partition(new TopicPartition(topic, partition));
+    return info != null && Stream.of(info.inSyncReplicas()).anyMatch(node -> node.id() == broker);
   }
 
   /** What to tell of a partition about which no broker answers. */
@@ -339,6 +349,10 @@ final class KafkaLink implements AutoCloseable {
     boolean queued =
         connections.isReceiving() && connections.silentFor(TIMEOUT.toMillis()).isEmpty();
     waitedMillis = pauses.anyIsPaused() ? 0 : waitedMillis + (queued ? 0 : waited);
+    if (waitedMillis >= HEAD_START.toMillis() && metadata.fetch().isBootstrapConfigured()) {
+      // The client would wait for the one that it picked, but takes any that becomes ready.
+      metadata.fetch().nodes().forEach(this::isReady);
+    }
     if (waitedMillis > TIMEOUT.toMillis() + lastHoldMillis) {
       throw new KafkaException(
           "Kafka does not answer at %s, with security.protocol %s."

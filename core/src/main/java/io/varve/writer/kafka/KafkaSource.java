@@ -327,7 +327,7 @@ public final class KafkaSource implements RecordSource {
     Fetch loss =
         switch (Objects.requireNonNull(cursor.loss())) {
           case PartitionCursor.CutBack cut ->
-              new Diverged(cursor.partition(), cut.offset(), cut.exact());
+              new Diverged(cursor.partition(), cut.offset(), cut.exact(), cut.elected());
           case PartitionCursor.Disordered _ -> new Disordered(cursor.partition());
           case PartitionCursor.Stranger stranger ->
               new Stranger(cursor.partition(), stranger.offset());

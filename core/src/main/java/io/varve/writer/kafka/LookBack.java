@@ -130,6 +130,6 @@ final class LookBack {
       return new Sound(log.position().offset() == position.offset() ? log.position() : position);
     }
     proven = found == position.print();
-    return proven ? new Sound(position) : new Cut(new CutBack(position.offset() - 1, false));
+    return proven ? new Sound(position) : new Cut(new CutBack(position.offset() - 1, false, false));
   }
 }

@@ -41,8 +41,11 @@ final class PartitionCursor implements AutoCloseable {
   /** {@code ofEpoch} if the leader knows nothing of the position's epoch. */
   record Gone(boolean ofEpoch) implements Loss {}
 
-  /** If it is not exact, the logs may part before the offset. */
-  record CutBack(long offset, boolean exact) implements Loss {}
+  /**
+   * If it is not exact, the logs may part before the offset. It is {@code elected} if the leader's
+   * epochs show it, so that no new record has the lost ones' epoch.
+   */
+  record CutBack(long offset, boolean exact, boolean elected) implements Loss {}
 
   /** The next batch claims earlier offsets, so another fetch might pass over it unnoticed. */
   record Disordered() implements Loss {}
@@ -200,6 +203,12 @@ final class PartitionCursor implements AutoCloseable {
     if (needsCheck() || now - replicaSinceNanos > REPLICA_LEASE.toNanos()) {
       replica = NO_REPLICA;
     }
+    if (replica != NO_REPLICA && !link.isInSync(partition, replica)) {
+      // If the leader has only just taken it back, it names it again until the link has heard so.
+      replica = NO_REPLICA;
+      retryAtNanos = now + KafkaLink.RETRY.toNanos();
+      link.refresh();
+    }
     if (now - retryAtNanos < 0) {
       return null;
     }
@@ -233,6 +242,7 @@ final class PartitionCursor implements AutoCloseable {
   /** Takes the leader's word on where the position's epoch ends. */
   void onChecked(EpochEndOffset answer) {
     lookBack.suspect(null);
+    boolean elected = leaderEpoch.filter(epoch -> epoch > position.epoch()).isPresent();
     if (answer.errorCode() != Errors.NONE.code()) {
       onError(Errors.forCode(answer.errorCode()));
     } else if (leaderEpoch.filter(epoch -> epoch < position.epoch()).isPresent()) {
@@ -243,7 +253,8 @@ final class PartitionCursor implements AutoCloseable {
       loss = new Gone(true);
     } else if (answer.leaderEpoch() < position.epoch() && position.trace() != null) {
       // Records of that epoch were read, and this leader has none, however long its log is.
-      var cut = new CutBack(Math.min(answer.endOffset(), position.trace().epochStart()), false);
+      var cut =
+          new CutBack(Math.min(answer.endOffset(), position.trace().epochStart()), false, elected);
       if (answer.endOffset() < position.offset()) {
         loss = cut;
       } else {
@@ -251,7 +262,7 @@ final class PartitionCursor implements AutoCloseable {
         checked = true;
       }
     } else if (answer.endOffset() < position.offset()) {
-      loss = new CutBack(answer.endOffset(), true);
+      loss = new CutBack(answer.endOffset(), true, elected);
     } else {
       checked = true;
     }

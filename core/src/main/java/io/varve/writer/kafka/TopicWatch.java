@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.IsolationLevel;
@@ -26,6 +27,9 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfig
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -33,6 +37,8 @@ import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.jspecify.annotations.Nullable;
 
 /** Asks brokers for a topic's id and its partitions' ranges. Its calls block. */
@@ -69,12 +75,56 @@ record TopicWatch(KafkaLink link) {
         new Topic(
             id.toString(),
             partitions.stream().map(each -> found.getOrDefault(each, OffsetRange.UNKNOWN)).toList(),
-            openFrom);
+            openFrom,
+            certain ? leaders(found) : Map.of());
     link.awaitRefresh();
     if (!matches(topic)) {
       throw new IllegalStateException("it is being changed.");
     }
     return topic;
+  }
+
+  /** The epoch of each leader that told a range, and where the earlier epochs end in its log. */
+  private Map<Integer, LogPosition> leaders(Map<Integer, OffsetRange> ranges) {
+    Map<Integer, LogPosition> found = new TreeMap<>();
+    for (List<Integer> led :
+        byLeader(
+            ranges.keySet().stream()
+                .filter(each -> Objects.requireNonNull(ranges.get(each)).epoch() > 0)
+                .toList())) {
+      var topic = new OffsetForLeaderTopic().setTopic(link.topic());
+      for (int partition : led) {
+        int epoch = Objects.requireNonNull(ranges.get(partition)).epoch();
+        topic
+            .partitions()
+            .add(
+                new OffsetForLeaderPartition()
+                    .setPartition(partition)
+                    .setCurrentLeaderEpoch(epoch)
+                    .setLeaderEpoch(epoch - 1));
+      }
+      var topics = new OffsetForLeaderTopicCollection(List.of(topic).iterator());
+      if (!(call(led.getFirst(), OffsetsForLeaderEpochRequest.Builder.forConsumer(topics))
+          instanceof OffsetsForLeaderEpochResponse reply)) {
+        throw new KafkaException(link.whyUnserved(led.getFirst()));
+      }
+      for (var told : reply.data().topics()) {
+        for (var end : told.partitions()) {
+          Errors.forCode(end.errorCode()).maybeThrow();
+          if (end.endOffset() >= 0) {
+            int epoch = Objects.requireNonNull(ranges.get(end.partition())).epoch();
+            found.put(end.partition(), new LogPosition(end.endOffset(), epoch));
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  private Collection<List<Integer>> byLeader(List<Integer> partitions) {
+    return partitions.stream()
+        .collect(Collectors.groupingBy(each -> link.leaderOf(each).leader))
+        .values();
   }
 
   /** Goes by what the link last heard. */

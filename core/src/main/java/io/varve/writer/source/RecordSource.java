@@ -34,8 +34,17 @@ public interface RecordSource extends AutoCloseable {
    * A topic's identity, and the offsets that each of its partitions has acknowledged.
    *
    * @param openFrom where a partition's first open transaction begins, if it has one
+   * @param leaders each leader's epoch, and where the earlier epochs end, if that was asked
    */
-  record Topic(String id, List<OffsetRange> ranges, Map<Integer, Long> openFrom) {
+  record Topic(
+      String id,
+      List<OffsetRange> ranges,
+      Map<Integer, Long> openFrom,
+      Map<Integer, LogPosition> leaders) {
+    public Topic(String id, List<OffsetRange> ranges, Map<Integer, Long> openFrom) {
+      this(id, ranges, openFrom, Map.of());
+    }
+
     public Topic(String id, List<OffsetRange> ranges) {
       this(id, ranges, Map.of());
     }
@@ -127,8 +136,9 @@ public interface RecordSource extends AutoCloseable {
    * From this offset on, the partition no longer holds the records that were read.
    *
    * @param exact false if it may have lost earlier ones too
+   * @param elected whether a later leader's epochs show it
    */
-  record Diverged(int partition, long from, boolean exact) implements Fetch {}
+  record Diverged(int partition, long from, boolean exact, boolean elected) implements Fetch {}
 
   /** The partition's next batch claims offsets that earlier ones had. */
   record Disordered(int partition) implements Fetch {}

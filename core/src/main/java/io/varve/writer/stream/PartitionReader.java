@@ -4,7 +4,9 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Command.OffsetRange;
+import io.varve.timeline.command.Command.StopPartition.Cause;
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.LostRecords;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.ReadSpan;
 import io.varve.writer.source.RecordSource;
@@ -57,6 +59,7 @@ final class PartitionReader {
   private final Set<Integer> parked = new HashSet<>();
 
   private ShownMarks shown = new ShownMarks(Map.of());
+  private ReturnedRecords returned = new ReturnedRecords(Map.of());
   private Topic topic = new Topic("", List.of());
 
   /** {@code onPositions} hears the committed offsets whenever the topic has been looked up. */
@@ -107,6 +110,7 @@ final class PartitionReader {
       }
     }
     topic = found;
+    returned = new ReturnedRecords(Objects.requireNonNullElse(started.lost(), Map.of()));
     source.recall(Objects.requireNonNullElse(started.spans(), Map.of()));
     take(started);
     then.run();
@@ -205,6 +209,7 @@ final class PartitionReader {
         setAside(
             cut.partition(),
             cut.from(),
+            cut.elected() ? Cause.ELECTION : null,
             wanted ->
                 "its log was cut back to offset %d%s, after it had been read up to %d"
                     .formatted(cut.from(), cut.exact() ? "" : " or earlier", wanted));
@@ -213,7 +218,6 @@ final class PartitionReader {
       case Disordered damaged -> {
         setAside(
             damaged.partition(),
-            null,
             wanted ->
                 "the batch at offset %d has a damaged first offset, which overlaps earlier ones"
                     .formatted(wanted));
@@ -222,7 +226,6 @@ final class PartitionReader {
       case Stranger stranger -> {
         setAside(
             stranger.partition(),
-            null,
             wanted ->
                 "it had been read up to %d, but offset %d now holds a record that was never read. Its log was cut back to there or earlier, or a batch's first offset is damaged"
                     .formatted(wanted, stranger.offset()));
@@ -236,13 +239,17 @@ final class PartitionReader {
     }
   }
 
-  private void onRecords(Records records, Consumer<Records> then) {
-    Set<Integer> replaced = shown.beyond(next).replacedIn(records);
-    if (!replaced.isEmpty()) {
+  private void onRecords(Records fetched, Consumer<Records> then) {
+    Set<Integer> replaced = shown.beyond(next).replacedIn(fetched);
+    ReturnedRecords ahead = returned.beyond(next);
+    Map<Integer, LostRecords> doubted = ahead.doubtedIn(fetched);
+    if (!replaced.isEmpty() || !doubted.isEmpty()) {
       replaced.forEach(this::setAsideForShownRows);
+      doubted.forEach(this::setAsideAsReturned);
       read(then);
       return;
     }
+    Records records = ahead.leftOutOf(fetched);
     next.putAll(records.next());
     if (records.next().entrySet().stream()
         .noneMatch(each -> each.getValue().epoch() > topic.ranges().get(each.getKey()).epoch())) {
@@ -268,16 +275,31 @@ final class PartitionReader {
   private void setAsideForShownRows(int partition) {
     setAside(
         partition,
-        null,
         wanted ->
             "Kafka has lost records before offset %d that queries have shown and that are not committed. It is read up to %d"
                 .formatted(shown.offsetOf(partition), wanted));
   }
 
+  private void setAsideAsReturned(int partition, LostRecords lost) {
+    setAside(
+        partition,
+        wanted ->
+            "it is read up to %d, and Kafka seems to have got back records that it had lost. The table has those up to offset %d, so going on from an earlier one takes \"readAgain\""
+                .formatted(wanted, lost.to()));
+  }
+
   private void setAsideAsGone(int partition, OffsetRange held) {
     LogPosition position = next.get(partition);
     boolean expired = position != null && position.offset() < held.earliest();
-    setAside(partition, expired ? 0 : held.latest(), wanted -> whyGone(wanted, held));
+    setAside(
+        partition,
+        expired ? 0 : held.latest(),
+        expired ? Cause.EXPIRY : null,
+        wanted -> whyGone(wanted, held));
+  }
+
+  private void setAside(int partition, LongFunction<String> why) {
+    setAside(partition, null, null, why);
   }
 
   /**
@@ -285,7 +307,8 @@ final class PartitionReader {
    *
    * @param lostFrom as in {@link Command.StopPartition}
    */
-  private void setAside(int partition, @Nullable Long lostFrom, LongFunction<String> why) {
+  private void setAside(
+      int partition, @Nullable Long lostFrom, @Nullable Cause cause, LongFunction<String> why) {
     if (passedOver.contains(partition)) {
       parked.add(partition);
       return;
@@ -298,7 +321,7 @@ final class PartitionReader {
           "Partition %d is stopped: %s. Reset it to go on."
               .formatted(partition, why.apply(wanted.offset()));
       channel.submit(
-          new Command.StopPartition(channel.task(), partition, problem, lostFrom),
+          new Command.StopPartition(channel.task(), partition, problem, lostFrom, cause),
           _ -> {
             stopping.remove(partition);
             channel.report(subject(partition), problem);

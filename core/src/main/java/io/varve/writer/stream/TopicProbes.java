@@ -54,7 +54,7 @@ public final class TopicProbes {
               ends.put(partition, range.latest());
             }
           }
-          return new WriterApi.TopicEnds(topic.id(), ends, topic.openFrom());
+          return new WriterApi.TopicEnds(topic.id(), ends, topic.openFrom(), topic.leaders());
         });
   }
 

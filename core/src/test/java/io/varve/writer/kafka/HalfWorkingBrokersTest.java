@@ -44,7 +44,6 @@ class HalfWorkingBrokersTest {
   }
 
   @Test
-  @KnownBug(id = "N4274", failsWith = "read from the leader")
   void aStreamLeavesAFollowerThatIsOutOfSync() {
     leader.nearest = 1;
     try (var reader = new ScriptedReader(leader, Map.of())) {
@@ -62,7 +61,6 @@ class HalfWorkingBrokersTest {
 
   /** Kafka's client picks the server that it asks first at random. */
   @Test
-  @KnownBug(id = "N4275", failsWith = "Kafka does not answer")
   void aBootstrapServerThatHangsIsPassedOver() {
     leader.lagging = Set.of(1);
     leader.fenced = Set.of(1);

@@ -120,7 +120,7 @@ class PartitionCursorTest implements PartitionCursor.Leader {
     LogPosition latest = read(connect(new LogPosition(20, EPOCH))).position();
     log = batches("new", 0, 10, 20);
 
-    assertThat(read(connect(latest)).loss()).isEqualTo(new CutBack(19, false));
+    assertThat(read(connect(latest)).loss()).isEqualTo(new CutBack(19, false, false));
     assertThat(taken).isEmpty();
   }
 
@@ -164,7 +164,7 @@ class PartitionCursorTest implements PartitionCursor.Leader {
 
     cursor.onChecked(new EpochEndOffset().setLeaderEpoch(EPOCH - 1).setEndOffset(40));
 
-    assertThat(read(cursor).loss()).isEqualTo(compacted ? null : new CutBack(0, false));
+    assertThat(read(cursor).loss()).isEqualTo(compacted ? null : new CutBack(0, false, true));
     assertThat(taken).isEqualTo(compacted ? offsets(40, END) : List.of());
   }
 

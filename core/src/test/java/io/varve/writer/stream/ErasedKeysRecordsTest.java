@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.base.Interval;
 import io.varve.cluster.ErasedRows;
 import io.varve.input.RecordReader;
-import io.varve.known.KnownBug;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.Tombstones;
@@ -24,7 +23,6 @@ final class ErasedKeysRecordsTest {
   private final WriterRig rig = new WriterRig(1).withStream();
 
   @Test
-  @KnownBug(id = "N4276", failsWith = "the erased key's rows")
   void afterAStopForOffsetsThatHaveExpired() {
     send(1, 2, KEY, 8);
     eraseTheKey();
@@ -38,7 +36,6 @@ final class ErasedKeysRecordsTest {
   }
 
   @Test
-  @KnownBug(id = "N4277", failsWith = "the erased key's rows")
   void afterTheStreamWasDeletedAndMadeAgain() {
     send(KEY);
     rig.meta.done(new Command.DeleteStream(rig.request(), TABLE, STREAM));
