@@ -46,7 +46,7 @@ public final class RouterNode implements RoleNode {
     node.routes().explainWith(meta::forUsers);
     queries.hearSuspicions(node.rpcServer());
     Appends appends = IngestRoutes.register(node, meta, queries::awaitVisible, queries::serving);
-    var unread = new UnreadRecords(meta, node.rpc());
+    var unread = new UnreadRecords(meta, node.rpc(), node.identity().protocols());
     ApiRoutes.install(node, meta, queries, unread);
     ConsoleRoutes.install(node.routes(), meta.feed());
     SqlRoutes.Installed sql =

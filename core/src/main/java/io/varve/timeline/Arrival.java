@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lateCommits those of streams whose rows in its hours are all late, where entries do not
  *     tell that
  * @param cut null under version 5 of the rules, which makes it a {@link WaitingBackfill}
+ * @param doubts by topic id, while it fills
  */
 @Since(5)
 public record Arrival(
@@ -29,26 +30,27 @@ public record Arrival(
     long job,
     Map<String, Map<Integer, Long>> ends,
     List<Long> lateCommits,
-    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackfillCut cut) {
+    @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackfillCut cut,
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, CutDoubts> doubts) {
   static final Order<Long, Arrival> ORDER = Order.byLong(Arrival::id);
 
   public Arrival(long id, Interval interval, long deadline, long job) {
-    this(id, interval, deadline, job, Map.of(), List.of(), null);
+    this(id, interval, deadline, job, Map.of(), List.of(), null, null);
   }
 
   public Arrival queuedAs(long queued) {
-    return new Arrival(id, interval, deadline, queued, ends, lateCommits, cut);
+    return new Arrival(id, interval, deadline, queued, ends, lateCommits, cut, doubts);
   }
 
   public Arrival lastingUntil(long time) {
-    return new Arrival(id, interval, time, job, ends, lateCommits, cut);
+    return new Arrival(id, interval, time, job, ends, lateCommits, cut, doubts);
   }
 
   /** Once it is filled, nothing is left to tell apart. */
   public Arrival with(BackfillCut other) {
     return other.filledAt() == 0
-        ? new Arrival(id, interval, deadline, job, ends, lateCommits, other)
-        : new Arrival(id, interval, deadline, job, Map.of(), List.of(), other);
+        ? new Arrival(id, interval, deadline, job, ends, lateCommits, other, doubts)
+        : new Arrival(id, interval, deadline, job, Map.of(), List.of(), other, null);
   }
 
   /** Whether a job or a lock has taken it over from its request. */
@@ -81,11 +83,24 @@ public record Arrival(
     offsets.forEach((partition, offset) -> raised.merge(partition, offset, Math::max));
     Map<String, Map<Integer, Long>> all = new TreeMap<>(ends);
     all.put(topicId, raised);
-    return new Arrival(id, interval, deadline, job, all, lateCommits, cut);
+    return new Arrival(id, interval, deadline, job, all, lateCommits, cut, doubts);
+  }
+
+  public CutDoubts doubtsAbout(String topicId) {
+    return doubts == null ? CutDoubts.NONE : doubts.getOrDefault(topicId, CutDoubts.NONE);
+  }
+
+  public Arrival doubting(String topicId, @Nullable CutDoubts some) {
+    if (some == null || some.equals(CutDoubts.NONE)) {
+      return this;
+    }
+    Map<String, CutDoubts> all = new TreeMap<>(doubts == null ? Map.of() : doubts);
+    all.put(topicId, some);
+    return new Arrival(id, interval, deadline, job, ends, lateCommits, cut, all);
   }
 
   public Arrival withLateCommit(long commit) {
     List<Long> more = Stream.concat(lateCommits.stream(), Stream.of(commit)).toList();
-    return new Arrival(id, interval, deadline, job, ends, more, cut);
+    return new Arrival(id, interval, deadline, job, ends, more, cut, doubts);
   }
 }

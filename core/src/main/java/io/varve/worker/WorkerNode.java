@@ -76,7 +76,7 @@ public final class WorkerNode implements RoleNode {
             JobScheduler.Peers.over(node.rpc()),
             seals.prober(),
             node.config().lake(),
-            new UnreadRecords(meta, node.rpc())::awaitAll,
+            new UnreadRecords(meta, node.rpc(), node.identity().protocols())::awaitAll,
             resources.readerLane());
     node.rpcServer().serve(WorkerApi.PIECE, jobs::help);
     long quiet =

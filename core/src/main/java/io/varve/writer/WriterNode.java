@@ -141,6 +141,7 @@ public final class WriterNode implements RoleNode {
         .serve(
             WriterApi.LAGS, _ -> CompletableFuture.completedFuture(new WriterApi.Lags(List.of())));
     node.rpcServer().serve(WriterApi.ENDS, topics::ends);
+    node.rpcServer().serve(WriterApi.CUT, topics::cut);
     node.rpcServer()
         .serve(
             WriterApi.SAMPLE,

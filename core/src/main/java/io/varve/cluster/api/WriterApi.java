@@ -12,6 +12,7 @@ import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
+import io.varve.timeline.CutDoubts;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command;
@@ -54,6 +55,11 @@ public final class WriterApi {
   /** Asks Kafka where a stream's topic ends, whatever state the stream is in. */
   public static final Method<MetaApi.StreamName, TopicEnds> ENDS =
       new Method<>("writer.ends", Codec.of(MetaApi.StreamName.class), Codec.of(TopicEnds.class));
+
+  /** Asks Kafka, and quickly, where to cut a stream's topic for a backfill. */
+  @Since(7)
+  public static final Method<MetaApi.StreamName, TopicCut> CUT =
+      new Method<>("writer.cut", Codec.of(MetaApi.StreamName.class), Codec.of(TopicCut.class));
 
   /** Reads a few of a topic's latest records, as lines. The settings' secrets are sealed. */
   @Since(6)
@@ -234,12 +240,17 @@ public final class WriterApi {
       Map<Integer, Long> offsets,
       @Nullable Map<Integer, Long> openFrom,
       @Nullable Map<Integer, LogPosition> leaders) {
+    /** Whether a partition has a later leader than that of some epoch. */
+    public boolean hasLeaderAfter(int partition, int epoch) {
+      LogPosition leader = leaders == null ? null : leaders.get(partition);
+      return leader != null && epoch != LogPosition.NO_EPOCH && epoch < leader.epoch();
+    }
+
     /** Whether a position lies past records that the leader does not have. */
     public boolean partsFrom(int partition, LogPosition position) {
       LogPosition leader = leaders == null ? null : leaders.get(partition);
       return leader != null
-          && position.epoch() != LogPosition.NO_EPOCH
-          && position.epoch() < leader.epoch()
+          && hasLeaderAfter(partition, position.epoch())
           && position.offset() > leader.offset();
     }
 
@@ -247,6 +258,10 @@ public final class WriterApi {
       return openFrom != null && openFrom.getOrDefault(partition, Long.MAX_VALUE) <= offset;
     }
   }
+
+  /** For each partition that holds records, an offset from which none is committed in Kafka. */
+  @Since(7)
+  public record TopicCut(String topicId, Map<Integer, Long> offsets, CutDoubts doubts) {}
 
   /** The acknowledgement, exactly as the client gets it. */
   public record Appended(

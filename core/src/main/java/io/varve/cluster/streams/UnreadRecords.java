@@ -9,6 +9,7 @@ import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.api.WriterApi.TopicEnds;
 import io.varve.cluster.link.MetaClient;
 import io.varve.cluster.metadata.MetaApi.StreamName;
+import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Arrival;
 import io.varve.timeline.Node;
@@ -17,6 +18,7 @@ import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.transport.Protocols;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -51,9 +53,11 @@ public final class UnreadRecords {
 
   private final MetaClient meta;
   private final RoleCalls writers;
+  private final Protocols protocols;
   private final Clock clock = Clock.SYSTEM;
 
-  public UnreadRecords(MetaClient meta, Rpc rpc) {
+  public UnreadRecords(MetaClient meta, Rpc rpc, Protocols protocols) {
+    this.protocols = protocols;
     this.meta = meta;
     this.writers = new RoleCalls(Node.WRITER, meta.feed(), rpc);
   }
@@ -80,7 +84,7 @@ public final class UnreadRecords {
   private void tellEnds(long arrival, TableView table, List<StreamView> streams) {
     for (StreamView stream : streams) {
       Thread.startVirtualThread(
-          new Wait(table, stream, clock.nanos(), Duration.ZERO, arrival)::askForEnds);
+          new Wait(table, stream, clock.nanos(), Duration.ZERO, arrival)::noteCut);
     }
   }
 
@@ -138,7 +142,7 @@ public final class UnreadRecords {
       advancedNanos = clock.nanos();
       if (arrival != 0) {
         // Its cut must not wait until the stream runs.
-        ends = askForEnds();
+        noteCut();
       }
       while (true) {
         Optional<Behind> behind = look();
@@ -195,12 +199,20 @@ public final class UnreadRecords {
       if (stream.state() != StreamView.State.RUNNING) {
         return behind("has yet to start.", false);
       }
+      if (lacksCut(table, stream.topicId())) {
+        noteCut();
+        return behind("may be behind. " + whyNoEnds, false);
+      }
       if (ends == null || !ends.topicId().equals(stream.topicId())) {
-        ends = askForEnds();
-        whyNoEnds = ends == null ? whyNoEnds : "Its topic is being changed.";
+        ends = ask(WriterApi.ENDS).orElse(null);
       }
       if (ends == null || !ends.topicId().equals(stream.topicId())) {
         return behind("may be behind. " + whyNoEnds, false);
+      }
+      if (wasCutByDeposed(ends, table)) {
+        return behind(
+            "has got a new leader in Kafka, which may have had more. Start anew with another id.",
+            true);
       }
       return unreadBefore(ends, table);
     }
@@ -252,22 +264,53 @@ public final class UnreadRecords {
       return known.fills() ? known.ends().getOrDefault(found.topicId(), found.offsets()) : Map.of();
     }
 
-    private @Nullable TopicEnds askForEnds() {
-      List<Node> candidates = writers.candidates();
-      if (candidates.isEmpty()) {
-        return null;
+    private boolean lacksCut(TableView table, @Nullable String topicId) {
+      Arrival known = table.arrivalIndex().find(arrival);
+      return known != null
+          && topicId != null
+          && (known.cut() == null ? known.job() == 0 : known.fills())
+          && !known.divides(topicId);
+    }
+
+    /** Whether a leader that told the cut, and that no other broker had confirmed, has gone. */
+    private boolean wasCutByDeposed(TopicEnds found, TableView table) {
+      Arrival known = table.arrivalIndex().find(arrival);
+      return known != null
+          && known.doubtsAbout(found.topicId()).epochs().entrySet().stream()
+              .anyMatch(told -> found.hasLeaderAfter(told.getKey(), told.getValue()));
+    }
+
+    private void noteCut() {
+      Command.NoteEnds note =
+          protocols.finalized() >= 7
+              ? ask(WriterApi.CUT)
+                  .map(cut ->
+                      new Command.NoteEnds(
+                          name.table(), arrival, cut.topicId(), cut.offsets(), cut.doubts()))
+                  .orElse(null)
+              : ask(WriterApi.ENDS)
+                  .map(all ->
+                      new Command.NoteEnds(name.table(), arrival, all.topicId(), all.offsets()))
+                  .orElse(null);
+      if (note != null) {
+        var _ = attempt(meta.submit(note, Outcome.Done.class));
       }
+    }
+
+    private <T> Optional<T> ask(Method<StreamName, T> question) {
+      return writers.candidates().stream()
+          .findFirst()
+          .flatMap(writer -> attempt(writers.call(writer, question, name, STANDSTILL)));
+    }
+
+    private <T> Optional<T> attempt(CompletableFuture<T> answer) {
       try {
-        TopicEnds found =
-            writers.call(candidates.getFirst(), WriterApi.ENDS, name, STANDSTILL).join();
-        if (arrival != 0) {
-          var note = new Command.NoteEnds(name.table(), arrival, found.topicId(), found.offsets());
-          var _ = meta.submit(note, Outcome.Done.class).join();
-        }
-        return found;
+        T found = answer.join();
+        whyNoEnds = "Its topic is being changed.";
+        return Optional.of(found);
       } catch (CompletionException failure) {
         whyNoEnds = VarveException.of(failure).getMessage();
-        return null;
+        return Optional.empty();
       }
     }
 

@@ -188,7 +188,9 @@ record BackfillRules(State state) {
         if (each.fills() && lacksThem.test(each)) {
           boolean late = state.rules.since(Rules.V7) && took(each) > BackfillCut.STEP_MILLIS;
           Arrival judged = late ? each.with(requireNonNull(each.cut()).foundLate()) : each;
-          put(name, ending(judged, name, topicId, command.offsets()));
+          put(
+              name,
+              ending(judged.doubting(topicId, command.doubts()), name, topicId, command.offsets()));
         }
       }
       // A task that does not hear of them is replaced.

@@ -25,7 +25,7 @@ record LateCutRules(State state) {
       "The interval has got rows or changed since the request was first sent, and its cut of then is not known. To replace those rows too, start anew with another id";
 
   static final String EVENTS_SINCE =
-      "Where Kafka ended was not known in time, so events that came after the request might have been replaced. To replace those too, start anew with another id";
+      "Where Kafka ended was not known in time, or an open transaction lay before that end, so events that came after the request might have been replaced. To replace those too, start anew with another id";
 
   /** For an arrival that this commit has made. */
   void requireNoneSince(String name, long id, long since) {
@@ -47,6 +47,14 @@ record LateCutRules(State state) {
     } else {
       markLate(table.name(), arrival);
     }
+    return state.done();
+  }
+
+  Outcome noteTransaction(Command.NoteLateTransaction command) {
+    String name = new TaskRules(state).book(command.task()).table();
+    state.table(name).arrivals().stream()
+        .filter(arrival -> command.arrivals().contains(arrival.id()))
+        .forEach(arrival -> markLate(name, arrival));
     return state.done();
   }
 

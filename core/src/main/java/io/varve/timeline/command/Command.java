@@ -13,6 +13,7 @@ import io.varve.schema.Transform;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Carry;
 import io.varve.timeline.Completeness;
+import io.varve.timeline.CutDoubts;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FilePrints;
 import io.varve.timeline.FileRef;
@@ -1024,8 +1025,17 @@ public sealed interface Command {
 
   /** Tells an arrival where a topic ends, unless it knows or is filled. {@link Outcome.Done}. */
   @Since(5)
-  record NoteEnds(String table, long arrival, String topicId, Map<Integer, Long> offsets)
-      implements Command {}
+  record NoteEnds(
+      String table,
+      long arrival,
+      String topicId,
+      Map<Integer, Long> offsets,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CutDoubts doubts)
+      implements Command {
+    public NoteEnds(String table, long arrival, String topicId, Map<Integer, Long> offsets) {
+      this(table, arrival, topicId, offsets, null);
+    }
+  }
 
   /**
    * Renames, drops and widens columns in turn, or does none of it. Send it in a {@link Define}.
@@ -1160,4 +1170,11 @@ public sealed interface Command {
   record TakeFiles(
       long request, String table, FilePrints files, TakenFiles.Upload upload, boolean exclusive)
       implements Identified {}
+
+  /**
+   * Says that a task has met a transaction which was open before some arrivals' ends, and has been
+   * committed since. {@link Outcome.Done}.
+   */
+  @Since(7)
+  record NoteLateTransaction(long task, List<Long> arrivals) implements Command {}
 }

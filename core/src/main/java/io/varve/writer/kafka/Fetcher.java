@@ -293,6 +293,10 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
     if (topicId.equals(Uuid.ZERO_UUID)) {
       throw new KafkaException("its brokers give it no id, as Kafka 3.1 and later do.");
     }
+    return byTopicId(request);
+  }
+
+  static AbstractRequest.Builder<?> byTopicId(FetchRequestData request) {
     return new AbstractRequest.Builder<FetchRequest>(
         ApiKeys.FETCH, FIRST_VERSION_BY_ID, ApiKeys.FETCH.latestVersion()) {
       @Override

@@ -52,8 +52,8 @@ final class KafkaLink implements AutoCloseable {
   /** A leader that is this late with an answer is no better to ask than any other broker. */
   private static final Duration OVERDUE = Duration.ofSeconds(1);
 
-  /** How long the first bootstrap server has to itself, which leaves a backfill's cut in time. */
-  private static final Duration HEAD_START = Duration.ofMillis(200);
+  /** How long a broker that is not needed may hold things up. A backfill's cut is still in time. */
+  private static final Duration BRIEFLY = Duration.ofMillis(200);
 
   private final String topic;
   private final ConsumerConfig config;
@@ -258,13 +258,33 @@ final class KafkaLink implements AutoCloseable {
    * @param widely whether to wait also for brokers that could only know of an unclean election
    */
   List<Node> confirmLeaders(boolean widely) {
+    return confirmLeaders(widely, WAIT_FOR_REPLICAS);
+  }
+
+  /** The same, widely, but only replicas in sync are waited for long. */
+  List<Node> confirmLeadersBriefly() {
+    return confirmLeaders(true, BRIEFLY);
+  }
+
+  /** Whether some broker that was asked who leads may still answer. */
+  boolean awaitsOpinions() {
+    return opinions.pending().findAny().isPresent();
+  }
+
+  private List<Node> confirmLeaders(boolean widely, Duration forOthers) {
     long since = System.nanoTime();
     opinions.askAll();
     if (widely) {
       opinions.askOutsiders();
     }
     opinions.advance();
-    while (opinions.pending().anyMatch(broker -> !isLate(broker, since, WAIT_FOR_REPLICAS))) {
+    while (opinions
+        .pending()
+        .anyMatch(broker ->
+            !isLate(
+                broker,
+                since,
+                opinions.missing().contains(broker) ? WAIT_FOR_REPLICAS : forOthers))) {
       poll(RETRY);
     }
     return opinions.missing();
@@ -349,7 +369,7 @@ final class KafkaLink implements AutoCloseable {
     boolean queued =
         connections.isReceiving() && connections.silentFor(TIMEOUT.toMillis()).isEmpty();
     waitedMillis = pauses.anyIsPaused() ? 0 : waitedMillis + (queued ? 0 : waited);
-    if (waitedMillis >= HEAD_START.toMillis() && metadata.fetch().isBootstrapConfigured()) {
+    if (waitedMillis >= BRIEFLY.toMillis() && metadata.fetch().isBootstrapConfigured()) {
       // The client would wait for the one that it picked, but takes any that becomes ready.
       metadata.fetch().nodes().forEach(this::isReady);
     }

@@ -3,6 +3,7 @@ package io.varve.writer.kafka;
 import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
+import io.varve.cluster.api.WriterApi.TopicCut;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
@@ -21,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.KafkaException;
@@ -168,18 +170,20 @@ public final class KafkaSource implements RecordSource {
    * @param certain whether all their replicas must confirm that they still lead
    */
   public static CompletableFuture<Topic> probe(StreamSpec spec, boolean certain) {
+    return ask(spec, watch -> TopicWatch.whole(watch.describe(certain)));
+  }
+
+  /** Where to cut the topic for a backfill whose request has just come. */
+  public static CompletableFuture<TopicCut> cut(StreamSpec spec) {
+    return ask(spec, watch -> new CutFinder(watch).find());
+  }
+
+  private static <T> CompletableFuture<T> ask(StreamSpec spec, Function<TopicWatch, T> question) {
     var source =
         new KafkaSource(
             Pools.fixed("kafka-probe", 1), spec, MAX_SILENCE, new ReadMemory(Long.MAX_VALUE));
     return source
-        .onThread(() -> new TopicWatch(source.link()).describe(certain))
-        .thenApply(topic -> {
-          if (!topic.ranges().stream().allMatch(OffsetRange::known)) {
-            throw new VarveException(
-                ErrorCode.UNAVAILABLE, source.complaint("a partition's leader does not answer."));
-          }
-          return topic;
-        })
+        .onThread(() -> question.apply(new TopicWatch(source.link())))
         .whenComplete((_, _) -> source.close());
   }
 

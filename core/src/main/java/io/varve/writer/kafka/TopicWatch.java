@@ -54,11 +54,29 @@ record TopicWatch(KafkaLink link) {
   Topic describe(boolean certain) {
     link.awaitRefresh();
     List<Node> silent = link.confirmLeaders(certain);
-    if (certain && !silent.isEmpty()) {
+    if (certain) {
+      requireNone(silent);
+    }
+    return look(certain);
+  }
+
+  static void requireNone(List<Node> silent) {
+    if (!silent.isEmpty()) {
       throw new KafkaException(
           "its replica at %s:%d does not confirm who leads its partitions."
               .formatted(silent.getFirst().host(), silent.getFirst().port()));
     }
+  }
+
+  static Topic whole(Topic topic) {
+    if (!topic.ranges().stream().allMatch(OffsetRange::known)) {
+      throw new KafkaException("a partition's leader does not answer.");
+    }
+    return topic;
+  }
+
+  /** Asks the leaders that the link knows. */
+  Topic look(boolean withEpochs) {
     Uuid id = link.topicId();
     List<Integer> partitions = IntStream.range(0, link.partitionCount()).boxed().toList();
     Map<Integer, OffsetRange> found = ranges(partitions);
@@ -76,7 +94,7 @@ record TopicWatch(KafkaLink link) {
             id.toString(),
             partitions.stream().map(each -> found.getOrDefault(each, OffsetRange.UNKNOWN)).toList(),
             openFrom,
-            certain ? leaders(found) : Map.of());
+            withEpochs ? leaders(found) : Map.of());
     link.awaitRefresh();
     if (!matches(topic)) {
       throw new IllegalStateException("it is being changed.");
@@ -223,7 +241,8 @@ record TopicWatch(KafkaLink link) {
         : "the topic is not compacted";
   }
 
-  private @Nullable AbstractResponse call(int partition, AbstractRequest.Builder<?> request) {
+  /** Asks a partition's leader. It is null if that does not answer. */
+  @Nullable AbstractResponse call(int partition, AbstractRequest.Builder<?> request) {
     long since = System.nanoTime();
     CompletableFuture<ClientResponse> answer = null;
     while (!areLate(List.of(partition), since)) {

@@ -254,10 +254,21 @@ public final class StreamTask {
       backlog.fetching();
       reader.read(records -> {
         backlog.fetched(records);
-        decode(records);
+        reportTransactions(records);
       });
     } else {
       decode(unpublished.removeFirst());
+    }
+  }
+
+  /** Metadata hears before any of the records is committed, and so before the cuts are filled. */
+  private void reportTransactions(Records records) {
+    List<Long> spoiled = watersheds.spoiledBy(records.records());
+    if (spoiled.isEmpty()) {
+      decode(records);
+    } else {
+      channel.submit(
+          new Command.NoteLateTransaction(channel.task(), spoiled), _ -> decode(records));
     }
   }
 

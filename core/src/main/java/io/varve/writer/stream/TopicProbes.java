@@ -11,6 +11,7 @@ import io.varve.cluster.node.StreamKeys;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Node;
+import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -58,16 +59,22 @@ public final class TopicProbes {
         });
   }
 
+  public CompletableFuture<WriterApi.TopicCut> cut(StreamName name) {
+    return specOf(name).thenCompose(KafkaSource::cut);
+  }
+
   private CompletableFuture<Topic> describe(StreamName name, boolean certain) {
+    return specOf(name).thenCompose(spec -> KafkaSource.probe(spec, certain));
+  }
+
+  private CompletableFuture<StreamSpec> specOf(StreamName name) {
     TableView table =
         Objects.requireNonNullElse(feed.current(), Timeline.EMPTY).table(name.table());
     StreamView stream = table == null ? null : table.stream(name.stream());
     return stream == null
         ? CompletableFuture.failedFuture(
             new VarveException(ErrorCode.NOT_FOUND, "There is no such stream"))
-        : CompletableFuture.completedFuture(stream.spec())
-            .thenApply(keys::open)
-            .thenCompose(spec -> KafkaSource.probe(spec, certain));
+        : CompletableFuture.completedFuture(stream.spec()).thenApply(keys::open);
   }
 
   public Dependency topicOf(StreamName stream) {

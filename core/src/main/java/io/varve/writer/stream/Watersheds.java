@@ -5,6 +5,7 @@ import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,20 @@ record Watersheds(String topicId, List<Arrival> arrivals) {
       }
     }
     return null;
+  }
+
+  /** The ids of the arrivals before whose ends one of these began a transaction that was open. */
+  List<Long> spoiledBy(List<SourceRecord> records) {
+    return arrivals.stream()
+        .filter(each -> {
+          Map<Integer, List<Long>> opened = each.doubtsAbout(topicId).opened();
+          return !opened.isEmpty()
+              && records.stream()
+                  .anyMatch(record ->
+                      opened.getOrDefault(record.partition(), List.of()).contains(record.offset()));
+        })
+        .map(Arrival::id)
+        .toList();
   }
 
   /** The ids of the arrivals that a record came after. */

@@ -5,11 +5,14 @@ import static io.varve.timeline.catalog.World.TOPIC_ID;
 import static io.varve.timeline.command.Command.ResetStream.EARLIEST;
 import static io.varve.timeline.command.Command.ResetStream.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.Command.ResetStream;
+import io.varve.timeline.command.Command.StopPartition.Cause;
+import io.varve.timeline.command.LostRecords;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
 import java.util.List;
@@ -103,6 +106,45 @@ class ResetRulesTest extends RaceSetting {
 
     world.refuses(resetTo(11), Reason.CONFLICT);
     world.done(resetTo(12));
+  }
+
+  @Test
+  void whatAnElectionHasTakenIsRememberedUntilAResetMayReadItAgain() {
+    world.done(new Command.StopPartition(writer.task.id(), 0, "Cut back.", 6L, Cause.ELECTION));
+    world.done(resetTo(6));
+    world.restart();
+    assertThat(lost())
+        .extracting(LostRecords::from, LostRecords::to)
+        .containsExactly(tuple(6L, 10L));
+
+    world.done(new ResetStream(world.request(), TABLE, STREAM, Map.of(0, 6L), true));
+    assertThat(lost()).isEmpty();
+  }
+
+  @Test
+  void whatABrokerLostWithinItsEpochIsNot() {
+    world.done(new Command.StopPartition(writer.task.id(), 0, "Cut back.", 6L));
+    world.done(resetTo(6));
+
+    assertThat(lost()).isEmpty();
+  }
+
+  @Test
+  void expiryLetsOneResetThroughAndForgetsNothing() {
+    world.done(new ResetStream(world.request(), TABLE, STREAM, Map.of(0, 0L), true));
+    world.done(new Command.StopPartition(world.taskOf(0).id(), 0, "Expired.", 0L, Cause.EXPIRY));
+
+    world.done(resetTo(EARLIEST));
+    world.refuses(resetTo(9), Reason.CONFLICT);
+  }
+
+  private List<LostRecords> lost() {
+    Map<Integer, List<LostRecords>> all =
+        world
+            .submit(new Command.StartTask(world.taskOf(0).id(), TOPIC_ID, World.ranges(2)))
+            .expect(Outcome.TaskStarted.class)
+            .lost();
+    return all == null ? List.of() : all.getOrDefault(0, List.of());
   }
 
   @Test

@@ -24,6 +24,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -136,6 +138,7 @@ final class ScriptedBroker implements AutoCloseable {
       case ListOffsetsRequestData asked -> offsets(asked).setThrottleTimeMs(pause);
       case FetchRequestData _ when pause > 0 -> new FetchResponseData().setThrottleTimeMs(pause);
       case FetchRequestData asked -> records(asked);
+      case OffsetForLeaderEpochRequestData asked -> epochEnds(asked);
       default ->
           new ApiVersionsResponseData()
               .setApiKeys(ApiVersionsResponse.brokerApiVersions(ListenerType.BROKER, false, false));
@@ -192,6 +195,23 @@ final class ScriptedBroker implements AutoCloseable {
                   .setOffset(latest ? last : start));
     }
     return new ListOffsetsResponseData().setTopics(List.of(topic));
+  }
+
+  /** Its records have no epoch, so the earlier ones all end at 0. */
+  private static ApiMessage epochEnds(OffsetForLeaderEpochRequestData request) {
+    var topic = new OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult().setTopic(TOPIC);
+    for (var asked : request.topics().find(TOPIC).partitions()) {
+      topic
+          .partitions()
+          .add(
+              new OffsetForLeaderEpochResponseData.EpochEndOffset()
+                  .setPartition(asked.partition())
+                  .setLeaderEpoch(asked.leaderEpoch())
+                  .setEndOffset(0));
+    }
+    var reply = new OffsetForLeaderEpochResponseData();
+    reply.topics().add(topic);
+    return reply;
   }
 
   private long stableEnd() {
