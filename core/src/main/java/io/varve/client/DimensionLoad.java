@@ -19,6 +19,7 @@ final class DimensionLoad {
   private long present;
   private long erased;
   private long nextSeq;
+  private long lastTakenIn;
 
   DimensionLoad(Api api, String table, String label, FileBatches batches, Output output) {
     this.api = api;
@@ -53,8 +54,14 @@ final class DimensionLoad {
     var marks = new Marks(api, table, batches);
     var print = TableFiles.Print.of(file);
     String load = "load-" + Disk.digestOf(print.path(), print.contents(), label);
-    TableFiles.Answer answer = memory.begin(load, print, true);
-    String producer = load + "-" + (answer.began() == 0 ? UUID.randomUUID() : answer.began());
+    TableFiles.Answer answer = memory.begin(load, print, false);
+    long takenIn =
+        answer.obstacle() == null ? answer.commit() : memory.finish(load, print, true).commit();
+    if (takenIn < lastTakenIn) {
+      // A file before it has changed or is new, and must not win over it.
+      answer = memory.begin(load, print, true);
+    }
+    String producer = load + "-" + (answer.commit() == 0 ? UUID.randomUUID() : answer.commit());
     long sent = answer.obstacle() == null ? marks.nextSeq(producer) : Long.MAX_VALUE;
     nextSeq = 0;
     batches.read(
@@ -65,7 +72,8 @@ final class DimensionLoad {
           // The table compares the last batch that it has, which shows whether they are cut alike.
           long dropped =
               nextSeq >= sent - 1
-                  ? FileLoad.erasedBy(api.postRows(marks.path(producer, nextSeq), batch.body()))
+                  ? FileLoad.erasedBy(
+                      api.postRows(marks.path(producer, nextSeq), batch.body(), batches.schema()))
                   : 0;
           if (nextSeq++ < sent) {
             present += batch.rows();
@@ -75,6 +83,6 @@ final class DimensionLoad {
           }
           progress.advance(batch.fileBytes(), batch.rows());
         });
-    var _ = memory.finish(load, print, true);
+    lastTakenIn = memory.finish(load, print, true).commit();
   }
 }
