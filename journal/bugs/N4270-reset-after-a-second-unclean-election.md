@@ -7,4 +7,9 @@ A reset to 100, which the error gave, got 200 without `readAgain`, and the table
 
 **Cause,** read from the code. `StopPartition.lostFrom` counts as certain for good, and lowers `Offset.taken`. Nothing watches a stopped partition, and a reset forgets the epochs of what was read.
 
-**Open.** `PartedLogsTest.aResetReadsNothingTwiceOnceTheOldLogIsBack` is expected to fail.
+**Fix.** Kafka never gives two records the same offset and epoch. So a stop says whether a later leader's epochs showed the loss, and the reset then keeps the lost offsets with their epoch (`LostRecords`).
+Tasks pass over those records if they come back (`ReturnedRecords`). Where the lost records' epoch is not known, they stop the partition. See [the options](../kafkas-elections-and-transactions.md).
+
+**Cost.** A partition keeps up to 16 losses. Until it has read past them, its records are checked one by one, which was not timed. A loss that was found before the upgrade was finalized is not remembered.
+
+**Tests.** `PartedLogsTest.aResetReadsNothingTwiceOnceTheOldLogIsBack` failed before. `ReturnedRecordsTest` and `ResetRulesTest` have the cases.

@@ -6,4 +6,8 @@
 
 **Cause,** read from the code. `PartitionCursor.broker` keeps the replica for its whole lease, whatever the list of replicas in sync or the leader's end says.
 
-**Open.** `HalfWorkingBrokersTest.aStreamLeavesAFollowerThatIsOutOfSync` is expected to fail.
+**Fix.** A partition goes back to its leader as soon as the topic's metadata, which is renewed every 1.5 s, no longer lists the replica as in sync.
+
+**Cost.** None was seen. The stream still waits until Kafka has dropped the follower.
+
+**Test.** `HalfWorkingBrokersTest.aStreamLeavesAFollowerThatIsOutOfSync` failed before.

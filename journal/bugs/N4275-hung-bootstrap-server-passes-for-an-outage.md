@@ -6,4 +6,8 @@
 
 **Cause,** read from the code. Each probe has a new `KafkaLink`, whose client asks one bootstrap server at random. The link gives up after 5 s, before the client would try another.
 
-**Open.** `HalfWorkingBrokersTest.aBootstrapServerThatHangsIsPassedOver` is expected to fail.
+**Fix.** If the first bootstrap server has not answered in 200 ms, the link connects to all of them, and the client asks whichever is ready.
+
+**Cost.** A slow first answer opens a connection to each bootstrap server.
+
+**Test.** `HalfWorkingBrokersTest.aBootstrapServerThatHangsIsPassedOver` failed before.

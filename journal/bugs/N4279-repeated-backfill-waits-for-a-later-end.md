@@ -6,4 +6,8 @@
 
 **Cause,** read from the code. Each try of `UnreadRecords.Wait` asks Kafka for its ends anew and waits for those, though the arrival keeps the first try's.
 
-**Open.** `OpenTransactionCutTest.aRepeatWaitsOnlyForTheRecordsBeforeItsCut` is expected to fail.
+**Fix.** A try waits for the ends that its arrival has, and for none once the cut is filled.
+
+**Cost.** None.
+
+**Test.** `OpenTransactionCutTest.aRepeatWaitsOnlyForItsCutAndIsRefusedIfThatHasALaterTransactionBeforeIt`. Its earlier form, which needed no second producer, failed before.
