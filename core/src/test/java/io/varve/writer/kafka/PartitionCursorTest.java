@@ -164,7 +164,7 @@ class PartitionCursorTest implements PartitionCursor.Leader {
 
     cursor.onChecked(new EpochEndOffset().setLeaderEpoch(EPOCH - 1).setEndOffset(40));
 
-    assertThat(read(cursor).loss()).isEqualTo(compacted ? null : new CutBack(0, false, true));
+    assertThat(read(cursor).loss()).isEqualTo(compacted ? null : new CutBack(0, false, false));
     assertThat(taken).isEqualTo(compacted ? offsets(40, END) : List.of());
   }
 
