@@ -58,9 +58,10 @@ public record HttpRequest(
     return headers.get(name.toLowerCase(Locale.ROOT));
   }
 
-  /** The length that its head gives for its body, or else 0. */
+  /** The length that its head gives for its body, or 0 if it gives none that could be accepted. */
   public long declaredBytes() {
-    return NumberUtils.toLong(header("Content-Length"));
+    long bytes = NumberUtils.toLong(header("Content-Length"));
+    return bytes > RequestBody.MAX_BYTES ? 0 : bytes;
   }
 
   /** Names the caller in records. */

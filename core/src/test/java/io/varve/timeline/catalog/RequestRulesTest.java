@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
+import io.varve.known.KnownBug;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.command.Command;
@@ -92,6 +93,22 @@ final class RequestRulesTest {
     world.refuses(new Command.RecallRequest(LOCK, before, null), Reason.NOT_FOUND);
 
     world.refuses(announcement(), Reason.CONFLICT);
+  }
+
+  @Test
+  @KnownBug(id = "N4011", failsWith = "to contain")
+  void aFirstTryOfWhichNoRecordIsLeftCounts() {
+    CatalogImage backup = world.catalog.image();
+    announce();
+    world.catalog = new Catalog(backup.restored(world.follower.commit(), List.of()));
+    world.follower = world.catalog.timeline();
+    long session = world.join("writer", Node.WRITER);
+    var rows = world.segment(world.newObject(session), H, ids(3, 5));
+    var batch = new Command.Batch(null, 0, 0, List.of(rows));
+    world.single(new Command.Push(world.request(), TABLE, world.table().id(), List.of(batch)));
+    assertThat(world.rows()).hasSize(2);
+
+    assertThat(world.submit(announcement())).asString().contains("start anew");
   }
 
   @Test
