@@ -566,6 +566,17 @@ final class PostgresTest {
   }
 
   @Test
+  void aFailedParseLeavesNoEarlierStatementToRun() throws Exception {
+    try (var wire = PostgresWire.admitted(port, ADMIN)) {
+      wire.send(
+          message('P', "", "SELECT 1", NONE), message('P', "", "SELECT '", NONE), message('S'));
+      assertThat(wire.replies()).isEqualTo("1E(42601)Z");
+      wire.send(message('B', "", "", NONE, NONE, NONE), message('S'));
+      assertThat(wire.replies()).isEqualTo("E(26000)Z");
+    }
+  }
+
+  @Test
   void aCursorWhoseFetchFailedGivesNoMoreRows() throws Exception {
     try (var wire = PostgresWire.admitted(port, ADMIN)) {
       String wide = String.join(", ", Collections.nCopies(300, "w"));
@@ -595,6 +606,7 @@ final class PostgresTest {
       assertThat(run(reader, "SELECT SUM(n) FROM fees")).isEqualTo("5");
       run(writer, "DROP TABLE fees");
       assertThat(run(reader, "SELECT MAX(n) FROM fees")).isEqualTo("5");
+      assertThat(run(reader, "SHOW TABLES")).contains("fees");
       assertThat(run(reader, "SELECT COUNT(*) FROM pg_tables WHERE tablename = 'fees'"))
           .isEqualTo("1");
       assertThat(run(reader, "SELECT SUM(num_rows) FROM sys.segments WHERE datasource = 'fees'"))
