@@ -90,8 +90,9 @@ class OpenTransactionCutTest extends OnStreams {
   }
 
   private Reply lock(String hour) {
-    String body = "{\"interval\": \"2027-01-15T%s:00Z/PT1H\", \"backfillId\": \"%s\"}".formatted(hour, name + hour);
-    return varve.send(
-        "POST", "/v1/tables/" + name + "/replaces", body);
+    String body =
+        "{\"interval\": \"2027-01-15T%s:00Z/PT1H\", \"backfillId\": \"%s\"}"
+            .formatted(hour, name + hour);
+    return varve.send("POST", "/v1/tables/" + name + "/replaces", body);
   }
 }

@@ -332,6 +332,7 @@ class UnreadRecordsTest extends OnStreams {
       hung.initTransactions();
       hung.beginTransaction();
       topics.subList(0, 16).forEach(topic -> send(hung, topic, "{}"));
+      topics.subList(0, 16).forEach(topic -> send(later, topic, "{}"));
       var reply = CompletableFuture.supplyAsync(() -> lock(""));
       assertThat(reply).as("the request, while it waits").failsWithin(Duration.ofSeconds(10));
       send(later, topics.getLast(), "{\"ts\":1800000000000,\"id\":500}");
