@@ -31,6 +31,11 @@ record Admission(HttpRoutes routes, Tokens tokens, Shares bodies) {
     }
   }
 
+  boolean hasToken(io.netty.handler.codec.http.HttpRequest head) {
+    String header = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    return tokens.authorize(header, Access.OPEN).access() != Access.OPEN;
+  }
+
   /** Throws the refusal, if there is one. */
   Exchange admit(io.netty.handler.codec.http.HttpRequest head) {
     var uri = new QueryStringDecoder(head.uri());

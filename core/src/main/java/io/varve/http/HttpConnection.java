@@ -73,6 +73,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final LoadShedder shedder = new LoadShedder();
   private State state = State.IDLE;
   private @Nullable Exchange exchange;
+
+  /** Null once the client has shown a token, or if it needs none. */
+  private Strangers.@Nullable Meter stranger;
+
   private boolean keepAlive = true;
   private boolean requestUnread;
   private boolean stopping;
@@ -82,8 +86,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private int idleChecks;
 
   HttpConnection(
-      Channel channel, Admission admission, Shares unsent, Executor bulk, IntConsumer statuses) {
+      Channel channel,
+      Admission admission,
+      Shares unsent,
+      Strangers.@Nullable Meter stranger,
+      Executor bulk,
+      IntConsumer statuses) {
     this.unsent = unsent;
+    this.stranger = stranger;
     this.channel = channel;
     this.admission = admission;
     this.bulk = bulk;
@@ -145,6 +155,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void begin(HttpRequest head) {
     keepAlive = HttpUtil.isKeepAlive(head);
     discarded = 0;
+    if (stranger != null && admission.hasToken(head)) {
+      channel.pipeline().remove(stranger);
+      stranger = null;
+    }
     boolean waitsForContinue = HttpUtil.is100ContinueExpected(head);
     Supplier<HttpResponse> shed = admission.routes().refusalOf(head.uri());
     if (shed != null && !waitsForContinue && !shedder.admits(channel.eventLoop())) {
@@ -169,6 +183,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void receive(HttpContent content) {
     boolean last = content instanceof LastHttpContent;
+    if (stranger != null) {
+      stranger.forgive(content.content());
+    }
     Exchange current = exchange;
     if (current == null) {
       discarded += content.content().readableBytes();
@@ -229,7 +246,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     endExchange();
     state = State.SENDING;
-    keepAlive &= !stopping;
+    keepAlive &= !stopping && (stranger == null || !stranger.spent());
     FullHttpResponse message;
     try {
       message = encode(response);

@@ -49,6 +49,7 @@ public final class HttpServer implements AutoCloseable {
   private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final Map<Integer, Counter> responses = new ConcurrentHashMap<>();
   private final MeterRegistry metrics;
+  private final Strangers strangers;
   private final Channel listener;
 
   /** Listens at once. */
@@ -61,16 +62,18 @@ public final class HttpServer implements AutoCloseable {
     Gauge.builder("varve.http.body.bytes", bodies::held).register(metrics);
     var unsent = new Shares(options.replyBudgetBytes());
     Gauge.builder("varve.http.unsent.bytes", unsent::held).register(metrics);
+    strangers = new Strangers(bodies);
     listener =
         transport.listen(
             options.host(),
             options.port(),
-            channel ->
-                accept(
-                    channel,
-                    options.tls(),
-                    new HttpConnection(
-                        channel, admission, unsent, transport.bulkLoop(channel), this::count)));
+            channel -> {
+              Strangers.Meter meter = options.tokens().required() ? strangers.new Meter() : null;
+              var connection =
+                  new HttpConnection(
+                      channel, admission, unsent, meter, transport.bulkLoop(channel), this::count);
+              accept(channel, options.tls(), meter, connection);
+            });
   }
 
   public int port() {
@@ -86,8 +89,12 @@ public final class HttpServer implements AutoCloseable {
     connections.close();
   }
 
-  private void accept(Channel channel, @Nullable SslContext tls, HttpConnection connection) {
-    if (connections.size() >= MAX_CONNECTIONS) {
+  private void accept(
+      Channel channel,
+      @Nullable SslContext tls,
+      Strangers.@Nullable Meter meter,
+      HttpConnection connection) {
+    if (connections.size() >= MAX_CONNECTIONS && !strangers.closeOldest()) {
       channel.close();
       return;
     }
@@ -97,6 +104,9 @@ public final class HttpServer implements AutoCloseable {
         .addLast(new IdleStateHandler(true, 0, 0, IDLE_CHECK_SECONDS, TimeUnit.SECONDS));
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    if (meter != null) {
+      channel.pipeline().addLast(meter);
     }
     // A connection stops reading while requests wait, so pipelining needs no limit of its own.
     channel.pipeline().addLast(new HttpServerCodec(LIMITS, Integer.MAX_VALUE), connection);

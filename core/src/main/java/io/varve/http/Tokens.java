@@ -21,7 +21,7 @@ public final class Tokens {
 
   private static final int MIN_LENGTH = 16;
   private static final int FINGERPRINT_DIGITS = 8;
-  private static final Grant NOBODY = new Grant("anonymous", Access.OPEN, null);
+  static final Grant NOBODY = new Grant("anonymous", Access.OPEN, null);
   static final Grant ANYBODY = new Grant("anonymous", Access.ADMIN, null);
 
   /** By each token's SHA-256, so that the time of a look-up reveals no token. */

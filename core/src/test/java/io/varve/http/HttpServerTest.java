@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Tenant;
 import io.varve.http.RawClient.Reply;
+import io.varve.known.KnownBug;
 import io.varve.transport.Transport;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class HttpServerTest {
   private static final int MAX = RequestBody.MAX_BYTES;
   private static final String READER = "reader-0123456789";
   private static final String WRITER = "writer-0123456789";
+  private static final int HEADS = 40;
   private static final String CONTINUE = "Expect: 100-continue";
 
   record Order(String item, List<Integer> counts) {}
@@ -266,6 +268,49 @@ final class HttpServerTest {
       assertThat(stranger.head("GET /open", MAX, CONTINUE).reply().status()).isEqualTo(413);
       assertThat(writer.ask("POST /hash", "x".repeat(100_000), bearer(WRITER)).status())
           .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void unfinishedHeadsWithoutATokenAreBounded() throws IOException {
+    assertThat(unfinishedHeadsHeld()).as("heads held").isLessThan(HEADS);
+  }
+
+  @Test
+  @KnownBug(id = "N4357", failsWith = "heads held")
+  void soAreThoseOfATenant() throws IOException {
+    assertThat(unfinishedHeadsHeld(bearer(READER))).as("heads held").isLessThan(HEADS);
+  }
+
+  /** Each takes most of a megabyte once it is decoded, and together they pass a tenant's share. */
+  private int unfinishedHeadsHeld(String... credentials) throws IOException {
+    int port = serve(routes, tenantAndWriter()).port();
+    List<RawClient> crowd = new ArrayList<>();
+    try (var witness = new RawClient(port)) {
+      for (int i = 0; i < HEADS; i++) {
+        crowd.add(new RawClient(port));
+        crowd.getLast().ask("GET /open", "", credentials);
+        crowd.getLast().send("GET /open HTTP/1.1\r\n" + "a:b\r\n".repeat(6_000));
+      }
+      assertThat(witness.ask("POST /hash", "x".repeat(MAX / 2), bearer(WRITER)).status())
+          .isEqualTo(200);
+    }
+    int answered = 0;
+    for (RawClient each : crowd) {
+      try (each) {
+        answered += each.send("\r\n").reply().status() == 200 ? 1 : 0;
+      } catch (IOException _) {
+        // The server has closed it.
+      }
+    }
+    return answered;
+  }
+
+  @Test
+  void aLargeUploadWithAWrongTokenIsToldSo() throws IOException {
+    try (var stranger = new RawClient(serve(routes, tenantAndWriter()).port())) {
+      assertThat(stranger.ask("POST /hash", "{}\n".repeat(2 << 20), bearer("wrong")).status())
+          .isEqualTo(401);
     }
   }
 

@@ -1,0 +1,99 @@
+package io.varve.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * The connections that have shown no valid token yet. What they send is paid for from the share of
+ * callers without one, and they give up their places to new connections. Safe for many threads.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a close.
+final class Strangers {
+  /** Enough for a browser's request, or for some health checks. */
+  private static final int FREE_BYTES = 8 << 10;
+
+  /** The decoder holds a byte in its input, in its line and in a string. */
+  private static final int HELD_A_BYTE = 3;
+
+  /** For the objects of a header, or of a request that waits behind another. */
+  private static final int HELD_A_LINE = 128;
+
+  private final Shares budget;
+  private final SequencedSet<Channel> oldestFirst = new LinkedHashSet<>();
+
+  Strangers(Shares budget) {
+    this.budget = budget;
+  }
+
+  /** Whether there was one. */
+  boolean closeOldest() {
+    Channel oldest;
+    synchronized (oldestFirst) {
+      if (oldestFirst.isEmpty()) {
+        return false;
+      }
+      oldest = oldestFirst.removeFirst();
+    }
+    oldest.close();
+    return true;
+  }
+
+  /** Stands before a connection's decoder until it has shown a token. Used only on its loop. */
+  final class Meter extends ChannelInboundHandlerAdapter {
+    private final Shares.Holding holding = budget.open(Tokens.NOBODY);
+
+    /** It counts all heads so far, since the decoder does not tell what it still has. */
+    private long bytes;
+
+    /** Whether the connection should end with its next response, which frees all that it holds. */
+    boolean spent() {
+      return bytes > FREE_BYTES;
+    }
+
+    /** For a piece of a body, which is dropped or has a bound of its own. */
+    void forgive(ByteBuf content) {
+      bytes -= weightOf(content);
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      synchronized (oldestFirst) {
+        oldestFirst.add(context.channel());
+      }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      bytes += weightOf((ByteBuf) message);
+      context.fireChannelRead(message);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      if (spent() && !holding.growTo(bytes)) {
+        context.close();
+      }
+      context.fireChannelReadComplete();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      holding.close();
+      synchronized (oldestFirst) {
+        oldestFirst.remove(context.channel());
+      }
+    }
+  }
+
+  private static long weightOf(ByteBuf input) {
+    long weight = (long) HELD_A_BYTE * input.readableBytes();
+    for (int at = input.readerIndex(); at < input.writerIndex(); at++) {
+      weight += input.getByte(at) == '\n' ? HELD_A_LINE : 0;
+    }
+    return weight;
+  }
+}
