@@ -22,6 +22,9 @@ final class Strangers {
   /** For the objects of a header, or of a request that waits behind another. */
   private static final int HELD_A_LINE = 128;
 
+  /** The decoder gets so much at a time, so that a token is seen before what follows is charged. */
+  private static final int PIECE_BYTES = 256;
+
   private final Shares budget;
   private final SequencedSet<Channel> oldestFirst = new LinkedHashSet<>();
 
@@ -68,16 +71,23 @@ final class Strangers {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      bytes += weightOf((ByteBuf) message);
-      context.fireChannelRead(message);
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      if (spent() && !holding.growTo(bytes)) {
-        context.close();
+      ByteBuf input = (ByteBuf) message;
+      try {
+        while (input.isReadable() && !context.isRemoved()) {
+          ByteBuf piece = input.readSlice(Math.min(input.readableBytes(), PIECE_BYTES));
+          bytes += weightOf(piece);
+          if (spent() && !holding.growTo(bytes)) {
+            context.close();
+            return;
+          }
+          context.fireChannelRead(piece.retain());
+        }
+        if (input.isReadable()) {
+          context.fireChannelRead(input.retain());
+        }
+      } finally {
+        input.release();
       }
-      context.fireChannelReadComplete();
     }
 
     @Override
