@@ -16,6 +16,9 @@ final class Strangers {
   /** Enough for a browser's request, or for some health checks. */
   private static final int FREE_BYTES = 8 << 10;
 
+  /** Kept free, so that a monitor's next check needs nothing from the share. */
+  private static final int NEXT_HEAD_BYTES = 2 << 10;
+
   /** The decoder holds a byte in its input, in its line and in a string. */
   private static final int HELD_A_BYTE = 3;
 
@@ -54,7 +57,7 @@ final class Strangers {
 
     /** Whether the connection should end with its next response, which frees all that it holds. */
     boolean spent() {
-      return bytes > FREE_BYTES;
+      return bytes > FREE_BYTES - NEXT_HEAD_BYTES;
     }
 
     /** For a piece of a body, which is dropped or has a bound of its own. */
@@ -76,7 +79,7 @@ final class Strangers {
         while (input.isReadable() && !context.isRemoved()) {
           ByteBuf piece = input.readSlice(Math.min(input.readableBytes(), PIECE_BYTES));
           bytes += weightOf(piece);
-          if (spent() && !holding.growTo(bytes)) {
+          if (bytes > FREE_BYTES && !holding.growTo(bytes)) {
             context.close();
             return;
           }
