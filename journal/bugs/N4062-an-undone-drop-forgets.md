@@ -10,4 +10,4 @@
 
 **Cost.** The files of a dropped table's rejected records stay for its `undoFor`.
 
-**Test.** `TableFatesTest`.
+**Test.** `TableFatesTest`, and `InboxRulesTest.onlyASnapshotFromBeforeAnUndoneDropKeepsItsArchive`.

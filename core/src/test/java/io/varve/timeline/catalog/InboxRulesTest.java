@@ -57,6 +57,45 @@ final class InboxRulesTest {
 
   @Test
   void anArchivedDayTakesNoRowsThatWereReadBeforeAndTheirTaskGivesWay() {
+    TableSchema schema = fillADayThatIsDueForItsArchive();
+    startStream(1);
+    long task = world.taskOf(0).id();
+    FakeWriter writer = new FakeWriter(world, 0);
+    writer.read(H, 3);
+    rollUpTheDay(new Archives(schema).shapes().getFirst(), 5);
+    world.submit(new Command.Tick());
+    assertThat(world.table().rollups().archivesIn(Interval.ALL)).hasSize(1);
+
+    world.refuses(world.pushOf("p", 1, H, ids(0, 1)), Reason.EXPIRED);
+    world.refuses(writer.prepare(), Reason.EXPIRED);
+    world.submit(new Command.Tick());
+    assertThat(world.taskOf(0).id()).isGreaterThan(task);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyASnapshotFromBeforeAnUndoneDropKeepsItsArchive(boolean before) {
+    rollUpTheDay(new Archives(fillADayThatIsDueForItsArchive()).shapes().getFirst(), 5);
+    world.submit(new Command.Tick());
+    String file =
+        world.table().rollups().built().getFirst().files().findFirst().orElseThrow().file().key();
+    Command snapshot = new Command.PutSnapshot(world.request(), "s", null, null, null);
+    if (before) {
+      world.done(snapshot);
+    }
+    long drop = world.done(new Command.DropTable(world.request(), TABLE));
+    world.done(snapshot);
+    world.done(new Command.Undo(world.request(), TABLE, drop, "admin", true));
+    world.collectAfterGrace();
+    assertThat(world.objects).contains(file);
+
+    world.done(new Command.DropArchives(world.request(), TABLE, Granularity.DAY.bucketOf(H)));
+    world.collectAfterGrace();
+
+    assertThat(world.objects.contains(file)).isEqualTo(before);
+  }
+
+  private TableSchema fillADayThatIsDueForItsArchive() {
     push("p", 0, ids(0, 5));
     long now = world.follower.commit();
     var rows = new Command.Sifted(H, List.of(world.upload(H, ids(0, 5))), List.of());
@@ -74,18 +113,7 @@ final class InboxRulesTest {
             List.of(counts),
             Duration.ofDays(1));
     world.done(new Command.PutTable(world.request(), TABLE, schema.uniqueBy(old.unique())));
-    startStream(1);
-    long task = world.taskOf(0).id();
-    FakeWriter writer = new FakeWriter(world, 0);
-    writer.read(H, 3);
-    rollUpTheDay(new Archives(schema).shapes().getFirst(), 5);
-    world.submit(new Command.Tick());
-    assertThat(world.table().rollups().archivesIn(Interval.ALL)).hasSize(1);
-
-    world.refuses(world.pushOf("p", 1, H, ids(0, 1)), Reason.EXPIRED);
-    world.refuses(writer.prepare(), Reason.EXPIRED);
-    world.submit(new Command.Tick());
-    assertThat(world.taskOf(0).id()).isGreaterThan(task);
+    return schema;
   }
 
   private void rollUpTheDay(StoredRollup.Shape shape, long rows) {
