@@ -33,3 +33,12 @@ An empty table has no change to protect, which keeps `DELETE` and `load` working
 ## What it costs
 
 The catalog scans a table's records at each of a load's two commands. A record counts as eleven files, so there are at most 45,000.
+
+`bin/varve load` of a CSV file of 194 MB and 4 million rows ran in turns with the command of 0.6.0, against one cluster, on eight cores of an overloaded machine. A first pair warmed the cluster up.
+
+| Command | Seconds | The client's CPU seconds |
+| --- | --- | --- |
+| 0.6.0 | 3.4, 2.8, 2.5 | 5.6, 5.9, 5.9 |
+| With the second digest | 3.4, 2.8, 2.6 | 6.3, 7.6, 7.7 |
+
+The digest is made beside the first one, so it takes a core and no time. A load of many small files was not timed.
