@@ -14,10 +14,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
 /** Judges a request by its head, before any of its body is held. */
-record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
+record Admission(HttpRoutes routes, Tokens tokens, Shares bodies) {
   /** A request that was let in. */
   record Exchange(
       HttpRoutes.Route route, HttpRequest head, RequestBody body, HttpRoutes.Handler handler) {
@@ -63,7 +62,7 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
     route.checkQuery(request.queryParameters().keySet());
     try {
       HttpRoutes.Handler handler = route.opener().apply(request);
-      var body = new RequestBody(bodyBudget, HttpUtil.getContentLength(head, -1L));
+      var body = new RequestBody(bodies, grant, HttpUtil.getContentLength(head, -1L));
       return new Exchange(route, request, body, handler);
     } catch (RuntimeException e) {
       // An upload's opener learns so of a body that there is no room for.
