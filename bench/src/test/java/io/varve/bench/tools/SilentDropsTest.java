@@ -75,8 +75,9 @@ final class SilentDropsTest extends OnToolsCluster {
       client.append("expiring", "{\"ts\": %d, \"id\": 1}\n".formatted(time));
     }
     client.putTable("expiring", table.formatted(", \"retention\": \"P5D\""));
-    String latest = "SELECT COUNT(*) FROM expiring HAVING MIN(__time) = MILLIS_TO_TIMESTAMP(%d)";
-    Processes.await("retention", PATIENCE, () -> !client.rows(latest.formatted(now)).isEmpty());
+    String latest =
+        "SELECT COUNT(*) FROM expiring HAVING MIN(__time) = MILLIS_TO_TIMESTAMP(%d)".formatted(now);
+    Processes.await("retention", PATIENCE, () -> !client.rows(latest).isEmpty());
     String total = "SELECT MAX(__time) AS __time, SUM(id) AS id FROM expiring";
     String joined = "SELECT __time, (SELECT SUM(id) FROM expiring) FROM totals";
     String recent = total + " WHERE __time > CURRENT_TIMESTAMP - INTERVAL '1' DAY";
