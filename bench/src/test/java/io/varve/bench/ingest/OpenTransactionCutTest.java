@@ -1,0 +1,98 @@
+package io.varve.bench.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.VarveClient.Reply;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.Producer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Transactions that are open at a backfill's cut, or after it. */
+class OpenTransactionCutTest extends OnStreams {
+  private static KafkaBroker kafka;
+
+  @BeforeAll
+  static void startKafka(@TempDir Path dir) {
+    kafka = KafkaBroker.start(dir.resolve("kafka"));
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    kafka.close();
+  }
+
+  @Override
+  String brokers() {
+    return kafka.address();
+  }
+
+  @Test
+  void aReplaceKeepsWhatIsCommittedInKafkaAfterItsRequest() {
+    startReading();
+    List<Long> sent;
+    Reply lock;
+    try (Producer<String, String> producer = inTransaction()) {
+      sent = send(producer, 0, 5);
+      lock = lock("08");
+      producer.commitTransaction();
+    }
+    long id = lock.orThrow().json().path("id").asLong();
+    varve.send("POST", "/v1/replaces/" + id + "/commit", "{\"parts\": 0}").orThrow();
+    await("the marker", status -> status.at("/partitions/0/committed").asLong() == 6);
+
+    assertThat(ids()).as("the transaction's rows").isEqualTo(sent);
+  }
+
+  /** All rows are of hour 8. The second transaction stands for any lag that began after the cut. */
+  @Test
+  void aRepeatWaitsOnlyForItsCutAndIsRefusedIfThatHasALaterTransactionBeforeIt() {
+    startReading();
+    try (Producer<String, String> producer = inTransaction()) {
+      send(producer, 0, 5);
+      produce(0, 1);
+      var ofTheRows = CompletableFuture.supplyAsync(() -> lock("08"), Thread::startVirtualThread);
+      assertThat(lock("09").status()).isEqualTo(503);
+      assertThat(ofTheRows.join().status()).isEqualTo(503);
+      producer.commitTransaction();
+      producer.beginTransaction();
+      send(producer, 0, 5);
+      produce(0, 1);
+
+      Reply repeat = lock("09");
+      assertThat(repeat.status()).as("the repeated request").isEqualTo(200);
+      varve.send("DELETE", "/v1/replaces/" + repeat.json().path("id").asLong(), "").orThrow();
+      Reply refusal = lock("08");
+      assertThat(refusal.status()).isEqualTo(409);
+      assertThat(refusal.json().toString()).contains("open transaction lay before");
+      producer.abortTransaction();
+    }
+  }
+
+  private void startReading() {
+    kafka.createTopic(name, 1);
+    startStream();
+    awaitState("running");
+  }
+
+  private Producer<String, String> inTransaction() {
+    Producer<String, String> producer =
+        producer(Map.of("transactional.id", name, "transaction.timeout.ms", 600_000));
+    producer.initTransactions();
+    producer.beginTransaction();
+    return producer;
+  }
+
+  private Reply lock(String hour) {
+    String body =
+        "{\"interval\": \"2027-01-15T%s:00Z/PT1H\", \"backfillId\": \"%s\"}"
+            .formatted(hour, name + hour);
+    return varve.send("POST", "/v1/tables/" + name + "/replaces", body);
+  }
+}
