@@ -27,3 +27,5 @@ gives up its replies if another has waited a second, since a stream can stall fo
 **Tests.** `MemorySweepTest.manyTasksThatAllReadTheLongestRecords`, `ReadMemoryTest`, and `FetchedLogTest`, which now reads every format with harvests that end early.
 
 **Cost.** Three comparisons for a record, and a lock for each 128 KiB of them.
+
+**The marked test** of what is left is `ReadMemoryTest.furtherBrokersRepliesStayWithinTheBudget`. No test shows zstd's window.

@@ -15,3 +15,5 @@ table, which covers merges and replays.
 **Test.** `RestoredDefinitionTest`.
 
 **Cost.** The catalog unpacks each new segment's totals once more.
+
+**The marked test** of what is left is `RestoredDefinitionTest.soIsAMergeThatWasPausedUntilAnotherColumnTookThePlace`.

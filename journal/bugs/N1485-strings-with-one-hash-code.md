@@ -36,3 +36,5 @@ several times, so only the rows of 200 values show a real cost, of under 1 ns in
 | A stored dictionary's lookup | 181 | 134 |
 
 **Left.** Such strings share a slot if they are a table's key, like one hot key. Numbers, and strings in `KeyStrings`, have other fixed hashes, against which someone could make values on purpose.
+
+**The marked test** of what is left is `GroupTableTest.keysWithOneHashCostLittleMoreThanOthers`, in which 16,000 numbers take about 1,000 times as long as others.

@@ -12,3 +12,5 @@ Rejecting such records was considered. It would have stopped streams whose two c
 **The first fix was wrong.** It put the id first. A tester registered an older copy later, under another subject, and the producer's own import lost to it (N1860).
 
 **Limit.** A field that only another subject's copy has is null if the schema's own reference lacks it.
+
+**The marked test** of what is left is `SchemaRegistryTest.aFieldThatOnlyTheOtherSubjectsImportHasIsRead`.

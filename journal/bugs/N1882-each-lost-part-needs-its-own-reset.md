@@ -18,3 +18,5 @@ warning would ask for a reset during all that reading, and each reset starts it 
 **What remains.** If those offsets have expired, a second lost file may be given up just before the stream stops and says so. A reset to `"earliest"` does not count, since nothing shows whether it reaches back far enough.
 
 **Tests.** `InboxRulesTest.butNotOneThatReadsThemNoMore`, and `oneResetMakesUpForEveryPartThatWasLostBeforeIt`, which failed before.
+
+**The marked test** of what is left is `InboxRulesTest.aLostPartIsKeptIfItsOffsetsTurnOutToHaveExpired`.

@@ -14,3 +14,5 @@ Two cases in `LaggingTest` failed before.
 Asking the replicas all the time would end that, at a cost to every cluster that never uses the key.
 
 **N2221.** `maxAge` and `maxAgeMs` were too far from `maxAgeMillis` to count as slips. So they were ignored, and an old answer came with 200. They now get 400.
+
+**The marked test** of what is left is `LaggingTest.aRoutersFirstQueryWithAGenerousAgeWaitsForNoYoungEvents`.

@@ -29,3 +29,5 @@ A copy is not known if it differs in its time, or in a column that the statement
 **A wrong step.** The span of foreign rows first reached the writers' outline of the timeline, which then changed with each replace. `ReplaceRacesTest` caught that.
 
 **Tests.** `TombstonesTest`, `DimensionSealTest` and `OlderRecordsTest`. Three older cases in the first used a backfill to show that a row of the same time and person is stored. They now load it.
+
+**The marked test** of what is left is `TombstonesTest.anEventStaysErasedThoughItsRowHadBeenMovedInTime` and `aLoadCannotBringAnErasedRowBackWithOtherValues`.

@@ -18,3 +18,5 @@ A `TIMESTAMP` literal or cast still counts elapsed time, as the manual says. Dru
 A `RANGE` over results of `AT TIME ZONE` had N2902's fault, and now goes by the clock too.
 
 **Tests.** `DatesTest` compares twelve forms with DuckDB in three zones. Eleven of its cases failed.
+
+**The marked test** of what is left is `ClocksTest.hoursThatAreAddedToALiteralGoByTheClock`, for a `TIMESTAMP` literal outside `AT TIME ZONE`.

@@ -16,3 +16,5 @@ So the reference is soft, and a transaction that has lost it is refused. So is o
 
 - A small number beside a union that has epoch times in one branch and other numbers in another. The other branch may hold times too, and a wrong guess deletes every row. A filter inside the branch passes.
 - A watermark such as `COALESCE(MAX(...), 0) - 3600000` fails its job while its table is empty. By then it is only the number -3600000, which could as well be a mistake that matches every row. `COALESCE(MAX(...) - 3600000, 0)` passes.
+
+**The marked test** of what is left is `SlipsInSubqueriesTest.aNumberThatIsNoDatePasses`.

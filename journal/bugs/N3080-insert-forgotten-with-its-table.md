@@ -13,3 +13,5 @@ Since these producers now count across tables, an append may not give a name lik
 `InsertRulesTest` has the first two ways. The third was found by reading, and has no test of its own.
 
 **Passed over.** The memory of jobs' `requestId`s would need no new state. But a table with many `INSERT`s would push jobs out of it, which could then run twice.
+
+**Still open.** A repeat writes again once its id is forgotten, which now takes 7 days and 65,536 later statements. `RequestRulesTest.anInsertIsRecalledHoweverLateItsRepeatComes` shows that, and is marked as a known bug.

@@ -6,3 +6,5 @@
 A download that hangs in an outage may therefore still outlast it by 20 s, and so may a node's first.
 
 **Test.** `S3FailureTest.aDownloadThatIsFarSlowerThanThoseBeforeIsSentAgain`.
+
+**The marked test** of what is left is `S3DeadlinesTest.aSecondTryIsGivenUpByThatPaceToo`.

@@ -6,3 +6,5 @@
 A day whose builds keep failing for another reason is still only logged.
 
 **Test.** `StuckDaysTest`.
+
+**The marked test** of what is left is `StuckDaysTest.andOneWhoseBuildsKeepFailing`.

@@ -17,3 +17,5 @@ the test by which it joined: the leader writes a probe, and the node must find i
 **Limits.** A copy that has the leader's very last mark is the storage from then on. A snapshot that is mounted in the share's place, under the same device number, passes for it.
 
 **Cost.** One more `stat` for each upload, and two a second on each node. After a remount, writes wait for up to half a second more.
+
+**The marked test** of what is left is `DirectoryObjectStoreTest.soIsASnapshotWithTheSameDeviceAndInodes`. It mounts nothing, and takes the later files out of the same folder.

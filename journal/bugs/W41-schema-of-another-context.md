@@ -14,3 +14,5 @@ with registries that take the subject strictly. References are asked for in the 
 **Left.** Subjects that are not named after the topic resolve in the default context first, since a record holds only the id. The stream's `url` can name the context.
 
 **Tests.** `SchemaRegistryTest`.
+
+**The marked test** of what is left is `SchemaRegistryTest.anIdThatTwoContextsHaveIsNotReadByTheDefaultOne`.

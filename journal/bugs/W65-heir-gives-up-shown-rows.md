@@ -25,3 +25,5 @@ A fingerprint in each report of a cut would be stricter, but it would add to eve
 **Tests.** `HeirTest`.
 
 **Cost.** One command when a partition's leader changes. A loss in Kafka that used to pass in silence now needs a reset. It takes effect once the upgrade is finalized.
+
+**The marked test** of what is left is `HeirTest.soAreRowsOfALogThatRegrewUnderTheSameEpoch`.

@@ -99,6 +99,19 @@ class StandbyTest {
   }
 
   @Test
+  @KnownBug(id = "N4530", failsWith = "the files of the promoted standby")
+  void anAcknowledgedAppendOutlivesTheOriginalsStorage() {
+    follower.round();
+    original.push();
+    String acknowledged = original.now().table().getLast();
+
+    assertThat(NeededFile.in(promotion.run().state()))
+        .map(each -> each.file().key())
+        .as("the files of the promoted standby")
+        .contains(acknowledged);
+  }
+
+  @Test
   void aFileThatTheOriginalHasDamagedHoldsItBackUnlessTheLossIsAccepted() {
     follower.round();
     long before = original.commit();

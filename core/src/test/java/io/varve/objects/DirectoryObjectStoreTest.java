@@ -2,8 +2,10 @@ package io.varve.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.varve.base.ErrorCode;
+import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +59,25 @@ final class DirectoryObjectStoreTest extends ObjectStoreContract {
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "COPY_OF_THIS_MOMENT")
   void soIsOneWithoutTheObjectForAProcessThatTakesCopies(MountPoint uncovered) throws IOException {
     assertIsAnOutage(uncovered, ObjectStore::adopt);
+  }
+
+  /**
+   * To a process, a snapshot under the same device number is the same inodes, less the later files.
+   */
+  @Test
+  @KnownBug(id = "N43", failsWith = "an upload into the snapshot")
+  void soIsASnapshotWithTheSameDeviceAndInodes() throws IOException {
+    Path root = scratch.resolve("objects");
+    store.put("probe", bytes("fresh"));
+    ObjectStore node = ObjectStores.openExisting(root.toString());
+    node.adoptExactly("probe");
+    node.put("a/b", bytes("x"));
+
+    Files.delete(root.resolve("a/b"));
+
+    assertThat(catchThrowable(() -> node.put("a/c", bytes("y"))))
+        .as("an upload into the snapshot")
+        .isNotNull();
   }
 
   private void assertIsAnOutage(MountPoint uncovered, BiConsumer<ObjectStore, String> adopt)

@@ -3,6 +3,7 @@ package io.varve.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.known.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,17 @@ final class S3DeadlinesTest {
 
     pace.note(bytes, Duration.ofMinutes(1).toNanos());
     assertThat(limitsOf(bytes, pace)).containsExactly(18L, 20L);
+  }
+
+  /** A second try that hangs is ended only by the socket's 20 s of silence. */
+  @Test
+  @KnownBug(id = "N3101", failsWith = "seconds for each try")
+  void aSecondTryIsGivenUpByThatPaceToo() {
+    int bytes = 16 << 20;
+    TransferPace pace = new TransferPace();
+    pace.note(bytes, Duration.ofMillis(250).toNanos());
+
+    assertThat(limitsOf(bytes, pace)).as("seconds for each try").allMatch(limit -> limit < 20);
   }
 
   /** The seconds that each try gets, if the first times out. */

@@ -7,6 +7,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WriterApi;
+import io.varve.known.KnownBug;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.router.scatter.QueryOptions;
@@ -99,6 +100,20 @@ final class LaggingTest {
       assertThat(script.ask(1, Question.EVERYTHING).lagging()).isTrue();
       world.run(100);
     }
+  }
+
+  @Test
+  @KnownBug(id = "N4532", failsWith = "the mark without the stream")
+  void theMarkOutlivesItsStream() {
+    script.commitLiveRows();
+    keepEventsWaiting(Cause.THE_BROKER_HANGS);
+    world.run(6_000);
+    assertThat(isMarked(cluster)).isTrue();
+
+    cluster.apply(new Command.DeleteStream(1, Table.NAME, Table.STREAM));
+    world.run(1_000);
+
+    assertThat(isMarked(cluster)).as("the mark without the stream").isTrue();
   }
 
   /** N1560. */
@@ -302,6 +317,20 @@ final class LaggingTest {
     starts.open();
 
     Script.assertWhole(script.await(answer), 110);
+  }
+
+  @Test
+  @KnownBug(id = "N2220", failsWith = "the first query that allows ten minutes")
+  void aRoutersFirstQueryWithAGenerousAgeWaitsForNoYoungEvents() {
+    script.commitLiveRows();
+    keepEventsWaiting(Cause.ALLOCATIONS_WAIT);
+    world.run(1_000);
+
+    CompletableFuture<Answer> answer = ask(Duration.ofMinutes(10));
+    world.run(2_000);
+
+    assertThat(answer).as("the first query that allows ten minutes").isDone();
+    Script.assertWhole(answer.join(), 110);
   }
 
   @Test

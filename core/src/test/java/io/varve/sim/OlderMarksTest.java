@@ -4,6 +4,7 @@ import static io.varve.sim.LaggingTest.assertLagsUntilOpened;
 import static io.varve.sim.LaggingTest.isMarked;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.timeline.Task;
@@ -60,6 +61,20 @@ final class OlderMarksTest {
       assertThat(script.ask(1, Question.EVERYTHING).lagging()).isTrue();
       world.run(100);
     }
+  }
+
+  @Test
+  @KnownBug(id = "N4531", failsWith = "the mark after 6 s")
+  void eventsBehindAnOpenTransactionAreMarked() {
+    script.commitLiveRows();
+    cluster.broker.beginTransaction(0);
+    world.run(150);
+    cluster.broker.produce(0, Script.HOUR + 1, 5);
+    world.run(6_000);
+
+    Answer answer = script.ask(1, Question.EVERYTHING);
+    Script.assertWhole(answer, 110);
+    assertThat(answer.lagging()).as("the mark after 6 s").isTrue();
   }
 
   @Test

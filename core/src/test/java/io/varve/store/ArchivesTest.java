@@ -134,6 +134,29 @@ final class ArchivesTest {
   }
 
   @Test
+  @KnownBug(id = "N4534", failsWith = "has only rollups before")
+  void anErasureReachesTheKeysInArchives() {
+    archiveSomeDays();
+    String sql = "DELETE FROM t WHERE key = -3";
+    String json = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson();
+    var spec =
+        new JobSpec(
+            Rig.TABLE,
+            Interval.ALL,
+            json,
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.FINAL,
+            null,
+            sql,
+            null,
+            null);
+
+    assertThat(rig.await(rig.done(new Command.SubmitJob(random.nextLong(), spec))).error())
+        .isNull();
+  }
+
+  @Test
   void rowsBesideARollupHoldItsDayUntilItHasThem() {
     fill(7);
     pass(30);

@@ -337,6 +337,37 @@ final class PostgresTest {
     }
   }
 
+  /** The differences that the manual lists. The answers are those of PostgreSQL 15 in Berlin. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          x FROM (VALUES (1), (NULL)) v(x) ORDER BY x LIMIT 1 => 1
+          s FROM (VALUES ('Ａ'), ('😀')) v(s) ORDER BY s LIMIT 1 => Ａ
+          SUM(x) / 100 > 1 FROM (VALUES (150::bigint)) v(x) => t
+          CAST(x AS bigint) FROM (VALUES (1.7)) v(x) => 2
+          x / 3.0 FROM (VALUES (1.0)) v(x) => 0.33333333333333333333
+          CONCAT('a', NULL) => a
+          CAST('abc' AS varchar(2)) => ab
+          ROUND(2.5::float8) = 2 => t
+          REGEXP_REPLACE('aa', 'a', 'b') => ba
+          SUBSTRING('ab', 5) IS NULL => f
+          EXTRACT(HOUR FROM TIMESTAMP '2027-01-05 10:00+05') => 10
+          DATE_PART('dow', DATE '2027-01-10') => 0
+          EXTRACT(HOUR FROM timestamptz '2027-03-27 12:00+01' + INTERVAL '1 day') => 12
+          """)
+  @KnownBug(id = "N4541", failsWith = "the answer of Postgres")
+  void anExpressionGivesWhatItDoesInPostgres(String items, String expected) throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      run(connection, "SET TIME ZONE 'Europe/Berlin'");
+      assertThat(run(connection, "SELECT " + items))
+          .as("the answer of Postgres")
+          .isEqualTo(expected);
+    }
+  }
+
   @Test
   void aColumnKeepsItsNameThroughACast() throws Exception {
     try (Connection connection = connect(ADMIN);

@@ -76,6 +76,17 @@ final class LastKnownTimelineTest implements StoredLog, Rpc {
     assertThat(called).containsOnly("meta-1:1");
   }
 
+  /** The original ran a release that wrote no notes. */
+  @Test
+  @KnownBug(id = "N4537", failsWith = "calls from a copy")
+  void norAnybodyThatACopyWithoutNotesNames() {
+    ReplicaAddresses.move(objects, "meta-1", "original:1");
+
+    new ReplicaAddresses(Map.of("meta-1", "copy:1"), "the copy", objects, this).lookForMoves();
+
+    assertThat(called).as("calls from a copy").noneMatch(each -> each.startsWith("original:"));
+  }
+
   @Test
   void isAtHomeIfOneOfItsReplicasHasServedItsStorage() {
     new Home(objects, "here", List.of("meta-1:1", "since-moved:1")).note();

@@ -157,4 +157,16 @@ final class ClocksTest {
     assertThat(tables.select("SELECT MAX(CAST(s AS TIMESTAMP)) AT TIME ZONE 'UTC' FROM texts"))
         .isEqualTo("2026-03-29T02:00:00Z");
   }
+
+  @Test
+  @KnownBug(id = "N3021", failsWith = "but was: .13.")
+  void hoursThatAreAddedToALiteralGoByTheClock() {
+    SmallTables tables = around(READINGS.getFirst());
+    tables.zone = "Europe/Berlin";
+    String noon = "(TIMESTAMP '2026-03-29 00:00:00' + INTERVAL '12' HOUR)";
+
+    assertThat(tables.select("SELECT " + noon + " AT TIME ZONE 'UTC'"))
+        .isEqualTo("2026-03-29T12:00:00Z");
+    assertThat(tables.select("SELECT EXTRACT(HOUR FROM " + noon + ")")).isEqualTo("12");
+  }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.VarveException;
+import io.varve.known.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +65,17 @@ final class SlipsInSubqueriesTest {
         "__time > (SELECT COALESCE(MAX(TIMESTAMP_TO_MILLIS(__time)), 0) - 3600000 FROM t)";
     assertThat(tables.write("DELETE FROM t WHERE " + filter)).isNotNull();
     assertRefused(filter.replace(", 0)", ", 20261101)"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "__time > (SELECT COALESCE(MAX(TIMESTAMP_TO_MILLIS(__time)), 0) - 3600000 FROM t WHERE n = 0)",
+        "n IN (SELECT n FROM (SELECT n, EXTRACT(EPOCH FROM __time) e FROM t UNION ALL SELECT n, COUNT(*) FROM t GROUP BY n) WHERE e > 5)"
+      })
+  @KnownBug(id = "N3022", failsWith = "quotes")
+  void aNumberThatIsNoDatePasses(String filter) {
+    assertThat(tables.write("DELETE FROM t WHERE " + filter)).isNotNull();
   }
 
   /** N3024. */

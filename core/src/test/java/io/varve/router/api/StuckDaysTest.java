@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
 import io.varve.cluster.metadata.MetaStatus;
+import io.varve.known.KnownBug;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,31 @@ final class StuckDaysTest {
   @CsvSource({"amount, false", "real, true"})
   void theStatusNamesADayThatCannotBeArchived(String measure, boolean hasNaN, @TempDir Path dir) {
     Rig rig = new Rig(dir);
+    String complaint = addADayThatIsDue(rig, measure);
+    assertThat(problemsOf(rig)).doesNotContain(complaint);
+
+    buildRollups(rig);
+
+    assertThat(problemsOf(rig).contains(complaint)).isEqualTo(hasNaN);
+    assertThat(rig.timeline().requireTable(Rig.TABLE).rollups().archivesIn(Interval.ALL))
+        .hasSize(hasNaN ? 0 : 1);
+  }
+
+  @Test
+  @KnownBug(id = "N3102", failsWith = "the problems while every build fails")
+  void andOneWhoseBuildsKeepFailing(@TempDir Path dir) {
+    Rig rig = new Rig(dir);
+    String complaint = addADayThatIsDue(rig, "amount");
+    rig.isTooLarge = Command.StageRollup.class::isInstance;
+
+    buildRollups(rig);
+
+    assertThat(rig.timeline().requireTable(Rig.TABLE).rollups().archivesIn(Interval.ALL)).isEmpty();
+    assertThat(problemsOf(rig)).as("the problems while every build fails").contains(complaint);
+  }
+
+  /** Gives what the status would say of it. */
+  private static String addADayThatIsDue(Rig rig, String measure) {
     var lasting =
         new Projection(Granularity.DAY, List.of("key"), List.of(measure))
             .keptFor(Duration.ofDays(400));
@@ -41,18 +68,15 @@ final class StuckDaysTest {
             plain.clusterBy(),
             plain.projections(),
             Duration.ofDays(2)));
-    String complaint = "keeps the rows of " + LocalDate.ofEpochDay(day);
-    assertThat(problemsOf(rig)).doesNotContain(complaint);
+    return "keeps the rows of " + LocalDate.ofEpochDay(day);
+  }
 
+  private static void buildRollups(Rig rig) {
     rig.startWorker().buildRollups();
     for (int second = 0; second < 40; second++) {
       rig.loop.run(1_000);
       rig.apply(new Command.Tick());
     }
-
-    assertThat(problemsOf(rig).contains(complaint)).isEqualTo(hasNaN);
-    assertThat(rig.timeline().requireTable(Rig.TABLE).rollups().archivesIn(Interval.ALL))
-        .hasSize(hasNaN ? 0 : 1);
   }
 
   private static String problemsOf(Rig rig) {

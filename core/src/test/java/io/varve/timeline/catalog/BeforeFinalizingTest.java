@@ -19,6 +19,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,27 @@ final class BeforeFinalizingTest {
     assertThat(dropped instanceof Outcome.Refused || job.state() == Job.State.FAILED)
         .as("the drop is refused, or the job fails")
         .isTrue();
+  }
+
+  /** The console finds the snapshots from before a drop by that id. */
+  @Test
+  @KnownBug(id = "N4542", failsWith = "an undo under version 4 names the table")
+  void theUndoOfADropNamesTheTableThatItRevived() {
+    assertThat(namesTheRevivedTable(Rules.V5)).isTrue();
+    assertThat(namesTheRevivedTable(Rules.V4))
+        .as("an undo under version 4 names the table")
+        .isTrue();
+  }
+
+  private static boolean namesTheRevivedTable(Rules then) {
+    World world = new World(then);
+    world.done(
+        new Command.PutTable(world.request(), TABLE, World.SCHEMA.undoableFor(Duration.ofDays(1))));
+    long table = world.table().id();
+    long drop = world.done(new Command.DropTable(world.request(), TABLE));
+    world.done(new Command.Undo(world.request(), TABLE, drop, "test", true));
+    var _ = afterFinalizing(world, new Command.Tick());
+    return world.catalog.timeline().jobs().getLast().revived() == table;
   }
 
   private static FakeWriter startReading(World world) {

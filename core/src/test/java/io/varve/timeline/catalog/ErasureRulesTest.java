@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
 import io.varve.cluster.metadata.MetaApi;
+import io.varve.known.KnownBug;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
@@ -59,6 +60,23 @@ final class ErasureRulesTest {
     world.done(new Command.PutSnapshot(world.request(), "nightly"));
     world.commit(lock);
     assertThat(erase().erasure().snapshots()).containsExactly("nightly");
+  }
+
+  @Test
+  @KnownBug(id = "N4538", failsWith = "the erasure beside a snapshot")
+  void anErasureEndsThoughAnEarlierSnapshotHasItsTable() {
+    world.push(H, List.of(ID, 1L));
+    world.done(new Command.PutSnapshot(world.request(), "nightly"));
+    long erasure = erase().id();
+
+    for (int round = 0; round < 3; round++) {
+      world.collectAfterGrace();
+      world.submit(new Command.ConfirmErased(erasure));
+    }
+
+    assertThat(world.follower.job(erasure).shownState())
+        .as("the erasure beside a snapshot")
+        .isEqualTo(Job.State.SUCCEEDED);
   }
 
   @Test

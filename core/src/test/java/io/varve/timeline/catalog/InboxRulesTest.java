@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
+import io.varve.known.KnownBug;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.Slots;
@@ -16,6 +17,7 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Archives;
 import io.varve.timeline.Completeness;
+import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.Job;
@@ -723,6 +725,27 @@ final class InboxRulesTest {
     world.done(new Command.DiscardAppend(TABLE, second));
 
     assertThat(world.table().inbox().asides().getLast().mark().loss()).isNotNull();
+  }
+
+  @Test
+  @KnownBug(id = "N1882", failsWith = "the lost part, whose records Kafka no longer has")
+  void aLostPartIsKeptIfItsOffsetsTurnOutToHaveExpired() {
+    startStream(1);
+    for (int part = 0; part < 2; part++) {
+      commitRowsAndABadRecord();
+      world.done(sealInto(0));
+    }
+    long second = world.table().inbox().asides().getLast().firstOrigin();
+    loseTheFirstAppend();
+    resetTo(0);
+    world.done(new Command.DiscardAppend(TABLE, second));
+    world.done(new Command.StopPartition(world.taskOf(0).id(), 0, "They have expired.", 0L));
+
+    assertThat(world.table().inbox().asides())
+        .flatMap(Inbox.Append::entries)
+        .map(Entry::origin)
+        .as("the lost part, whose records Kafka no longer has")
+        .contains(second);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.known.KnownBug;
 import io.varve.timeline.FilePrints;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.JobSpec.Kind;
@@ -57,6 +58,20 @@ final class LakeRulesTest {
     assertThat(world.catalog.image().takenFiles(search).jobs())
         .extracting(TakenFiles::commit)
         .containsExactly(first, third);
+  }
+
+  @Test
+  @KnownBug(id = "N4533", failsWith = "the jobs that took the first file")
+  void aFileIsKnownHoweverManyOthersFollow() {
+    long first = take(1, 1, List.of());
+    take(2, TakenFileRules.MAX_FILES / 2, List.of());
+    take(3, TakenFileRules.MAX_FILES / 2, List.of());
+
+    var search = new TakenFiles.Search(world.table().id(), new long[] {1});
+    assertThat(world.catalog.image().takenFiles(search).jobs())
+        .extracting(TakenFiles::commit)
+        .as("the jobs that took the first file")
+        .containsExactly(first);
   }
 
   private long take(long path, int files, List<Long> used) {

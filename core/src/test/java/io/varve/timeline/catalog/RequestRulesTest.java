@@ -182,6 +182,32 @@ final class RequestRulesTest {
   }
 
   @Test
+  @KnownBug(id = "N3080", failsWith = "the repeat after two busy weeks")
+  void anInsertIsRecalledHoweverLateItsRepeatComes() {
+    world.refuses(recall(STATEMENT, null), Reason.NOT_FOUND);
+    world.single(world.pushOf(Command.Once.producerOf(STATEMENT.id()), 0, H, ids(0, 2)));
+    long other = 10;
+    List<Command> tick = List.of(new Command.Tick());
+    for (int week = 0; week < 2; week++) {
+      for (int i = 0; i <= RequestBook.LEAST_FOLLOWERS; i++, other++) {
+        world.catalog.apply(
+            world.wall, List.of(recall(new RequestKey(Kind.STATEMENT, other, other), null)));
+      }
+      long end = world.wall + Kind.STATEMENT.remembered().toMillis();
+      while (world.wall <= end) {
+        world.wall += Catalog.MAX_CLOCK_STEP_MILLIS;
+        world.catalog.apply(world.wall, tick);
+      }
+    }
+    world.follower = world.catalog.timeline();
+    world.refuses(recall(new RequestKey(Kind.STATEMENT, other, other), null), Reason.NOT_FOUND);
+
+    assertThat(world.submit(recall(STATEMENT, null)))
+        .as("the repeat after two busy weeks")
+        .isInstanceOf(Outcome.Recalled.class);
+  }
+
+  @Test
   void whatVersion6RememberedStillCounts() {
     long commit =
         world.done(new Command.Once(STATEMENT.id(), STATEMENT.contents(), List.of(creation("u"))));

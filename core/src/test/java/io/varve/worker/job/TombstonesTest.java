@@ -234,6 +234,76 @@ final class TombstonesTest extends OnATableWithErasures {
     assertThat(rig.logged(Command.CommitReplace.class).getLast().erased()).isNull();
   }
 
+  @Test
+  @KnownBug(id = "N3000", failsWith = "the copy with the event's own time")
+  void anEventStaysErasedThoughItsRowHadBeenMovedInTime() {
+    read(Kind.LOAD, "ts,key,text\n1,7,ann\n");
+    correct(
+        "REPLACE INTO t OVERWRITE ALL SELECT __time + INTERVAL '1' SECOND AS __time, key, text, \"real\", wide, flag, amount, \"unset\" FROM t",
+        Mode.COMMIT);
+    endTheUndoHistory();
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, "ts,key,text\n1,7,ann\n");
+
+    assertThat(rig.entries()).as("the copy with the event's own time").isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "N3000", failsWith = "the copy with a corrected amount")
+  void aLoadCannotBringAnErasedRowBackWithOtherValues() {
+    read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,6\n");
+
+    assertThat(rig.entries()).as("the copy with a corrected amount").isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "N4535", failsWith = "guesses that the metadata confirms")
+  void theMetadataAloneConfirmsNoGuessAtAnErasedRow() {
+    RowBatch guesses = SampleRows.random(new Random(1), 100, 0);
+    rig.append(List.of(guesses.take(new int[] {7})));
+    erase(Kind.DELETE, "DELETE FROM t WHERE TRUE");
+
+    RowBatch wrong = ErasedRows.of(rig.timeline().requireTable(Rig.TABLE)).dropFrom(guesses);
+
+    assertThat(guesses.rows() - wrong.rows()).as("guesses that the metadata confirms").isZero();
+  }
+
+  @Test
+  @KnownBug(id = "N4536", failsWith = "the dropped values in the table's file")
+  void aDroppedColumnsValuesLeaveTheFiles() {
+    read(Kind.LOAD, PEOPLE);
+
+    assertThat(drop("text")).isInstanceOf(Outcome.Done.class);
+    for (int second = 0; second < 300; second++) {
+      rig.loop.run(1_000);
+      rig.apply(new Command.Tick());
+    }
+
+    assertThat(people()).as("the dropped values in the table's file").doesNotContain("1 7 ann");
+  }
+
+  @Test
+  @KnownBug(id = "N4540", failsWith = "may be an erased row")
+  void aBackfillTakesAStrangersRowThatResemblesAnErasedOne() {
+    read(Kind.LOAD, "ts,key,text\n1,7,DE\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'DE'");
+
+    assertThat(read(Kind.BACKFILL, "ts,key,text\n1,8,DE\n").error()).isNull();
+  }
+
+  @Test
+  @KnownBug(id = "N4540", failsWith = "may be an erased row")
+  void anHourThatWasBackfilledAndErasedAsAWholeCanBeRefilled() {
+    read(Kind.BACKFILL, PEOPLE);
+    erase(Kind.DELETE, "DELETE FROM t WHERE __time < TIMESTAMP '1970-01-02 00:00:00'");
+
+    assertThat(read(Kind.BACKFILL, "ts,key,text\n1,9,cat\n").error()).isNull();
+  }
+
   /** N2640. */
   @Test
   void anEventStaysErasedThoughItReachesKafkaAtAnotherTime() {

@@ -2,6 +2,7 @@ package io.varve.writer.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import io.varve.writer.kafka.ReadMemory.Account;
 import io.varve.writer.kafka.ReadMemory.Stage;
 import java.time.Duration;
@@ -52,6 +53,16 @@ class ReadMemoryTest {
     second.take(Stage.REPLY, 200);
 
     assertThat(memory.used()).isEqualTo(1_100);
+  }
+
+  @Test
+  @KnownBug(id = "C20", failsWith = "memory for the replies of five brokers")
+  void furtherBrokersRepliesStayWithinTheBudget() {
+    for (int broker = 0; broker < 5; broker++) {
+      first.take(Stage.REPLY, 200);
+    }
+
+    assertThat(memory.used()).as("memory for the replies of five brokers").isLessThanOrEqualTo(800);
   }
 
   @Test

@@ -3,9 +3,19 @@ package io.varve.writer.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.TextFormat;
 import com.sun.net.httpserver.HttpServer;
+import io.varve.input.RecordReader;
 import io.varve.input.WriterSchema;
 import io.varve.known.KnownBug;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.InputField;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.StreamSpec;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.io.IOException;
@@ -14,12 +24,15 @@ import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -190,6 +203,62 @@ class SchemaRegistryTest {
   }
 
   @Test
+  @KnownBug(id = "N1725", failsWith = "the cents of the bid")
+  void aFieldThatOnlyTheOtherSubjectsImportHasIsRead() throws IOException {
+    format = "protobuf";
+    String money =
+        "message_type {name: 'Money' field {name: 'units' number: 1 type: TYPE_INT64} %s}";
+    Map<String, String> answers =
+        Map.of(
+            "/schemas/ids/1?subject=clicks-value",
+            protobuf(
+                "dependency: ['bid', 'money'] message_type {name: 'Click' field {name: 'ts' number: 1 type: TYPE_INT64} field {name: 'bid' number: 2 type_name: '.Bid'}}",
+                Map.of("bid", "bid", "money", "outer")),
+            "/subjects/bid/versions/1?deleted=true",
+            protobuf(
+                "dependency: 'money' message_type {name: 'Bid' field {name: 'price' number: 1 type_name: '.Money'}}",
+                Map.of("money", "inner")),
+            "/subjects/inner/versions/1?deleted=true",
+            protobuf(money.formatted("field {name: 'cents' number: 2 type: TYPE_INT64}"), Map.of()),
+            "/subjects/outer/versions/1?deleted=true",
+            protobuf(money.formatted(""), Map.of()));
+    WriterSchema schema =
+        resolve(IntStream.of(1), path -> answers.get(path.replace("&format=serialized", "")))
+            .getFirst()
+            .schema();
+    List<Column> columns = new ArrayList<>(List.of(Column.TIME));
+    for (String name : List.of("units", "cents")) {
+      columns.add(
+          new Column(name, ColumnType.LONG).readFrom(new InputField("$.bid.price." + name, false)));
+    }
+    var time = new TimeSpec("ts", TimeSpec.Format.MILLIS);
+    var reader =
+        new RecordReader(
+            new TableSchema(time, columns, Granularity.HOUR, List.of(), List.of(), null));
+    // After the header: ts: 5, bid {price {units: 3, cents: 7}}
+    byte[] record = {0, 0, 0, 0, 1, 0, 8, 5, 18, 6, 10, 4, 8, 3, 16, 7};
+
+    assertThat(reader.add(record, schema)).isNull();
+    RowBatch row = reader.finish();
+    assertThat(row.value(1, 0)).isEqualTo(3L);
+    assertThat(row.value(2, 0)).as("the cents of the bid").isEqualTo(7L);
+  }
+
+  /** A registry's answer for a file, which finds its imports under some subjects. */
+  private static String protobuf(String file, Map<String, String> subjects) throws IOException {
+    byte[] descriptor = TextFormat.parse(file, FileDescriptorProto.class).toByteArray();
+    List<String> references =
+        new TreeMap<>(subjects)
+            .entrySet().stream()
+                .map(each ->
+                    "{\"name\": \"%s\", \"subject\": \"%s\", \"version\": 1}"
+                        .formatted(each.getKey(), each.getValue()))
+                .toList();
+    return "{\"subject\": \"clicks-value\", \"schemaType\": \"PROTOBUF\", \"schema\": \"%s\", \"references\": %s}"
+        .formatted(Base64.getEncoder().encodeToString(descriptor), references);
+  }
+
+  @Test
   void aSchemaAndItsReferencesAreAskedForInTheSubjectsContext() {
     Map<String, String> answers =
         Map.of(
@@ -309,6 +378,27 @@ class SchemaRegistryTest {
 
     assertThat(resolve(IntStream.of(1), answers::get).getFirst().schema())
         .as("the default context's schema")
+        .isNull();
+  }
+
+  /** The producer names its subject after the record, in the context eu. */
+  @Test
+  @KnownBug(id = "W41", failsWith = "the schema of refunds")
+  void anIdThatTwoContextsHaveIsNotReadByTheDefaultOne() {
+    lag = Duration.ZERO;
+    var answers =
+        Map.of(
+            "/contexts",
+            "[\".\", \".eu\"]",
+            "/schemas/ids/1",
+            of("refunds-value"),
+            "/schemas/ids/1?subject=:.eu:",
+            of(":.eu:com.acme.Click"),
+            "/subjects/:.eu:com.acme.Click/versions?deleted=true",
+            "[1]");
+
+    assertThat(resolve(IntStream.of(1), answers::get).getFirst().schema())
+        .as("the schema of refunds")
         .isNull();
   }
 

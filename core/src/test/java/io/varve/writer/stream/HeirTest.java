@@ -4,6 +4,7 @@ import static io.varve.writer.stream.WriterRig.STREAM;
 import static io.varve.writer.stream.WriterRig.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import io.varve.timeline.command.Command;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,17 @@ final class HeirTest {
     rig.meta.done(new Command.ResetStream(rig.request(), TABLE, STREAM, Map.of(0, 5L)));
     rig.loop.run(3_000);
     assertWhole(8 + regrown);
+  }
+
+  @Test
+  @KnownBug(id = "W65", failsWith = "partial, with shown rows replaced")
+  void soAreRowsOfALogThatRegrewUnderTheSameEpoch() {
+    rig.topic.cutBack(0, 8);
+    rig.produce(0, 0, 20);
+
+    takeOver();
+
+    assertThat(rig.table().lacksLiveRows()).as("partial, with shown rows replaced").isTrue();
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.varve.cluster.metadata.CommandSink;
 import io.varve.cluster.node.StreamKeys;
 import io.varve.cluster.streams.StreamProblems;
 import io.varve.input.RecordReader;
+import io.varve.known.KnownBug;
 import io.varve.meta.Verify;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -272,6 +273,24 @@ class RejectedRecordsTest {
 
     rig.assertAllCommittedOnce();
     assertThat(files()).extracting(RejectFile::records).containsExactly(1L);
+  }
+
+  @Test
+  @KnownBug(id = "N4539", failsWith = "the good rows")
+  void aStreamThatAlwaysRejectsAFewRecordsGoesOn() {
+    StreamSpec spec = rig.table().stream(STREAM).spec();
+    var bounded =
+        new StreamSpec(
+            spec.topic(), spec.consumer(), "json", 1, spec.startAt(), 1_000L, null, Map.of());
+    rig.meta.done(new Command.PutStream(rig.request(), TABLE, STREAM, bounded));
+
+    for (int round = 0; round < 20; round++) {
+      rig.produce(0, 0, 100);
+      rig.topic.add(0, "x".repeat(100));
+      rig.loop.run(5_000);
+    }
+
+    assertThat(rig.visible().size()).as("the good rows").isEqualTo(2_000);
   }
 
   @Test

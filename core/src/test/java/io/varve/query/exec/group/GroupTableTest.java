@@ -2,12 +2,16 @@ package io.varve.query.exec.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import io.varve.query.exec.kernel.Cells;
+import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,5 +40,33 @@ class GroupTableTest {
 
       assertThat(found).isEqualTo(expected);
     }
+  }
+
+  @Test
+  @KnownBug(id = "N1485", failsWith = "time for keys with one hash")
+  void keysWithOneHashCostLittleMoreThanOthers() {
+    long inverse =
+        BigInteger.valueOf(0x9E3779B97F4A7C15L)
+            .modInverse(BigInteger.TWO.pow(Long.SIZE))
+            .longValue();
+    long alike = Long.MAX_VALUE;
+    long usual = Long.MAX_VALUE;
+    for (int round = 0; round < 3; round++) {
+      alike = Math.min(alike, cpuNanosToNumberMultiplesOf(inverse));
+      usual = Math.min(usual, cpuNanosToNumberMultiplesOf(1));
+    }
+
+    assertThat(alike).as("time for keys with one hash").isLessThan(10 * usual);
+  }
+
+  private static long cpuNanosToNumberMultiplesOf(long step) {
+    long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    GroupTable table = new GroupTable(1);
+    long[][] words = new long[1][Cells.CAPACITY];
+    while (table.size() < 16_000) {
+      Arrays.setAll(words[0], row -> (table.size() + row) * step);
+      table.number(words, GroupsOfRows.EVERY_ROW, Cells.CAPACITY, new int[Cells.CAPACITY]);
+    }
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
   }
 }
