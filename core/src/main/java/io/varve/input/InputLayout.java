@@ -104,10 +104,20 @@ record InputLayout(
             && isStored(id)
             && !isDerived(id)
             && InputField.of(input, id).path() == null
-            && column.hasHad(column.field());
+            && (column.hasHad(column.field()) || inheritedNames(id).contains(column.field()));
     return goesByNames
-        ? ExportedNames.formerNames(table, id).filter(name -> !name.equals(column.field()))
+        ? Stream.concat(ExportedNames.formerNames(table, id), inheritedNames(id).stream())
+            .distinct()
+            .filter(name -> !name.equals(column.field()))
         : Stream.empty();
+  }
+
+  /** Those of a column's namesake in a table whose place this one has taken. */
+  private List<String> inheritedNames(int id) {
+    return table.columns().get(id).history().inFilters().inherited().stream()
+        .filter(name -> !name.contains("#"))
+        .filter(name -> table.columns().stream().noneMatch(each -> each.hasHad(name)))
+        .toList();
   }
 
   /** For NDJSON whose first row has these keys, and this export mark. */

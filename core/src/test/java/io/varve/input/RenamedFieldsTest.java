@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.schema.Alteration;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;
+import io.varve.schema.ColumnPast;
 import io.varve.schema.ColumnType;
+import io.varve.schema.FilterNames;
 import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import java.util.ArrayList;
@@ -37,6 +39,18 @@ final class RenamedFieldsTest {
     assertThat(titles(RENAMED, InputFormat.NDJSON, events.repeat(100)))
         .hasSize(600)
         .endsWith("old", "new", "both", "first", "last", null);
+  }
+
+  /** N4373. */
+  @Test
+  void soMayTheyOnceACopyHasTakenTheTablesPlace() {
+    List<Column> columns = new ArrayList<>(Inputs.SCHEMA.columns());
+    columns.set(TITLE, columns.get(TITLE).named("title", ColumnPast.NONE));
+    TableSchema copy = FilterNames.inPlaceOf(RENAMED, Inputs.SCHEMA.withColumns(columns));
+
+    assertThat(titles(copy, InputFormat.NDJSON, "{\"ts\": 1, \"name\": \"old\"}"))
+        .containsExactly("old");
+    assertThat(titles(copy, InputFormat.CSV, "ts,name\n1,old")).containsExactly("old");
   }
 
   @Test

@@ -33,6 +33,7 @@ final class DdlSequence {
   private final Random random;
   private final List<String> names;
   private final List<Table> tables = new ArrayList<>();
+  private final Map<String, Table> lastNamed = new TreeMap<>();
   private final Map<String, View> views = new TreeMap<>();
   private final List<String> done = new ArrayList<>();
   private final Set<String> kinds;
@@ -317,6 +318,12 @@ final class DdlSequence {
     String sql = "ALTER TABLE " + table.name + " RENAME TO " + to;
     if (change("rename", sql, isFree(to))) {
       duck.execute(sql);
+      Table former = lastNamed.get(to);
+      if (former != null && former.equals(table.original)) {
+        table.succeed(former);
+        table.fed = former.fed;
+      }
+      lastNamed.put(table.name, table);
       table.name = to;
     }
   }
@@ -409,8 +416,11 @@ final class DdlSequence {
     if (random.nextBoolean() || !kinds.contains("undo of a drop")) {
       JsonNode history = varve.get("/v1/tables/" + table.name + "/history");
       undo(table.name, history.findValue("commit").asLong());
+      lastNamed.put(table.name, table);
+      lastNamed.values().removeIf(table::equals); // It has another id now.
       kinds.add("undo of a drop");
     } else {
+      lastNamed.put(table.name, table);
       duck.execute(sql);
       tables.remove(table);
     }

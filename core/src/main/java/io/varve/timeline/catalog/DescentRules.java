@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Interval;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
@@ -10,6 +11,7 @@ import io.varve.timeline.command.Outcome;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Notes what a table was filled from, and when it was corrected, for a swap to go by. */
 record DescentRules(State state) {
@@ -37,6 +39,8 @@ record DescentRules(State state) {
       }
       if (job == null || readsFields(job.spec().kind())) {
         descent = descent.withFed(true);
+      } else if (readsElsewhere(job.spec())) {
+        descent = descent.withRowsBySql();
       }
       if (!descent.equals(book.descent())) {
         state.put(book.with(descent.among(this::exists)));
@@ -51,13 +55,20 @@ record DescentRules(State state) {
         || kind == JobSpec.Kind.COMMIT;
   }
 
+  private static boolean readsElsewhere(JobSpec spec) {
+    return spec.sources() == null
+        || !spec.snapshotsRead().isEmpty()
+        || spec.sources().stream().anyMatch(name -> !name.equals(spec.table()));
+  }
+
   /** An INSERT goes by the names of columns, and not by their fields. */
   void sent(String table, Command.Batch batch) {
     TableBook book = state.book(table);
+    Descent descent = book.descent();
+    boolean bySql = Command.Once.isProducer(batch.producer());
     if (state.rules.since(Rules.V7)
-        && !Boolean.TRUE.equals(book.descent().fed())
-        && !Command.Once.isProducer(batch.producer())) {
-      state.put(book.with(book.descent().withFed(true)));
+        && (bySql ? descent.onlyInput() : !Boolean.TRUE.equals(descent.fed()))) {
+      state.put(book.with(bySql ? descent.withRowsBySql() : descent.withFed(true)));
     }
   }
 
@@ -74,11 +85,52 @@ record DescentRules(State state) {
         .map(state.tables::find)
         .filter(Objects::nonNull)
         .map(table ->
-            new Descent.Source(
-                table.id(),
-                own.table(table.name()) == null ? lock.firstGrant() : lock.id(),
-                state.commit))
+            withPiece(table, lock, own.table(table.name()) == null ? lock.firstGrant() : lock.id()))
         .toList();
+  }
+
+  /** A large table is copied by many jobs, each of which brings only its interval up to date. */
+  private Descent.Source withPiece(TableView original, ReplaceLock lock, long readAt) {
+    Descent copy = state.book(lock.table()).descent();
+    Descent.Source before = copy.original(original.id());
+    Interval piece = lock.interval();
+    if (before == null) {
+      return new Descent.Source(original.id(), readAt, state.commit, piece, null);
+    }
+    Interval outdated =
+        copy.correctedIn() > before.copiedIn()
+            ? null
+            : Stream.concat(Stream.ofNullable(before.outdated()), correctedSince(before, original))
+                .map(each -> without(each, piece))
+                .filter(each -> each.start() < each.end())
+                .reduce(DescentRules::spanOf)
+                .orElse(null);
+    return new Descent.Source(
+        original.id(), readAt, state.commit, spanOf(before.filled(), piece), outdated);
+  }
+
+  private Stream<Interval> correctedSince(Descent.Source copied, TableView original) {
+    TableBook book = state.book(original.name());
+    return book.descent().correctedIn() <= copied.readAt()
+        ? Stream.empty()
+        : book.replaced().stream()
+            .filter(each -> each.commit() > copied.readAt())
+            .map(each -> original.schema().segmentGranularity().bucketOf(each.bucket()))
+            .filter(copied.filled()::overlaps)
+            .map(copied.filled()::intersect);
+  }
+
+  private static Interval spanOf(Interval one, Interval other) {
+    return new Interval(Math.min(one.start(), other.start()), Math.max(one.end(), other.end()));
+  }
+
+  /** A piece from the middle leaves the span as it is. */
+  private static Interval without(Interval span, Interval piece) {
+    return piece.encloses(span)
+        ? Interval.NONE
+        : new Interval(
+            piece.contains(span.start()) ? piece.end() : span.start(),
+            piece.contains(span.end() - 1) ? piece.start() : span.end());
   }
 
   void undone(String table) {

@@ -18,10 +18,8 @@ record FilterRules(State state) {
 
   /** Before it gets the name, which its original may have left by a rename or a drop. */
   void renaming(TableView table, String to) {
-    long id = lastNamed(to);
-    TableHistory history = state.histories.find(id);
-    TableHistory.Dropped dropped = history == null ? null : history.dropped();
-    succeed(dropped == null ? withId(id) : dropped.table(), table);
+    TableFacts former = TableFacts.ofFormer(state, to);
+    succeed(former == null ? null : former.view(), table);
     leaving(table);
   }
 
@@ -44,7 +42,7 @@ record FilterRules(State state) {
   }
 
   /** The id of the table that has recently left a name, or 0. */
-  private long lastNamed(String name) {
+  long lastNamed(String name) {
     Memory.Memo memo = state.definitions.find(keyOf(name));
     return memo == null ? 0 : memo.seq();
   }

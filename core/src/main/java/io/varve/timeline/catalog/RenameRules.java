@@ -1,6 +1,7 @@
 package io.varve.timeline.catalog;
 
 import io.varve.base.Digests;
+import io.varve.schema.TableSchema;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
@@ -55,6 +56,7 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
       new FilterRules(state).swapping(state.table(from), state.table(to));
     } else {
       new ViewRules(state).renamed(state.table(from), to);
+      succeedOriginal(TableFacts.of(state, from), to);
       new FilterRules(state).renaming(state.table(from), to);
     }
     UnaryOperator<String> names = name -> name.equals(from) ? to : name.equals(to) ? from : name;
@@ -99,8 +101,29 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
     new TombstoneRules(state, tasks).share(state.table(one.name()), state.table(other.name()));
     TableFacts first = TableFacts.of(state, one.name());
     TableFacts second = TableFacts.of(state, other.name());
-    takeOver(first, second);
-    takeOver(second, first);
+    // Both go by the files that each has before the swap.
+    TableFacts newFirst = first.inPlaceOf(second, state);
+    TableFacts newSecond = second.inPlaceOf(first, state);
+    if (state.rules.since(Rules.V7)) {
+      long fromSecond = first.lastFrom(second, state);
+      shareFiles(first, second, second.lastFrom(first, state));
+      shareFiles(second, first, fromSecond);
+    }
+    newSecond.enter(state);
+    newFirst.enter(state);
+  }
+
+  /** A copy may also get the name after its original was renamed or dropped to make way. */
+  private void succeedOriginal(TableFacts heir, String name) {
+    TableFacts old = state.rules.since(Rules.V7) ? TableFacts.ofFormer(state, name) : null;
+    if (old == null || heir.book().descent().original(old.view().id()) == null) {
+      return;
+    }
+    TableSchema schema =
+        TombstoneRules.notingOtherSources(state, heir.view(), new Succession(old, heir).schema());
+    state.put(state.table(heir.name()).withSchema(schema));
+    shareFiles(old, heir, heir.lastFrom(old, state));
+    state.put(heir.book().with(heir.descentAfter(old, state)));
   }
 
   private void prepare(String old, String heir) {
@@ -109,11 +132,8 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
     state.put(state.table(heir).withSchema(succession.schema()));
   }
 
-  private void takeOver(TableFacts old, TableFacts heir) {
-    if (state.rules.since(Rules.V7)) {
-      new TakenFileRules(state).share(old.view().id(), heir.view().id(), heir.lastFrom(old));
-    }
-    heir.inPlaceOf(old, state).enter(state);
+  private void shareFiles(TableFacts old, TableFacts heir, long through) {
+    new TakenFileRules(state).share(old.view().id(), heir.view().id(), through);
   }
 
   private void moveTables(List<String> moved, UnaryOperator<String> names) {

@@ -7,6 +7,7 @@ import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.schema.Transform;
+import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,17 +33,33 @@ record Succession(TableFacts old, TableFacts heir) {
           "Stream %3$s would stay with the original, so %1$s would stop growing. Delete it before you fill %2$s, and start one there at the offsets that it had reached"
               .formatted(old.name(), heir.name(), old.view().streams().getFirst().name()));
     }
-    boolean erasing =
-        state.jobs.stream()
-            .filter(job -> !job.finished() && job.spec().mode() == JobSpec.Mode.FINAL)
-            .anyMatch(job -> job.spec().table().equals(old.name()));
-    if (erasing
-        || (old.book().descent().correctedIn() > copy.readAt()
-            && heir.book().descent().correctedIn() <= copy.copiedIn())) {
+    if (old.isFed(heir) && old.view().schema().hasIdentity() && !schema().hasIdentity()) {
+      throw Refusal.conflict(
+          "Table %2$s is not unique, so it would count the repeats that %1$s leaves out. Create it as a unique table, and fill it with REPLACE. If that is what you want, rename the two instead"
+              .formatted(old.name(), heir.name()));
+    }
+    boolean corrected = heir.book().descent().correctedIn() > copy.copiedIn();
+    if (state.jobs.stream().anyMatch(this::isToCorrectTheOld)
+        || (!corrected && old.book().descent().correctedIn() > copy.readAt())) {
       throw Refusal.conflict(
           "Table %1$s has had a correction or an erasure since %2$s was filled from it, which the swap would undo. Once that has ended, make it in %2$s too, or fill %2$s again"
               .formatted(old.name(), heir.name()));
     }
+    if (!corrected && copy.outdated() != null) {
+      throw Refusal.conflict(
+          "Table %1$s has had a correction or an erasure in %3$s since that was copied to %2$s, which the swap would undo. Make it in %2$s too, or copy that interval again"
+              .formatted(old.name(), heir.name(), copy.outdated()));
+    }
+  }
+
+  /** A job stays with its table. */
+  private boolean isToCorrectTheOld(Job job) {
+    JobSpec spec = job.spec();
+    return !job.finished()
+        && spec.table().equals(old.name())
+        && spec.changesRows()
+        && spec.kind() != JobSpec.Kind.LOAD
+        && spec.kind() != JobSpec.Kind.EXPORT;
   }
 
   /** A query copies columns but not where they are read from, so a copy learns that here. */

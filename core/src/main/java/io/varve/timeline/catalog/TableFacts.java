@@ -37,6 +37,19 @@ record TableFacts(
         state.reopenings.stream().filter(each -> each.tableId() == view.id()).toList());
   }
 
+  /** Of the table that has recently left a name, unless it is gone for good. */
+  static @Nullable TableFacts ofFormer(State state, String name) {
+    long id = new FilterRules(state).lastNamed(name);
+    TableHistory history = state.histories.find(id);
+    TableHistory.Dropped dropped = history == null ? null : history.dropped();
+    if (dropped != null) {
+      return new TableFacts(
+          dropped.table(), dropped.book(), history, List.of(), List.of(), List.of(), List.of());
+    }
+    TableView table = id == 0 ? null : state.timeline().tableWithId(id);
+    return table == null ? null : of(state, table.name());
+  }
+
   String name() {
     return view.name();
   }
@@ -95,21 +108,25 @@ record TableFacts(
     if (!state.rules.since(Rules.V7)) {
       return new TableFacts(view, own, history, rejects, tasks, formerNames, reopenings);
     }
-    long id = other.view.id();
-    Descent descent =
-        book.descent()
-            .with(new Descent.Source(id, Math.min(lastFrom(other), state.commit), 0))
-            .withFed(other.isFed(this))
-            .withKin(id, other.book.descent())
-            .among(each -> each != view.id() && new DescentRules(state).exists(each));
     return new TableFacts(
         view,
-        own.with(descent),
+        own.with(descentAfter(other, state)),
         history,
         rejects,
         tasks,
         Stream.concat(formerNames.stream(), other.formerNames.stream()).distinct().toList(),
         reopenings);
+  }
+
+  /** Once it has another table's name. */
+  Descent descentAfter(TableFacts other, State state) {
+    long id = other.view.id();
+    long last = Math.min(lastFrom(other, state), state.commit);
+    return book.descent()
+        .with(new Descent.Source(id, last, 0, Interval.NONE, null))
+        .withFed(other.isFed(this))
+        .withKin(id, other.book.descent())
+        .among(each -> each != view.id() && new DescentRules(state).exists(each));
   }
 
   /** Whether it may have producers. Those of an older table have left no trace but their rows. */
@@ -120,10 +137,15 @@ record TableFacts(
   }
 
   /** The last commit of another table whose rows this one may have got, in whatever way. */
-  long lastFrom(TableFacts other) {
+  long lastFrom(TableFacts other, State state) {
     Descent.Source source = book.descent().source(other.view.id());
     if (source == null) {
-      return other.book.descent().original(view.id()) == null ? Long.MAX_VALUE : 0;
+      boolean rebuiltFromFiles =
+          book.descent().onlyInput()
+              && new TakenFileRules(state).hasOnlyFilesOf(view.id(), other.view.id());
+      return rebuiltFromFiles || other.book.descent().original(view.id()) != null
+          ? 0
+          : Long.MAX_VALUE;
     }
     long lastInsert =
         source.copiedIn() == 0 ? 0 : book.lastCommitOfProducers(Command.Once.PRODUCERS);

@@ -126,7 +126,7 @@ final class TableRules {
           new TableView(state.commit, name, wanted, List.of())
               .withForeignTimes(state.rules.since(Rules.V6) ? Interval.NONE : null));
       TableBook book = TableBook.empty(name);
-      state.put(state.rules.since(Rules.V7) ? book.with(Descent.NONE.withFed(false)) : book);
+      state.put(state.rules.since(Rules.V7) ? book.with(Descent.OF_A_NEW_TABLE) : book);
     } else {
       TableSchema schema =
           Definitions.alter(old.schema(), wanted, state.rules, rowsEnd(state, old));

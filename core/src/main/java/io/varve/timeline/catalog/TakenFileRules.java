@@ -234,6 +234,14 @@ record TakenFileRules(State state) {
         .forEach(taken -> leaveTo(taken, Stream.concat(taken.tables(), Stream.of(to)).distinct()));
   }
 
+  /** Whether a table has taken files, and another knows each of them by its path or its bytes. */
+  boolean hasOnlyFilesOf(long table, long other) {
+    LongSet known = new LongOpenHashSet();
+    of(other).forEach(taken -> known.addAll(taken.files().keys()));
+    List<Print> own = of(table).stream().flatMap(taken -> taken.files().stream()).toList();
+    return !own.isEmpty() && own.stream().allMatch(print -> print.keys().anyMatch(known::contains));
+  }
+
   List<TakenFiles> of(long table) {
     return state.takenFiles.stream().filter(taken -> taken.belongsTo(table)).toList();
   }

@@ -6,8 +6,11 @@ import static io.varve.timeline.catalog.World.THE_HOUR;
 import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Interval;
+import io.varve.known.KnownBug;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
 import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
@@ -21,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table with rows is rebuilt, and the two are swapped. */
 final class SwapRulesTest {
@@ -65,6 +70,135 @@ final class SwapRulesTest {
     assertThat(knows(1)).isTrue();
   }
 
+  /** N4370. */
+  @Test
+  void aTableThatWasRebuiltFromTheSameFilesKnowsOnlyItsOwn() {
+    take(1);
+    take(COPY, 1);
+    take(3);
+
+    world.done(swap());
+
+    assertThat(knows(1)).isTrue();
+    assertThat(knows(3)).isFalse();
+  }
+
+  @Test
+  void unlessItAlsoHasFilesOfItsOwnSuchAsAnExport() {
+    take(1);
+    take(3);
+    take(COPY, 1);
+    take(COPY, 5);
+
+    world.done(swap());
+
+    assertThat(knows(3)).isTrue();
+  }
+
+  /** N4374. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatIsRenamedToItsOriginalsNameGetsTheFilesAndTheFields(boolean dropped) {
+    define(TABLE, readingFrom(new InputField(null, false, "key")));
+    take(1);
+    copy();
+    take(3);
+
+    world.done(
+        dropped
+            ? new Command.DropTable(world.request(), TABLE)
+            : new Command.RenameTable(world.request(), TABLE, "old", false));
+    world.done(new Command.RenameTable(world.request(), COPY, TABLE, false));
+
+    assertThat(knows(1)).isTrue();
+    assertThat(knows(3)).isFalse();
+    assertThat(world.table().schema().columns().get(1).field()).isEqualTo("key");
+  }
+
+  /** N4371. */
+  @Test
+  void aLaterPieceOfTheCopyHidesNoCorrection() {
+    copy();
+    correct();
+    copyNothingOf(World.hours(1, 2));
+    copyNothingOf(World.hours(2, 3));
+    world.restart();
+
+    assertThat(world.refuses(swap(), Reason.CONFLICT)).contains(THE_HOUR.toString());
+
+    copy();
+    world.done(swap());
+  }
+
+  @Test
+  void aCorrectionOfWhatIsYetToBeCopiedIsNoObstacle() {
+    copyNothingOf(World.hours(1, 2));
+    correct();
+    copy();
+
+    world.done(swap());
+  }
+
+  /** N4372. */
+  @Test
+  void aQueuedCorrectionIsNotLeftToTheOriginal() {
+    copy();
+    submit(TABLE, THE_HOUR, JobSpec.Kind.DELETE, JobSpec.Mode.COMMIT);
+
+    assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("Once that has ended");
+  }
+
+  /** N4376. */
+  @Test
+  void aCopyOfAUniqueTableMustBeUniqueToo() {
+    List<String> key = List.of("id");
+    var clustered =
+        new TableSchema(PLAIN.time(), PLAIN.columns(), Granularity.HOUR, key, List.of(), null);
+    define("unique", clustered.uniqueBy(key));
+    world.done(new Command.RenameTable(world.request(), TABLE, "unique", true));
+    copyNothingOf(THE_HOUR);
+
+    assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("not unique");
+  }
+
+  @Test
+  @KnownBug(id = "N4378", failsWith = "Done")
+  void anUpdateOfTheCopyDoesNotStandForALaterCorrection() {
+    copy();
+    long update = claim(submit(rewrite(COPY, COPY)));
+    world.stage(update, 0, H, ids(0, 3));
+    world.commit(update);
+    correct();
+
+    world.refuses(swap(), Reason.CONFLICT);
+  }
+
+  @Test
+  @KnownBug(id = "N4379", failsWith = "the original's file")
+  void aCopyThatIsCreatedUnderItsOriginalsNameKnowsItsFiles() {
+    take(1);
+    world.done(new Command.DropTable(world.request(), COPY));
+    world.done(new Command.RenameTable(world.request(), TABLE, COPY, false));
+    define(TABLE, PLAIN);
+
+    world.commit(claim(submit(rewrite(TABLE, COPY))));
+
+    assertThat(knows(1)).as("the original's file").isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "N4375", failsWith = "a file that the copy lacks")
+  void aFileThatComesBetweenTwoPiecesIsNotSkipped() {
+    copy();
+    take(1);
+    world.push(H, ids(3, 5));
+    copyNothingOf(World.hours(1, 2));
+
+    world.done(swap());
+
+    assertThat(knows(1)).as("a file that the copy lacks").isFalse();
+  }
+
   @Test
   void theCopyLearnsWhereItsColumnsAreReadFrom() {
     define(TABLE, readingFrom(new InputField(null, false, "key")));
@@ -91,9 +225,7 @@ final class SwapRulesTest {
   @Test
   void aCorrectionSinceTheCopyIsNotLost() {
     copy();
-    long lock = world.lock(THE_HOUR);
-    world.stage(lock, 0, H, ids(0, 1));
-    world.commit(lock);
+    correct();
 
     assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("fill copy again");
 
@@ -147,17 +279,47 @@ final class SwapRulesTest {
     world.commit(lock);
   }
 
+  private void copyNothingOf(Interval hours) {
+    world.commit(claim(submit(COPY, hours, JobSpec.Kind.REPLACE, JobSpec.Mode.COMMIT)));
+  }
+
+  private void correct() {
+    long lock = world.lock(THE_HOUR);
+    world.stage(lock, 0, H, ids(0, 1));
+    world.commit(lock);
+  }
+
   private long claim(String table, JobSpec.Kind kind, JobSpec.Mode mode) {
-    var spec =
-        new JobSpec(table, THE_HOUR, "SQL", null, kind, mode, null, null, null, List.of(TABLE));
-    long job = world.done(new Command.SubmitJob(world.request(), spec));
+    return claim(submit(table, THE_HOUR, kind, mode));
+  }
+
+  private long claim(long job) {
     return world.done(new Command.ClaimJob(world.request(), job, world.worker));
   }
 
+  private long submit(String table, Interval hours, JobSpec.Kind kind, JobSpec.Mode mode) {
+    return submit(
+        new JobSpec(table, hours, "SQL", null, kind, mode, null, null, null, List.of(TABLE)));
+  }
+
+  private static JobSpec rewrite(String table, String source) {
+    var kind = JobSpec.Kind.REPLACE;
+    return new JobSpec(
+        table, THE_HOUR, "SQL", null, kind, JobSpec.Mode.COMMIT, null, null, null, List.of(source));
+  }
+
+  private long submit(JobSpec spec) {
+    return world.done(new Command.SubmitJob(world.request(), spec));
+  }
+
   private void take(long bytes) {
+    take(TABLE, bytes);
+  }
+
+  private void take(String table, long bytes) {
     var file = FilePrints.of(List.of(new FilePrints.Print(-bytes, 0, bytes)));
     var upload = new TakenFiles.Upload("load-" + bytes, 0, true);
-    world.done(new Command.TakeFiles(world.request(), TABLE, file, upload, true));
+    world.done(new Command.TakeFiles(world.request(), table, file, upload, true));
   }
 
   private boolean knows(long bytes) {

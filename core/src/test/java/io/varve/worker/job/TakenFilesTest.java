@@ -10,6 +10,7 @@ import io.varve.cluster.api.BackfillRequest.Skips;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.BackfillGuards;
 import io.varve.input.FileContents;
+import io.varve.known.KnownBug;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.FilePrints;
 import io.varve.timeline.Job;
@@ -85,6 +86,16 @@ final class TakenFilesTest {
     put("text=FR/a.csv", TWO_ROWS);
     load();
     assertThat(rows()).isEqualTo(6);
+  }
+
+  @Test
+  @KnownBug(id = "N4377", failsWith = "rows of one file")
+  void aCopyIsKnownUnderAPartitionThatFillsNoColumn() {
+    load();
+    put("dt=2027-01-05/a.csv", TWO_ROWS);
+    load();
+
+    assertThat(rows()).as("rows of one file").isEqualTo(2);
   }
 
   @Test
