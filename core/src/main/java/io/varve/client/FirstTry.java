@@ -42,6 +42,11 @@ final class FirstTry {
     }
   }
 
+  /** A job whose id is no higher than this is an earlier run's. Ask before sending. */
+  long lastEarlierJob(String table) {
+    return earlier ? TableNow.of(api, table).commit() : 0;
+  }
+
   /** Makes this run the first. */
   void forget() {
     id = "";

@@ -41,7 +41,7 @@ public record LakeBackfill(
     }
     Map<String, Object> request = requestFor(Map.of("replace", lock.id()));
     request.put("requestId", UUID.randomUUID().toString());
-    run(() -> api.patiently(() -> api.send("POST", path(), request)).json(), () -> {});
+    run(() -> api.patiently(() -> api.send("POST", path(), request)).json(), 0, () -> {});
   }
 
   public void over(Interval interval, Backfill.Consent consent) {
@@ -66,7 +66,7 @@ public record LakeBackfill(
     if (consent.again()) {
       first.forget();
     }
-    run(() -> first.send(path(), request, "requestId"), first::forget);
+    run(() -> first.send(path(), request, "requestId"), first.lastEarlierJob(table), first::forget);
   }
 
   private String path() {
@@ -87,13 +87,19 @@ public record LakeBackfill(
     return request;
   }
 
-  private void run(Supplier<Json> submit, Runnable ended) {
+  private void run(Supplier<Json> submit, long lastEarlierJob, Runnable ended) {
     try {
       long id = submit.get().get("job").number();
       Json job = await(id);
       ended.run();
       if (job.get("state").text().equals("failed")) {
         throw VarveException.badInput("Job " + id + " failed: " + job.get("error").text());
+      }
+      if (id <= lastEarlierJob) {
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            "Job %d of an earlier run took effect at commit %d, and this run read no file. If the files have changed since, run it once more"
+                .formatted(id, job.get("commit").number()));
       }
       report(job);
     } catch (VarveException refusal) {

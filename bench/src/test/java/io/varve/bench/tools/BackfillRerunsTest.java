@@ -8,10 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A backfill over earlier rows discards only what it was asked to. */
 final class BackfillRerunsTest extends Reruns {
@@ -63,6 +65,30 @@ final class BackfillRerunsTest extends Reruns {
     String moved = Files.move(folder, folder.resolveSibling("done")).toUri().toString();
     assertThat(varve("backfill", "queued", moved, hour, "--overwrite").failed())
         .contains("--again");
+  }
+
+  @Test
+  void aLakeBackfillDoesNotPassAnEarlierRunsJobOffAsItsOwn() throws Exception {
+    createTable("mended", "millis");
+    String folder = Files.createDirectories(dir.resolve("lake/mended")).toUri().toString();
+    ids("lake/mended/a.csv", 3);
+    String[] backfill = {"backfill", "mended", folder, "--interval=" + INTERVAL, "--overwrite"};
+    String interval = "{\"interval\": \"" + INTERVAL + "\"}";
+    var rival = client.send("POST", "/v1/tables/mended/replaces", interval).json().get("id");
+    Supplier<JsonNode> jobs =
+        () -> client.send("GET", "/v1/jobs?table=mended&state=queued", "").json().get("jobs");
+    Process first = command(backfill).start();
+    Processes.await(
+        "its job", Duration.ofMinutes(5), Duration.ofMillis(50), () -> !jobs.get().isEmpty());
+    first.destroyForcibly().waitFor();
+    String job = jobs.get().get(0).get("id").asString();
+    client.send("DELETE", "/v1/replaces/" + rival, "").orThrow();
+    client.awaitJob(job, Duration.ofMinutes(2));
+    ids("lake/mended/a.csv", 5);
+
+    assertThat(varve(backfill).failed()).contains("Job " + job + " of an earlier run");
+    varve(backfill).succeeded();
+    assertThat(row(TOTALS + "mended")).isEqualTo(totalsOf(5));
   }
 
   @Test

@@ -121,8 +121,12 @@ public final class Repeats {
     if (first.refusal() != null) {
       throw new VarveException(
           first.refusal(),
-          "An earlier try with this %s was refused, and changed nothing. To try anew, use a new one"
-              .formatted(key.kind().idName()));
+          "An earlier try with this %s %s. To try anew, use a new one"
+              .formatted(
+                  key.kind().idName(),
+                  first.commit() == 0
+                      ? "was refused, and changed nothing"
+                      : "could not fill the table, since job " + first.commit() + " failed"));
     }
     return first;
   }

@@ -43,7 +43,7 @@ record BackfillRules(State state) {
 
   private static final int MAX_ARRIVALS = 2_048;
 
-  /** In place of a table's id, for a first try that no longer counts. */
+  /** In place of a table's id, for a first try that no longer counts under version 6. */
   private static final long NO_TABLE = -1;
 
   /** For a request without an id, or of version 6, whose retry gets even an arrival that ended. */
@@ -98,7 +98,7 @@ record BackfillRules(State state) {
   /** The arrival of a first try from before {@link RequestRules}, or 0. */
   long cutOfVersion6(Command.AnnounceBackfill command, TableView table) {
     Memory.Memo first = state.firstArrivals.find(command.contents());
-    return first != null && first.seq() == table.id()
+    return first != null && (first.seq() == table.id() || first.seq() == NO_TABLE)
         ? first.outcome().expect(Outcome.Done.class).commit()
         : 0;
   }

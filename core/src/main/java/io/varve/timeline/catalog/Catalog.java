@@ -172,7 +172,7 @@ public final class Catalog {
   private Outcome attempt(Command command) {
     Index<Long, Job> earlier = state.jobs;
     Outcome outcome = state.attempt(() -> decide(command));
-    jobs.unfilledSince(earlier).forEach(table -> state.attempt(() -> tables.drop(table)));
+    jobs.endUnfilledSince(earlier).forEach(table -> state.attempt(() -> tables.drop(table)));
     return outcome;
   }
 

@@ -183,9 +183,12 @@ final class JobRules {
     return job.id() == table.id() && job.spec().kind() == JobSpec.Kind.REPLACE;
   }
 
-  /** The tables whose CREATE TABLE AS has just failed, unless somebody has begun to use them. */
+  /**
+   * Ends each CREATE TABLE AS whose job has just failed, and gives their tables, unless somebody
+   * has begun to use them.
+   */
   @SuppressWarnings("ReferenceEquality")
-  List<String> unfilledSince(Index<Long, Job> earlier) {
+  List<String> endUnfilledSince(Index<Long, Job> earlier) {
     if (earlier == state.jobs || !state.rules.since(Rules.V7)) {
       return List.of();
     }
@@ -194,6 +197,9 @@ final class JobRules {
       Job job = was.finished() ? null : state.jobs.find(was.id());
       if (job != null && job.state() == Job.State.FAILED) {
         TableView table = state.tables.find(job.spec().table());
+        if (table == null ? job.spec().kind() == JobSpec.Kind.REPLACE : cameWith(table, job)) {
+          new RequestRules(state).fillingFailed(job.id());
+        }
         if (table != null && cameWith(table, job) && isUnused(table)) {
           names.add(table.name());
         }

@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.base.ErrorCode;
 import io.varve.timeline.Arrival;
 import io.varve.timeline.BackfillCut;
 import io.varve.timeline.BackfillCuts;
@@ -14,6 +15,7 @@ import io.varve.timeline.command.RequestKey;
 import io.varve.timeline.command.RequestKey.Kind;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +170,17 @@ record RequestRules(State state) {
     }
     put(key.kind(), known);
     return known;
+  }
+
+  /** An id outlasts its job's record, so it must know by itself that no table was filled. */
+  void fillingFailed(long job) {
+    var queued = new Outcome.Recalled(job, null, null);
+    var failed = new Outcome.Recalled(job, null, ErrorCode.BAD_INPUT);
+    RequestBook book = book(Kind.STATEMENT);
+    Stream.concat(book.newer().stream(), book.older().stream())
+        .filter(request -> queued.equals(request.outcome()))
+        .findFirst()
+        .ifPresent(request -> put(Kind.STATEMENT, request.ended(0, failed)));
   }
 
   @Nullable Request find(Kind kind, long id) {

@@ -91,6 +91,7 @@ public sealed interface Outcome {
   /**
    * How an earlier try of a request ended. A refusal's text is not kept, since it may quote rows.
    *
+   * @param commit beside a refusal, the job that failed to fill a new table, or else 0
    * @param rows those of an INSERT, and 0 for any statement that found nothing to do
    */
   @Since(7)

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.cluster.streams.StreamProblems;
+import io.varve.known.KnownBug;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.Slots;
@@ -32,6 +33,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
+import io.varve.timeline.command.RequestKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -588,6 +590,23 @@ final class InboxRulesTest {
     world.done(new Command.Undo(world.request(), TABLE, drop, "admin", true));
 
     assertThat(world.table().inbox().spares()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "N4393", failsWith = "to contain")
+  void aCutThatIsGoneGetsNoSuccessorOnceAnEventHasComeAgain() {
+    world.push(H, ids(0, 1));
+    world.done(sealOfAll());
+    Supplier<Command> announcement =
+        () ->
+            new Command.AnnounceBackfill(world.request(), TABLE, World.THE_HOUR, 2, false)
+                .asTryOf(new RequestKey(RequestKey.Kind.LOCK, 1, 2));
+    world.done(new Command.WithdrawBackfill(TABLE, world.done(announcement.get()), 2));
+    long now = world.push(H, ids(0, 1));
+    var repeat = new Command.Sifted(H, List.of(), List.of());
+    world.done(new Command.Seal(world.request(), TABLE, now, now, List.of(1L), List.of(repeat)));
+
+    assertThat(world.submit(announcement.get())).asString().contains("start anew");
   }
 
   @Test

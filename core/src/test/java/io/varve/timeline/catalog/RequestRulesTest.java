@@ -198,12 +198,39 @@ final class RequestRulesTest {
   }
 
   @Test
-  void aFullBookRefusesNewIdsUntilItMayForget() {
+  void soDoesACutThatVersion6Withdrew() {
+    long arrival =
+        world.done(
+            new Command.AnnounceBackfill(world.request(), TABLE, THE_HOUR, LOCK.contents(), false));
+    world.done(new Command.WithdrawBackfill(TABLE, arrival, LOCK.contents()));
+    world.push(H, ids(3, 5));
+
+    assertThat(world.refuses(announcement(), Reason.CONFLICT)).contains("start anew");
+  }
+
+  @Test
+  @KnownBug(id = "N4394", failsWith = "Too many requests")
+  void aWeekOfInsertsLeavesRoomForADrop() {
+    State state = world.catalog.image().thaw();
+    state.requestBooks = state.requestBooks.with(fullBook(Kind.STATEMENT, state.now));
+    world.catalog = new Catalog(new CatalogImage(state));
+    var drop = new RequestKey(Kind.STATEMENT, -1, -1);
+
+    assertThat(world.submit(new Command.DropTable(world.request(), TABLE).asTryOf(drop)))
+        .isInstanceOf(Outcome.Done.class);
+  }
+
+  private static RequestBook fullBook(Kind kind, long since) {
     List<RequestBook.Request> all =
         LongStream.range(0, RequestBook.MAX_NEWER)
             .mapToObj(id -> new RequestBook.Request(id, id, 0, null, null))
             .toList();
-    var full = new RequestBook(Kind.JOB, all, List.of(), 0);
+    return new RequestBook(kind, all, List.of(), since);
+  }
+
+  @Test
+  void aFullBookRefusesNewIdsUntilItMayForget() {
+    RequestBook full = fullBook(Kind.JOB, 0);
     long period = Kind.JOB.remembered().toMillis();
 
     assertThatThrownBy(() -> full.admitting(period - 1)).hasMessageContaining("Too many");
@@ -216,6 +243,39 @@ final class RequestRulesTest {
   @ValueSource(booleans = {true, false})
   void aFailedCreateTableAsLeavesOnlyATableThatIsInUse(boolean used) {
     world.done(new Command.DropTable(world.request(), TABLE));
+    Command filling = overwrite();
+    long job =
+        world.done(new Command.Once(0, 0, List.of(creation(TABLE), filling)).asTryOf(STATEMENT));
+    long lock = world.done(new Command.ClaimJob(world.request(), job, world.worker));
+    if (used) {
+      world.push(H, ids(0, 2));
+    }
+
+    world.done(new Command.AbortReplace(lock, "a division by zero", false));
+
+    assertThat(world.follower.table(TABLE) != null).isEqualTo(used);
+    assertThat(world.submit(recall(STATEMENT, null)))
+        .as("what a repeat learns, however long the job's record is kept")
+        .isEqualTo(new Outcome.Recalled(job, null, ErrorCode.BAD_INPUT));
+  }
+
+  @Test
+  @KnownBug(id = "N4390", failsWith = "to contain")
+  void aRepeatedReplaceStatementKeepsWhatCameSinceItsFirstTry() {
+    var key = new RequestKey(Kind.JOB, 5, 6);
+    world.refuses(recall(key, null), Reason.NOT_FOUND);
+    world.push(H, ids(3, 5));
+    world.pass(Duration.ofSeconds(2));
+
+    world.refuses(recall(key, null), Reason.NOT_FOUND);
+    if (world.submit(overwrite().asTryOf(key)) instanceof Outcome.Done(long job)) {
+      finish(world.done(new Command.ClaimJob(world.request(), job, world.worker)));
+    }
+
+    assertThat(world.rows()).contains(3L, 4L);
+  }
+
+  private Command overwrite() {
     var spec =
         new JobSpec(
             TABLE,
@@ -228,16 +288,7 @@ final class RequestRulesTest {
             null,
             null,
             List.of());
-    Command filling = new Command.SubmitJob(world.request(), spec);
-    long job = world.done(new Command.Once(0, 0, List.of(creation(TABLE), filling)));
-    long lock = world.done(new Command.ClaimJob(world.request(), job, world.worker));
-    if (used) {
-      world.push(H, ids(0, 2));
-    }
-
-    world.done(new Command.AbortReplace(lock, "a division by zero", false));
-
-    assertThat(world.follower.table(TABLE) != null).isEqualTo(used);
+    return new Command.SubmitJob(world.request(), spec);
   }
 
   private Command creation(String name) {
