@@ -3,7 +3,6 @@ package io.varve.input;
 import io.varve.query.function.ExactNumbers;
 import io.varve.values.BadValue;
 import java.math.BigDecimal;
-import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -13,7 +12,8 @@ import java.util.regex.Pattern;
  * dimension table's key may be any text.
  */
 final class SheetRows {
-  private static final Pattern TOTAL = Pattern.compile("(?i)\\s*(grand )?(total|sum):?\\s*");
+  private static final Pattern TOTAL =
+      Pattern.compile("(?i)\\s*(grand |sub[ -]?)?(total|sum)s?:?\\s*");
 
   /** People add up no longer sheets, and long files are not slowed. */
   private static final int MAX_ADDED_ROWS = 10_000;
@@ -33,9 +33,12 @@ final class SheetRows {
 
   void add(int cell, char[] text, int offset, int length) {
     String name = header.get(cell);
-    if (length > 0
-        && length == name.length()
-        && name.contentEquals(CharBuffer.wrap(text, offset, length))) {
+    // Files that were joined each begin with a byte order mark.
+    int mark = length > 0 && text[offset] == '\uFEFF' ? 1 : 0;
+    if (!name.isEmpty()
+        && length - mark == name.length()
+        && Character.toLowerCase(text[offset + mark]) == Character.toLowerCase(name.charAt(0))
+        && name.equalsIgnoreCase(new String(text, offset + mark, length - mark))) {
       cellsOfHeader++;
     }
     if (rows < MAX_ADDED_ROWS) {
@@ -43,10 +46,17 @@ final class SheetRows {
       namesATotal |= TOTAL.matcher(value).matches();
       BigDecimal number = ExactNumbers.parse(value);
       if (number != null) {
-        hasASum |= rows > 1 && number.signum() != 0 && number.compareTo(sums[cell]) == 0;
+        hasASum |= rows > 1 && number.signum() != 0 && isRoundedFrom(number, sums[cell]);
         sums[cell] = sums[cell].add(number);
       }
     }
+  }
+
+  /** A sheet adds up its fractions before it rounds them. */
+  private boolean isRoundedFrom(BigDecimal total, BigDecimal sum) {
+    BigDecimal slack =
+        sum.scale() > 0 ? sum.ulp().multiply(BigDecimal.valueOf((rows + 1) / 2)) : BigDecimal.ZERO;
+    return total.subtract(sum).abs().compareTo(slack) <= 0;
   }
 
   /** Throws {@link BadValue} if the cells since the last call are no data. */

@@ -53,6 +53,23 @@ final class SheetsTest {
     assertThat(read(RATES + "Total,3\nCurrency,4\n")).contains("Total 3", "Currency 4");
   }
 
+  /** N4454. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"currency,RATE", "\uFEFFCurrency,Rate", "Totals,161.5", "Sub-total,161.5"})
+  void soAreTheirOtherSpellings(String row) {
+    assertThatThrownBy(() -> read(RATES + row + "\n")).hasMessageContaining("remove it");
+  }
+
+  /** N4454. */
+  @Test
+  void aTotalOfRoundedCellsIsRefused() {
+    String thirds = "Currency,Rate\nA,1.33\nB,1.33\nC,1.33\n";
+    assertThatThrownBy(() -> read(thirds + "Total,4.00\n")).hasMessageContaining("is a total");
+    assertThat(read(thirds + "Total,4.05\n")).contains("Total 4.05");
+    assertThat(read("Currency,Rate\nA,1\nB,1\nTotal,1\n")).contains("Total 1");
+  }
+
   private static List<String> read(String text) {
     var batch =
         BatchReader.read(text.getBytes(UTF_8), InputFormat.CSV, SCHEMA, TimeWindow.ANY, _ -> {});

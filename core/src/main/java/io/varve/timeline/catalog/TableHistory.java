@@ -118,7 +118,7 @@ record TableHistory(
 
   HiddenRows hiddenAfter(long commit) {
     return revisionIndex().between(commit + 1, Long.MAX_VALUE).stream()
-        .filter(revision -> revision.change().kind() == Change.Kind.REPLACE)
+        .filter(revision -> revision.change().kind() != Change.Kind.DROP)
         .map(revision -> new HiddenRows(revision.commit(), revision.before()))
         .findFirst()
         .orElse(HiddenRows.NONE);

@@ -2,6 +2,7 @@ package io.varve.worker.job;
 
 import io.varve.base.Futures;
 import io.varve.base.Interval;
+import io.varve.base.VarveException;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
@@ -110,8 +111,8 @@ final class SegmentEditor {
   }
 
   /**
-   * Gives tombstones to the matching rows that earlier corrections took, since an erasure destroys
-   * those too. Call it once it has run.
+   * Gives tombstones to the matching rows that corrections or retention took, since an erasure
+   * destroys those too. Call it once it has run.
    *
    * @param name the table's present one
    */
@@ -153,13 +154,24 @@ final class SegmentEditor {
                 pool.pipe(
                     inGroups(pass.entries()),
                     group ->
-                        pool.supply(
-                            () -> group.stream().map(fetched::get).filter(this::hasMatch).toList()),
+                        pool.supply(() ->
+                            group.stream().map(fetched::get).filter(this::mayHaveMatch).toList()),
                     found ->
                         pool.supply(() -> {
                           found.forEach(it -> into.addHidden(bucketOf(it), it.raw(), limits));
                           return found;
                         })));
+  }
+
+  private boolean mayHaveMatch(Segment hidden) {
+    try {
+      return hasMatch(hidden);
+    } catch (VarveException failure) {
+      if (!failure.code().isOfValues()) {
+        throw failure;
+      }
+      return true;
+    }
   }
 
   private Interval bucketOf(Segment segment) {

@@ -1,6 +1,7 @@
 package io.varve.worker.job;
 
 import io.varve.base.Interval;
+import io.varve.base.VarveException;
 import io.varve.cluster.ErasedRows;
 import io.varve.cluster.EventColumns;
 import io.varve.query.exec.Limits;
@@ -51,6 +52,8 @@ final class TombstoneCollector {
     WHOLE(Scope.ROW),
     /** All of a unique table's earlier row, whose identity may live on with other values. */
     EARLIER(Scope.ROW),
+    /** All of a dimension table's earlier row, to which a key that was spared may return. */
+    FORMER(Scope.ANY_INPUT),
     /** Without the restated columns, in which the row's event may have other values. */
     STEADY(Scope.ANY_INPUT),
     /** The time, and what the statement read. */
@@ -66,7 +69,11 @@ final class TombstoneCollector {
     }
 
     boolean isWide() {
-      return this == WHOLE || this == EARLIER || this == STEADY;
+      return countsRows() || this == STEADY;
+    }
+
+    boolean countsRows() {
+      return this == WHOLE || this == EARLIER || this == FORMER;
     }
   }
 
@@ -144,47 +151,84 @@ final class TombstoneCollector {
 
   /** Notes the rows of a segment that the job matches, as far as there is room. */
   void add(Interval bucket, Block segment, Limits limits) {
-    add(Kind.WHOLE, looserGroupsFor(bucket), bucket, segment, limits);
+    List<List<Group>> scopes = scopesFor(Kind.WHOLE, looserGroupsFor(bucket), bucket, segment);
+    matching.run(
+        List.of(BlockView.of(segment, schema.types())),
+        limits,
+        (all, _) -> note(all, scopes, bucket, limits));
   }
 
   /** The same for a segment of the undo history, once the table's own have been added. */
   synchronized void addHidden(Interval bucket, Block segment, Limits limits) {
-    // The history has many rows several times, and each takes room only once.
-    if (matched <= maxRows) {
-      matched =
-          groups.values().stream()
-              .filter(group -> group.form.scope() == Scope.ROW)
-              .mapToLong(Group::size)
-              .sum();
-    }
+    Kind exact = schema.keyed() ? Kind.FORMER : byIdentity ? Kind.EARLIER : Kind.WHOLE;
     List<Group> looser = schema.hasIdentity() ? List.of() : looserGroupsFor(bucket);
-    add(byIdentity ? Kind.EARLIER : Kind.WHOLE, looser, bucket, segment, limits);
+    addHidden(
+        BlockView.of(segment, schema.types()),
+        scopesFor(exact, looser, bucket, segment),
+        bucket,
+        limits);
   }
 
-  private void add(Kind exact, List<Group> looser, Interval bucket, Block segment, Limits limits) {
-    List<List<Group>> scopes =
-        List.of(
-            groupsFor(exact, bucket, segment.width()),
-            restated.isEmpty() || isForeign(bucket)
-                ? List.of()
-                : groupsFor(Kind.STEADY, bucket, segment.width()),
-            looser);
-    matching.run(
-        List.of(BlockView.of(segment, schema.types())),
-        limits,
-        (all, _) -> {
-          List<BlockView> fitting = List.of(all.slice(0, reserve(bucket, all.rows())));
-          for (List<Group> some : scopes) {
-            for (Group group : some) {
-              (group == some.getFirst() ? group.all : group.widest)
-                  .run(fitting, limits, (rows, _) -> group.addErased(rows));
+  /** Nobody can correct a hidden row on which the statement fails, so that one is passed over. */
+  private void addHidden(BlockView rows, List<List<Group>> scopes, Interval bucket, Limits limits) {
+    try {
+      matching.run(
+          List.of(rows),
+          limits,
+          (all, _) -> {
+            for (int from = 0; from < all.rows(); ) {
+              long room = roomAfterRecount();
+              int to = (int) (room > 0 ? Math.min(all.rows(), from + room) : all.rows());
+              note(all.slice(from, to), scopes, bucket, limits);
+              from = to;
             }
-          }
-          rewrite.run(
-              fitting,
-              limits,
-              (rows, _) -> scopes.forEach(some -> some.forEach(each -> each.addResult(rows))));
-        });
+          });
+    } catch (VarveException failure) {
+      if (!failure.code().isOfValues()) {
+        throw failure;
+      }
+      limits.checkWanted();
+      if (rows.rows() > 1) {
+        addHidden(rows.slice(0, rows.rows() / 2), scopes, bucket, limits);
+        addHidden(rows.slice(rows.rows() / 2, rows.rows()), scopes, bucket, limits);
+      }
+    }
+  }
+
+  /** The history has many rows several times, and each takes room only once. */
+  private long roomAfterRecount() {
+    if (matched <= maxRows) {
+      matched =
+          groups.entrySet().stream()
+              .filter(each -> each.getKey().kind().countsRows())
+              .mapToLong(each -> each.getValue().size())
+              .sum();
+    }
+    return maxRows - matched;
+  }
+
+  private List<List<Group>> scopesFor(
+      Kind exact, List<Group> looser, Interval bucket, Block segment) {
+    return List.of(
+        groupsFor(exact, bucket, segment.width()),
+        restated.isEmpty() || isForeign(bucket)
+            ? List.of()
+            : groupsFor(Kind.STEADY, bucket, segment.width()),
+        looser);
+  }
+
+  private void note(BlockView all, List<List<Group>> scopes, Interval bucket, Limits limits) {
+    List<BlockView> fitting = List.of(all.slice(0, reserve(bucket, all.rows())));
+    for (List<Group> some : scopes) {
+      for (Group group : some) {
+        (group == some.getFirst() ? group.all : group.widest)
+            .run(fitting, limits, (rows, _) -> group.addErased(rows));
+      }
+    }
+    rewrite.run(
+        fitting,
+        limits,
+        (rows, _) -> scopes.forEach(some -> some.forEach(each -> each.addResult(rows))));
   }
 
   /** Narrowest first. A merge widens a segment, and release 0.5.0 did not date added columns. */
@@ -295,7 +339,11 @@ final class TombstoneCollector {
     private final Long2ObjectMap<long[]> before = new Long2ObjectOpenHashMap<>();
     private final LongSet after = new LongOpenHashSet();
 
+    /** Has the digests that this one need not repeat. */
+    private final @Nullable Group certain;
+
     Group(Kind kind, int width) {
+      certain = kind == Kind.FORMER ? groups.get(new Shape(Kind.WHOLE, width)) : null;
       List<Integer> columns =
           IntStream.of(isByIdentity(kind) ? schema.identityColumns() : schema.liveIds())
               .filter(column -> column < width)
@@ -330,8 +378,14 @@ final class TombstoneCollector {
     void addErased(BlockView rows) {
       List<long[]> sums = ErasedRows.sums(rows, form);
       synchronized (this) {
-        sums.forEach(row -> before.put(row[0], row));
+        sums.stream()
+            .filter(row -> certain == null || !certain.has(row[0]))
+            .forEach(row -> before.put(row[0], row));
       }
+    }
+
+    private synchronized boolean has(long digest) {
+      return before.containsKey(digest);
     }
 
     /**

@@ -15,17 +15,21 @@ import io.varve.schema.Transform;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
 import io.varve.timeline.JobSpec.Kind;
 import io.varve.timeline.JobSpec.Mode;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.Rig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -212,6 +216,78 @@ final class TombstonesTest extends OnATableWithErasures {
     assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n1,8,bob\n").error()).isNull();
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
+  }
+
+  /** N4451. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE CAST(text AS BIGINT) = 5",
+        "UPDATE t SET text = NULL, amount = 1 / (key - 9) WHERE text <> '6'"
+      })
+  void aRowOfTheUndoHistoryDoesNotFailAnErasure(String sql) {
+    read(Kind.LOAD, "ts,key,text\n1,7,5\n1,8,6\n1,9,n/a\n2,7,5\n");
+    correct("DELETE FROM t WHERE key <> 8", Mode.COMMIT);
+    correct(sql, Mode.FINAL);
+
+    read(Kind.LOAD, "ts,key,text\n1,7,5\n2,7,5\n");
+
+    assertThat(people()).containsExactly("1 8 6");
+  }
+
+  /** N4452. */
+  @Test
+  void copiesInTheUndoHistoryTakeNoRoom() {
+    StringBuilder csv = new StringBuilder("ts,key,text\n0,7,bob\n");
+    for (int time = 0; time < Tombstones.MAX_OF_AN_ERASURE - 1_000; time++) {
+      csv.append(time).append(",7,ann\n");
+    }
+    read(Kind.LOAD, csv.toString());
+    correct("DELETE FROM t WHERE text = 'bob'", Mode.COMMIT);
+
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    assertThat(rig.entries()).isEmpty();
+  }
+
+  /** N4453. */
+  @Test
+  void aRowThatRetentionHadTakenGetsATombstoneToo() {
+    read(Kind.LOAD, PEOPLE);
+    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
+    rig.define(
+        new TableSchema(
+            schema.time(),
+            schema.columns(),
+            schema.segmentGranularity(),
+            schema.clusterBy(),
+            List.of(),
+            Duration.ofHours(1)));
+    rig.apply(new Command.Tick());
+    assertThat(rig.entries()).isEmpty();
+    rig.define(schema);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, PEOPLE);
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
+  }
+
+  @Test
+  @KnownBug(id = "N4455", failsWith = "rows that are dropped as erased")
+  void aStoredRowThatDiffersInAnAddedDerivedColumnIsNotDropped() {
+    read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n");
+    List<Vector> columns = new ArrayList<>();
+    RowBatch erased = rig.visible();
+    IntStream.range(0, erased.width()).mapToObj(erased::column).forEach(columns::add);
+    columns.add(Vector.of(ColumnType.LONG, new long[] {999}));
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+    defineGross("amount * 2", "");
+
+    ErasedRows tombstones = ErasedRows.of(rig.timeline().requireTable(Rig.TABLE));
+    assertThat(tombstones.judge(RowBatch.of(1, columns), (_, _) -> false).erased().cardinality())
+        .as("rows that are dropped as erased")
+        .isZero();
   }
 
   @Test

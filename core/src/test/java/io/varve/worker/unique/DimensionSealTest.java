@@ -170,6 +170,19 @@ final class DimensionSealTest {
         .isZero();
   }
 
+  /** N4450. */
+  @Test
+  void aSparedKeyThatReturnsToAnEarlierRowIsRefusedAndNotDropped() {
+    RowBatch earlier = append(new Random(1), 1).getLast();
+    runFor(1_000);
+    rig.await(submit("UPDATE t SET v = -1"));
+    rig.await(submit("DELETE FROM t WHERE v >= 0", JobSpec.Mode.FINAL));
+
+    ErasedRows.Verdict verdict = ErasedRows.of(table()).judge(earlier, (_, _) -> false);
+    assertThat(verdict.erased().cardinality()).isZero();
+    assertThat(verdict.doubtful().cardinality()).isOne();
+  }
+
   /** N3000. */
   @ParameterizedTest
   @ValueSource(strings = {UPDATE, "DELETE FROM t"})
