@@ -18,11 +18,13 @@ import io.varve.segment.column.RowBatch;
 import io.varve.timeline.JobSpec.Kind;
 import io.varve.timeline.JobSpec.Mode;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.Rig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -210,6 +212,61 @@ final class TombstonesTest extends OnATableWithErasures {
     erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
 
     assertThat(read(Kind.LOAD, "ts,key,text\n1,7,ann\n1,8,bob\n").error()).isNull();
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
+  }
+
+  /** N4451. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE CAST(text AS BIGINT) = 5",
+        "UPDATE t SET text = NULL, amount = 1 / (key - 9) WHERE text <> '6'"
+      })
+  void aRowOfTheUndoHistoryDoesNotFailAnErasure(String sql) {
+    read(Kind.LOAD, "ts,key,text\n1,7,5\n1,8,6\n1,9,n/a\n2,7,5\n");
+    correct("DELETE FROM t WHERE key <> 8", Mode.COMMIT);
+    correct(sql, Mode.FINAL);
+
+    read(Kind.LOAD, "ts,key,text\n1,7,5\n2,7,5\n");
+
+    assertThat(people()).containsExactly("1 8 6");
+  }
+
+  /** N4452. */
+  @Test
+  void copiesInTheUndoHistoryTakeNoRoom() {
+    StringBuilder csv = new StringBuilder("ts,key,text\n0,7,bob\n");
+    for (int time = 0; time < Tombstones.MAX_OF_AN_ERASURE - 1_000; time++) {
+      csv.append(time).append(",7,ann\n");
+    }
+    read(Kind.LOAD, csv.toString());
+    correct("DELETE FROM t WHERE text = 'bob'", Mode.COMMIT);
+
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    assertThat(rig.entries()).isEmpty();
+  }
+
+  /** N4453. */
+  @Test
+  void aRowThatRetentionHadTakenGetsATombstoneToo() {
+    read(Kind.LOAD, PEOPLE);
+    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
+    rig.define(
+        new TableSchema(
+            schema.time(),
+            schema.columns(),
+            schema.segmentGranularity(),
+            schema.clusterBy(),
+            List.of(),
+            Duration.ofHours(1)));
+    rig.apply(new Command.Tick());
+    assertThat(rig.entries()).isEmpty();
+    rig.define(schema);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, PEOPLE);
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
   }
