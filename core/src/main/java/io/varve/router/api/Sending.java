@@ -27,10 +27,17 @@ public record Sending(@Nullable String requestId, long contents) {
   }
 
   public @Nullable RequestKey key() {
+    return keyOf(RequestKey.Kind.STATEMENT);
+  }
+
+  public @Nullable RequestKey insertKey() {
+    return keyOf(RequestKey.Kind.INSERT);
+  }
+
+  private @Nullable RequestKey keyOf(RequestKey.Kind kind) {
     return requestId == null
         ? null
-        : new RequestKey(
-            RequestKey.Kind.STATEMENT, Digests.of("statement", requestId) | 1, contents);
+        : new RequestKey(kind, Digests.of("statement", requestId) | 1, contents);
   }
 
   /** The command that makes some changes unless an earlier sending has an outcome. */

@@ -47,7 +47,7 @@ record Inserts(
 
   /** Waits until this router's queries see the rows. */
   DdlService.Changed insert(Ddl.Insert insert, DdlCall call, int protocol) {
-    RequestKey key = call.sending().key();
+    RequestKey key = call.sending().insertKey();
     String producer =
         key == null ? null : Command.Once.producerOf(protocol >= 7 ? key.id() : key.contents());
     Supplier<DdlService.Changed> write =
@@ -81,7 +81,7 @@ record Inserts(
       List<Column> targets = targetsOf(insert, latest);
       RowBatch rows = rowsOf(insert, call, targets, latest, account);
       if (rows.rows() == 0) {
-        return Repeats.endUnchanged(metadata, call.sending().key(), latest.commit())
+        return Repeats.endUnchanged(metadata, call.sending().insertKey(), latest.commit())
             .join()
             .map(Inserts::repeated)
             .orElse(new DdlService.Changed(0, latest.commit()));

@@ -55,7 +55,7 @@ record InsertRules(State state) {
 
   /** A batch that awaits its seal will decide its request's outcome. */
   void requireNoneUnsealed(RequestKey key) {
-    if (key.kind() == RequestKey.Kind.STATEMENT) {
+    if (key.kind() == RequestKey.Kind.INSERT) {
       requireFirst(Command.Once.producerOf(key.id()));
     }
   }
@@ -65,13 +65,13 @@ record InsertRules(State state) {
     Request request = requestOf(producer);
     if (request != null) {
       var outcome = new Outcome.Recalled(state.commit, rows, null);
-      new RequestRules(state).put(RequestKey.Kind.STATEMENT, request.ended(0, outcome));
+      new RequestRules(state).put(RequestKey.Kind.INSERT, request.ended(0, outcome));
     }
   }
 
   private @Nullable Request requestOf(@Nullable String producer) {
     return producer != null && state.rules.since(Rules.V7) && Command.Once.isProducer(producer)
-        ? new RequestRules(state).find(RequestKey.Kind.STATEMENT, Command.Once.idOf(producer))
+        ? new RequestRules(state).find(RequestKey.Kind.INSERT, Command.Once.idOf(producer))
         : null;
   }
 

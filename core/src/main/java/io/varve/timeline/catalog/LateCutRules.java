@@ -6,6 +6,7 @@ import io.varve.base.Interval;
 import io.varve.timeline.Arrival;
 import io.varve.timeline.BackfillCut;
 import io.varve.timeline.BackfillCuts;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -36,6 +37,21 @@ record LateCutRules(State state) {
     markLate(name, arrival);
   }
 
+  /**
+   * A REPLACE has no cut until its job locks, so a repeat has none to keep. One that only maps its
+   * own rows treats the later ones as an UPDATE would. A live row's age is not known.
+   */
+  void admitRepeat(JobSpec job, long firstTried) {
+    if (job.kind() != JobSpec.Kind.REPLACE || !job.changesRows() || job.footprint() != null) {
+      return;
+    }
+    TableView table = state.table(job.table());
+    if (hasRowsBetween(table, job.interval(), firstTried, state.commit)
+        || table.buckets(job.interval()).stream().anyMatch(each -> !each.pending().isEmpty())) {
+      throw Refusal.conflict(ROWS_SINCE);
+    }
+  }
+
   Outcome doubt(Command.DoubtCut command) {
     TableView table = state.table(command.table());
     Arrival arrival = table.arrivalIndex().find(command.arrival());
@@ -59,9 +75,12 @@ record LateCutRules(State state) {
   }
 
   private boolean hasRowsSince(TableView table, Arrival arrival, long since) {
-    Interval hours = arrival.interval();
+    return hasRowsBetween(table, arrival.interval(), since, arrival.position());
+  }
+
+  private boolean hasRowsBetween(TableView table, Interval hours, long since, long through) {
     return new BackfillRules(state).isReplacedSince(since, table, hours)
-        || new BackfillCuts(table).haveRowsBetween(hours, since, arrival.position())
+        || new BackfillCuts(table).haveRowsBetween(hours, since, through)
         || table.inbox().appends().stream()
             .filter(append -> append.read() != null && append.commit() > since)
             .flatMap(append -> append.entries().stream())

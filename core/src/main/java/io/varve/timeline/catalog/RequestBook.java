@@ -56,15 +56,20 @@ record RequestBook(
    * @param millis the leader's calendar then, or the least number if that is not known
    * @param arrival the commit of its cut, or 0
    * @param lock the lock from outside that it was granted, or 0
+   * @param repeated for a job, whether a try has ended without an outcome, or another has begun
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Start(long commit, long millis, long arrival, long lock) {
+  record Start(long commit, long millis, long arrival, long lock, boolean repeated) {
     Start backdatedTo(long earlier) {
-      return new Start(Math.min(commit, earlier), Long.MIN_VALUE, arrival, lock);
+      return new Start(Math.min(commit, earlier), Long.MIN_VALUE, arrival, lock, repeated);
     }
 
     Start holding(long otherArrival, long otherLock) {
-      return new Start(commit, millis, otherArrival, otherLock);
+      return new Start(commit, millis, otherArrival, otherLock, repeated);
+    }
+
+    Start again() {
+      return new Start(commit, millis, arrival, lock, true);
     }
   }
 

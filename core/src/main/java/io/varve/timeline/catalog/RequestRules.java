@@ -25,10 +25,15 @@ import org.jspecify.annotations.Nullable;
 record RequestRules(State state) {
   Outcome recall(Command.RecallRequest command) {
     RequestKey key = command.key();
+    boolean known = find(key.kind(), key.id()) != null;
     Request request = bound(key);
     Start start = request.start();
     if (start == null) {
       return requireNonNull(request.outcome());
+    }
+    if (known && key.kind() == Kind.JOB && !start.repeated()) {
+      start = start.again();
+      put(key.kind(), request.at(request.table(), start));
     }
     Long firstTriedAt = command.firstTriedAt();
     Outcome.Recalled ending = command.ending();
@@ -81,6 +86,10 @@ record RequestRules(State state) {
         }
         yield outcome;
       }
+      case Command.SubmitJob job when start.repeated() -> {
+        new LateCutRules(state).admitRepeat(job.spec(), start.commit());
+        yield finish(key, request, step, decide);
+      }
       default -> finish(key, request, step, decide);
     };
   }
@@ -122,10 +131,10 @@ record RequestRules(State state) {
   /** The request's record, which is made at its first try. It refuses what can be no repeat. */
   private Request bound(RequestKey key) {
     String name = key.kind().idName();
-    Request request = find(key.kind(), key.id());
+    Request request = withIdOf(key);
     if (request == null) {
       state.requestBooks = state.requestBooks.with(book(key.kind()).admitting(state.now));
-      var start = new Start(state.commit, state.wallMillis, 0, 0);
+      var start = new Start(state.commit, state.wallMillis, 0, 0, false);
       request = new Request(key.id(), key.contents(), 0, start, null);
       put(key.kind(), request);
     } else if (request.contents() != key.contents()) {
@@ -149,6 +158,14 @@ record RequestRules(State state) {
     return request;
   }
 
+  /** All statements share their ids. One in the other book has another text, so it is refused. */
+  private @Nullable Request withIdOf(RequestKey key) {
+    Request own = find(key.kind(), key.id());
+    return own != null || !key.kind().isStatement()
+        ? own
+        : find(key.kind() == Kind.INSERT ? Kind.STATEMENT : Kind.INSERT, key.id());
+  }
+
   private void requireUncommitted(long lock) {
     Memory.Memo ending = state.endedLocks.find(lock);
     if (ending != null && ending.outcome() instanceof Outcome.Done(long commit)) {
@@ -163,7 +180,7 @@ record RequestRules(State state) {
     Request known;
     if (memo != null && memo.outcome() instanceof Outcome.Done(long commit)) {
       known = request.ended(memo.seq(), new Outcome.Recalled(commit, null, null));
-    } else if (key.kind() == Kind.STATEMENT && new InsertRules(state).wasDoneBy(key)) {
+    } else if (key.kind() == Kind.INSERT && new InsertRules(state).wasDoneBy(key)) {
       known = request.ended(0, new Outcome.Recalled(state.commit, null, null));
     } else {
       return request;

@@ -1115,7 +1115,7 @@ public sealed interface Command {
       implements Command {
     @Override
     public Command beforeVersion7() {
-      return key.kind() == RequestKey.Kind.STATEMENT
+      return key.kind().isStatement()
           ? new Once(key.id(), key.contents(), List.of())
           : new RecallJob(key.contents());
     }

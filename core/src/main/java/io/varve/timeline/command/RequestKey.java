@@ -13,17 +13,23 @@ import java.time.Duration;
  */
 @Since(7)
 public record RequestKey(Kind kind, long id, long contents) {
-  /** Each has ids of its own, and room of its own for them. */
+  /** Each has room of its own for ids, and ids of its own unless it is a statement. */
   public enum Kind {
+    /** Any but an INSERT. */
     STATEMENT,
+    INSERT,
     COLUMNS,
     JOB,
     EXPORT,
     LOCK;
 
+    public boolean isStatement() {
+      return this == STATEMENT || this == INSERT;
+    }
+
     /** The least time for which an id is remembered. */
     public Duration remembered() {
-      return Duration.ofDays(this == STATEMENT ? 7 : 1);
+      return Duration.ofDays(isStatement() ? 7 : 1);
     }
 
     public String idName() {
@@ -33,7 +39,7 @@ public record RequestKey(Kind kind, long id, long contents) {
     /** Whether a refusal is for good. A job or a lock may yet outlast a conflict. */
     public boolean endsAt(ErrorCode refusal) {
       return switch (refusal) {
-        case CONFLICT -> this == STATEMENT || this == COLUMNS;
+        case CONFLICT -> isStatement() || this == COLUMNS;
         case NOT_FOUND, TOO_LARGE -> true;
         default -> refusal.httpStatus() == ErrorCode.BAD_INPUT.httpStatus();
       };

@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RequestRulesTest {
   private static final RequestKey LOCK = new RequestKey(Kind.LOCK, 1, 2);
   private static final RequestKey STATEMENT = new RequestKey(Kind.STATEMENT, 3, 4);
+  private static final RequestKey INSERT = new RequestKey(Kind.INSERT, 7, 8);
+  private static final RequestKey JOB = new RequestKey(Kind.JOB, 5, 6);
 
   private final World world = new World();
 
@@ -162,47 +164,49 @@ final class RequestRulesTest {
   void aLateTryDoesNothingOnceAnotherHasEndedItsRequest(boolean refused) {
     var ending = new Outcome.Recalled(1, null, refused ? ErrorCode.NOT_FOUND : null);
     world.refuses(recall(STATEMENT, ending), Reason.NOT_FOUND);
+    world.refuses(recall(INSERT, ending), Reason.NOT_FOUND);
 
     world.submit(new Command.DropTable(world.request(), TABLE).asTryOf(STATEMENT));
-    world.submit(world.pushOf(Command.Once.producerOf(STATEMENT.id()), 0, H, ids(0, 2)));
+    world.submit(world.pushOf(Command.Once.producerOf(INSERT.id()), 0, H, ids(0, 2)));
 
     assertThat(world.table().buckets()).isEmpty();
     assertThat(world.submit(recall(STATEMENT, null))).isEqualTo(ending);
+    assertThat(world.submit(recall(INSERT, null))).isEqualTo(ending);
   }
 
   @Test
   void anInsertIsRecalledWithItsRowsAndItsCommit() {
-    world.refuses(recall(STATEMENT, null), Reason.NOT_FOUND);
-    world.single(world.pushOf(Command.Once.producerOf(STATEMENT.id()), 0, H, ids(0, 2)));
+    world.refuses(recall(INSERT, null), Reason.NOT_FOUND);
+    world.single(world.pushOf(Command.Once.producerOf(INSERT.id()), 0, H, ids(0, 2)));
     long commit = world.follower.commit();
     world.done(new Command.DropTable(world.request(), TABLE));
 
-    assertThat(world.submit(recall(STATEMENT, null)))
+    assertThat(world.submit(recall(INSERT, null)))
         .isEqualTo(new Outcome.Recalled(commit, 2L, null));
   }
 
   @Test
   @KnownBug(id = "N3080", failsWith = "the repeat after two busy weeks")
   void anInsertIsRecalledHoweverLateItsRepeatComes() {
-    world.refuses(recall(STATEMENT, null), Reason.NOT_FOUND);
-    world.single(world.pushOf(Command.Once.producerOf(STATEMENT.id()), 0, H, ids(0, 2)));
+    world.refuses(recall(INSERT, null), Reason.NOT_FOUND);
+    world.single(world.pushOf(Command.Once.producerOf(INSERT.id()), 0, H, ids(0, 2)));
     long other = 10;
     List<Command> tick = List.of(new Command.Tick());
     for (int week = 0; week < 2; week++) {
       for (int i = 0; i <= RequestBook.LEAST_FOLLOWERS; i++, other++) {
         world.catalog.apply(
-            world.wall, List.of(recall(new RequestKey(Kind.STATEMENT, other, other), null)));
+            world.wall, List.of(recall(new RequestKey(Kind.INSERT, other, other), null)));
       }
-      long end = world.wall + Kind.STATEMENT.remembered().toMillis();
+      long end = world.wall + Kind.INSERT.remembered().toMillis();
       while (world.wall <= end) {
         world.wall += Catalog.MAX_CLOCK_STEP_MILLIS;
         world.catalog.apply(world.wall, tick);
       }
     }
     world.follower = world.catalog.timeline();
-    world.refuses(recall(new RequestKey(Kind.STATEMENT, other, other), null), Reason.NOT_FOUND);
+    world.refuses(recall(new RequestKey(Kind.INSERT, other, other), null), Reason.NOT_FOUND);
 
-    assertThat(world.submit(recall(STATEMENT, null)))
+    assertThat(world.submit(recall(INSERT, null)))
         .as("the repeat after two busy weeks")
         .isInstanceOf(Outcome.Recalled.class);
   }
@@ -211,7 +215,7 @@ final class RequestRulesTest {
   void whatVersion6RememberedStillCounts() {
     long commit =
         world.done(new Command.Once(STATEMENT.id(), STATEMENT.contents(), List.of(creation("u"))));
-    var insert = new RequestKey(Kind.STATEMENT, 5, 6);
+    var insert = new RequestKey(Kind.INSERT, 5, 6);
     world.single(world.pushOf(Command.Once.producerOf(insert.contents()), 0, H, ids(0, 2)));
     long arrival =
         world.done(
@@ -235,10 +239,28 @@ final class RequestRulesTest {
   }
 
   @Test
-  @KnownBug(id = "N4394", failsWith = "Too many requests")
+  void anInsertAndADefinitionCannotShareAnId() {
+    world.refuses(recall(STATEMENT, null), Reason.NOT_FOUND);
+    world.refuses(recall(INSERT, null), Reason.NOT_FOUND);
+
+    world.refuses(recall(new RequestKey(Kind.INSERT, STATEMENT.id(), 9), null), Reason.CONFLICT);
+    world.refuses(recall(new RequestKey(Kind.STATEMENT, INSERT.id(), 9), null), Reason.CONFLICT);
+  }
+
+  @Test
   void aWeekOfInsertsLeavesRoomForADrop() {
+    dropOnceFull(Kind.INSERT);
+  }
+
+  @Test
+  @KnownBug(id = "N4394", failsWith = "Too many requests")
+  void aWeekOfDefinitionsLeavesRoomForADrop() {
+    dropOnceFull(Kind.STATEMENT);
+  }
+
+  private void dropOnceFull(Kind kind) {
     State state = world.catalog.image().thaw();
-    state.requestBooks = state.requestBooks.with(fullBook(Kind.STATEMENT, state.now));
+    state.requestBooks = state.requestBooks.with(fullBook(kind, state.now));
     world.catalog = new Catalog(new CatalogImage(state));
     var drop = new RequestKey(Kind.STATEMENT, -1, -1);
 
@@ -286,26 +308,63 @@ final class RequestRulesTest {
   }
 
   @Test
-  @KnownBug(id = "N4390", failsWith = "to contain")
   void aRepeatedReplaceStatementKeepsWhatCameSinceItsFirstTry() {
-    var key = new RequestKey(Kind.JOB, 5, 6);
-    world.refuses(recall(key, null), Reason.NOT_FOUND);
+    world.refuses(recall(JOB, null), Reason.NOT_FOUND);
     world.push(H, ids(3, 5));
     world.pass(Duration.ofSeconds(2));
 
-    world.refuses(recall(key, null), Reason.NOT_FOUND);
-    if (world.submit(overwrite().asTryOf(key)) instanceof Outcome.Done(long job)) {
+    world.refuses(recall(JOB, null), Reason.NOT_FOUND);
+    if (world.submit(overwrite().asTryOf(JOB)) instanceof Outcome.Done(long job)) {
       finish(world.done(new Command.ClaimJob(world.request(), job, world.worker)));
     }
 
     assertThat(world.rows()).contains(3L, 4L);
   }
 
+  @Test
+  void aRepeatedReplaceStatementIsRefusedForLiveRowsToo() {
+    FakeWriter writer = stream();
+    world.refuses(recall(JOB, null), Reason.NOT_FOUND);
+    writer.read(H, 2);
+
+    world.refuses(recall(JOB, null), Reason.NOT_FOUND);
+
+    assertThat(world.refuses(overwrite().asTryOf(JOB), Reason.CONFLICT)).contains("start anew");
+  }
+
+  @Test
+  void aRepeatedReplaceStatementGoesOnIfOnlyOtherHoursHaveGainedRows() {
+    world.push(H, ids(0, 2));
+    world.refuses(recall(JOB, null), Reason.NOT_FOUND);
+    world.push(H + World.HOUR, ids(3, 5));
+
+    world.refuses(recall(JOB, null), Reason.NOT_FOUND);
+    long job = world.done(overwrite(THE_HOUR).asTryOf(JOB));
+    finish(world.done(new Command.ClaimJob(world.request(), job, world.worker)));
+
+    assertThat(world.rows()).containsExactly(3L, 4L, 10L, 11L);
+  }
+
+  @Test
+  void theFirstTryOfAReplaceStatementMayWaitForALaggingStream() {
+    FakeWriter writer = stream();
+    world.refuses(recall(JOB, null), Reason.NOT_FOUND);
+    writer.read(H, 2);
+    writer.commit();
+    world.pass(Duration.ofSeconds(2));
+
+    assertThat(world.submit(overwrite().asTryOf(JOB))).isInstanceOf(Outcome.Done.class);
+  }
+
   private Command overwrite() {
+    return overwrite(Interval.ALL);
+  }
+
+  private Command overwrite(Interval hours) {
     var spec =
         new JobSpec(
             TABLE,
-            Interval.ALL,
+            hours,
             "request",
             null,
             JobSpec.Kind.REPLACE,
