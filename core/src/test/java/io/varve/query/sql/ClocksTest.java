@@ -107,6 +107,20 @@ final class ClocksTest {
         .isEqualTo("0 2026-07-01T06:00:00Z");
   }
 
+  @ParameterizedTest
+  @CsvSource({"UTC", "Europe/Berlin"})
+  void aZoneThatIsNullGivesNull(String zone) {
+    SmallTables tables = around("2026-07-01 12:00:00");
+    tables.zone = zone;
+    for (String time : List.of("ts", "TIMESTAMP '2026-07-01 12:00:00'")) {
+      String sql =
+          "SELECT COUNT(*) FROM t WHERE @c > '2026-01-01' OR NOT @c > '2026-01-01'"
+              .replace("@c", time + " AT TIME ZONE NULLIF('UTC', @z)");
+      assertThat(tables.select(sql.replace("@z", "'other'"))).isEqualTo("56");
+      assertThat(tables.select(sql.replace("@z", "'UTC'"))).isEqualTo("0");
+    }
+  }
+
   @Test
   void aSkippedLiteralStillMeansTheHourAfter() {
     SmallTables tables = around("2026-03-29 02:00:00");

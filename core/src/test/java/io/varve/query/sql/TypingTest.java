@@ -61,6 +61,10 @@ final class TypingTest {
           SELECT price * n > $1, $2 < n + price, ratio > $3, ok = $4, s = $5 FROM t => DECIMAL DECIMAL DOUBLE BOOLEAN TEXT
           SELECT SUM(price) * 100 / $1, SUM(n) * 100 / $2 FROM t => DECIMAL DECIMAL
           SELECT SUM(price * n) BETWEEN 1 AND $1 FROM t => DECIMAL
+          SELECT SUM(n) OVER () / $1, SUM(COUNT(*)) OVER () / $2, MAX(n) OVER () / $3 FROM t GROUP BY n => DECIMAL DECIMAL BIGINT
+          SELECT ROUND(n, 2) / $1, FLOOR(n) / $2, CEIL(n) / $3, TRUNC(n) / $4 FROM t => DECIMAL DECIMAL DECIMAL DECIMAL
+          SELECT SIGN(n) * $1, DIV(n, 2) / $2, ABS(n) / $3, MOD(n, 2) / $4 FROM t => DECIMAL DECIMAL BIGINT BIGINT
+          SELECT FLOOR(n / $1) * $1, SUBSTRING(s, ROUND(n)), MILLIS_TO_TIMESTAMP(DIV(n, 2)) FROM t => BIGINT
           SELECT AVG(n) > $1 FROM t => DOUBLE
           SELECT n::float / 2 > $1 FROM t => DOUBLE
           SELECT * FROM (SELECT AVG(n) AS n FROM t) WHERE n > $1 => DOUBLE
@@ -82,6 +86,7 @@ final class TypingTest {
           SELECT DATE_TRUNC($1, $2), TIME_FLOOR(__time, $3), TO_CHAR(__time, $4) FROM t => TEXT INSTANT TEXT TEXT
           SELECT APPROX_QUANTILE(n, $1), STRING_AGG(s, $2) FROM t => DOUBLE TEXT
           SELECT LAG(price, $1, $2) OVER (ORDER BY n), COUNT(*) OVER (ORDER BY price RANGE $3 PRECEDING) FROM t => BIGINT DECIMAL DECIMAL
+          SELECT ARRAY[SUM(n), $1], ARRAY_CONTAINS(ids, EXTRACT(HOUR FROM __time)) FROM t GROUP BY ids, __time => BIGINT
           SELECT ARRAY_CONTAINS(ids, $1), ids = $2 FROM t => BIGINT BIGINT_ARRAY
           SELECT n FROM t JOIN rates ON s = k AND v > $1 WHERE EXISTS (SELECT 1 FROM rates r WHERE r.k = s AND n > $2) => DECIMAL BIGINT
           """)

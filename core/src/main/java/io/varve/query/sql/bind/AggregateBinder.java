@@ -8,7 +8,6 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.SqlErrors;
@@ -152,8 +151,8 @@ record AggregateBinder(ExprBinder exprs) {
       Expr estimate = Exprs.call("$THETA_SKETCH_ESTIMATE", ColumnType.DOUBLE, Typed.bare(result));
       return new Expr.Cast(Exprs.call("ROUND", ColumnType.DOUBLE, estimate), ColumnType.LONG);
     }
-    if (kind == Kind.SUM && result.type() == ColumnType.LONG && !Typed.isDecimal(result)) {
-      return exprs.blanks().inPostgres(ParameterType.DECIMAL, result);
+    if (kind == Kind.SUM) {
+      return exprs.blanks().neverWholeInPostgres(result);
     }
     return name.startsWith("STDDEV") ? Exprs.call("SQRT", ColumnType.DOUBLE, result) : result;
   }

@@ -70,7 +70,8 @@ record FunctionBinder(ExprBinder exprs) {
       case "NVL", "IFNULL" -> coalesce(bindAll(name, operands, 2, 2), coercion);
       case "NULLIF" -> nullIf(exprs.blanks().alike(bindAll(name, operands, 2, 2)));
       case "MOD", "%" -> arithmetic(Arithmetic.Op.MODULO, twoNumbers(name, operands));
-      case "DIV" -> coercion.wholeQuotient(twoNumbers(name, operands));
+      case "DIV" ->
+          exprs.blanks().neverWholeInPostgres(coercion.wholeQuotient(twoNumbers(name, operands)));
       case "SAFE_DIVIDE" -> safeDivide(twoNumbers(name, operands));
       case "GREATEST", "LEAST" -> extreme(name, bindAll(name, operands, 1, Integer.MAX_VALUE));
       case "LOOKUP" -> new SubqueryBinder(exprs).lookup(operands);
@@ -91,7 +92,10 @@ record FunctionBinder(ExprBinder exprs) {
           throw SqlErrors.unsupported("Concatenating an array");
         }
         Expr exact = arguments.isEmpty() ? null : ofDecimal(function, arguments);
-        yield exact != null ? exact : call(function, arguments);
+        Expr result = exact != null ? exact : call(function, arguments);
+        yield ROUNDINGS.containsKey(function) || function.equals("SIGN")
+            ? exprs.blanks().neverWholeInPostgres(result)
+            : result;
       }
     };
   }

@@ -163,7 +163,7 @@ record NestedBinder(ExprBinder exprs) {
 
   /** {@code ARRAY[...]}. */
   Expr array(List<Expr> given) {
-    List<Expr> elements = exprs.blanks().alike(given);
+    List<Expr> elements = exprs.blanks().alike(Exprs.map(given, exprs.blanks()::inVarve));
     List<Nested> types =
         elements.stream()
             .filter(each -> !Typed.isUntyped(each))

@@ -143,7 +143,9 @@ record TimeBinder(ExprBinder exprs) {
       throw SqlErrors.invalid(
           "AT TIME ZONE needs a time: cast text to TIMESTAMP if it is that zone's time, or else to TIMESTAMPTZ");
     }
-    return exprs.coercion().clocks().at(given, in.zone(1));
+    // The functions read a null as the query's zone, since theirs is optional.
+    boolean noZone = Exprs.isConstant(in.given(1)) && in.optional(1, STRING, "zone").missing();
+    return exprs.coercion().clocks().at(given, noZone ? Exprs.nullOf(STRING) : in.zone(1));
   }
 
   private Expr zone() {

@@ -172,11 +172,13 @@ final class WindowBinder {
     if (kind == Aggregate.Kind.AVG && taken.type() == LONG && !Typed.isDecimal(taken)) {
       return averageOfLongs(taken);
     }
-    return AggregateBinder.typed(
-        Aggregate.of(kind, taken),
-        sum -> sumOfDecimals(Objects.requireNonNull(sum.argument())),
-        aggregate ->
-            place(aggregate, windowing.input(Objects.requireNonNull(aggregate.argument()))));
+    Expr result =
+        AggregateBinder.typed(
+            Aggregate.of(kind, taken),
+            sum -> sumOfDecimals(Objects.requireNonNull(sum.argument())),
+            aggregate ->
+                place(aggregate, windowing.input(Objects.requireNonNull(aggregate.argument()))));
+    return kind == Aggregate.Kind.SUM ? exprs.blanks().neverWholeInPostgres(result) : result;
   }
 
   private Expr sumOfDecimals(Expr value) {
