@@ -20,7 +20,7 @@ A constant that shapes the plan, such as a period or a limit, takes an example. 
 Three details were needed to agree with Postgres.
 
 - **The first use decides,** and Postgres reads `FROM` first and the select list before `WHERE`. The binder's order differs, so each use is noted, and the first is chosen afterwards.
-- **Some of Postgres's results are finer than ours:** `SUM` of `bigint`s, `EXTRACT`, a date plus an interval, and `date_trunc` of a date. Beside Varve's own type, a parameter would lose its fraction or its time of day. So those have Postgres's type while parameters are inferred, and the columns are described in a second pass.
+- **Some of Postgres's results are finer than ours:** `SUM` of `bigint`s, their roundings (N4490), `EXTRACT`, a date plus an interval, and `date_trunc` of a date. Beside Varve's own type, a parameter would lose its fraction or its time of day. So those have Postgres's type while parameters are inferred, and the columns are described in a second pass.
 - **A use that says little gives way.** `$1 IS NULL OR price = $1` is a decimal.
 
 ## What was compared
