@@ -29,10 +29,11 @@ final class StrangersTest {
     var strangers = new Strangers(new Shares(1 << 20));
     var stalled = new EmbeddedChannel(strangers.new Meter());
     var browser = new EmbeddedChannel(strangers.new Meter());
-    String head = "GET / HTTP/1.1\r\nCookie: %s\r\nAuthorization: Bearer token\r\n\r\n";
+    String head =
+        "GET / HTTP/1.1\r\nCookie: " + "x".repeat(3_000) + "\r\nAuthorization: Bearer t\r\n\r\n";
 
     stalled.writeInbound(Unpooled.copiedBuffer("a:b\r\n".repeat(200), US_ASCII));
-    browser.writeInbound(Unpooled.copiedBuffer(head.formatted("x".repeat(3_000)), US_ASCII));
+    browser.writeInbound(Unpooled.copiedBuffer(head, US_ASCII));
 
     boolean served = browser.isOpen();
     stalled.finishAndReleaseAll();
