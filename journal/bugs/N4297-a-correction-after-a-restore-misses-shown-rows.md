@@ -9,5 +9,6 @@ Found by an independent tester (a model).
 **Fix.** Under rules 7, a restore makes the mark unknown for every running stream.
 
 **Cost.** After any restore, a table's answers are partial until its streams have read to Kafka's end, also if they were quiet.
+Its corrections wait as long, so a stream whose topic is gone holds them up, even after a restore that lost nothing.
 
 **Test.** `ShownBeforeARestoreTest.aCorrectionWaitsForAStreamThatWasQuietAtTheBackup`.

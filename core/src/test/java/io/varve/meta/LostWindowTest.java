@@ -11,6 +11,7 @@ import io.varve.meta.recovery.Follower;
 import io.varve.meta.recovery.History;
 import io.varve.meta.recovery.Promotion;
 import io.varve.meta.recovery.Restore;
+import io.varve.objects.InterruptedStore;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.ObjectStore;
 import io.varve.segment.SampleRows;
@@ -23,6 +24,8 @@ import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
+import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.Lineage;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.nio.file.Path;
@@ -91,6 +94,68 @@ final class LostWindowTest {
         .containsExactly(Job.State.QUEUED, catchesUp ? Job.State.QUEUED : Job.State.FAILED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreCancelsAJobWithoutACutIfTheLogBreaksOff(boolean replays) throws Restore.WouldLose {
+    long job = queueAJobAndBackUp();
+    run(job);
+    done(new Command.PutTable(++requests, "later", SampleRows.schema(List.of())));
+    var _ = leader.kill();
+    var marks = objects.list("meta/witness/");
+    marks.subList(0, marks.size() - 1).forEach(mark -> objects.put(mark.key(), new byte[] {0}));
+
+    var report = new Restore(objects, null, replays, true).run(null);
+
+    assertThat(report.cancelled()).containsExactly(job);
+    assertThat(History.read(objects).latest().timeline().jobs())
+        .map(Job::state)
+        .containsExactly(Job.State.FAILED);
+  }
+
+  @Test
+  void goingBackCancelsAJobThatRanDuringTheRestore() throws Restore.WouldLose {
+    long job = queueAJobAndBackUp();
+    var slow = new InterruptedStore(objects, 0, () -> run(job));
+
+    var report = new Restore(slow, null, false, false).run(null);
+
+    assertThat(report.cancelled()).containsExactly(job);
+    assertThat(History.read(objects).latest().timeline().jobs())
+        .map(Job::state)
+        .containsExactly(Job.State.FAILED);
+  }
+
+  @Test
+  void goingBackGivesUpABreakThatCameDuringTheRestore() {
+    CatalogImage planned = leader.image();
+    byte[] disk = leader.kill();
+    time.run(10_000);
+    leader = new StoredLeader(objects, time, disk, dir, 2);
+    push(join(Node.WRITER));
+    CatalogImage followed = leader.image();
+    long last = followed.timeline().commit();
+    time.run(1_000);
+
+    var besideALeader = Lineage.succeeding(planned, true, planned, time.wallMillis());
+    var ofAnOldCopy = Lineage.succeeding(planned, false, planned, time.wallMillis());
+
+    assertThat(Lineage.descends(besideALeader.restored(last, List.of()), followed)).isTrue();
+    assertThat(Lineage.descends(ofAnOldCopy.restored(last, List.of()), followed)).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "N4471", failsWith = "a job that the original has run")
+  void aRestoreOfAPlainCopyCancelsAJobWithoutACut() throws Restore.WouldLose {
+    long job = queueAJobAndBackUp();
+    var copy = new MemoryObjectStore(time);
+    objects.list("").forEach(object -> copy.put(object.key(), objects.get(object.key())));
+    run(job);
+
+    assertThat(new Restore(copy, null, true, false).run(null).cancelled())
+        .as("a job that the original has run")
+        .containsExactly(job);
+  }
+
   @Test
   @KnownBug(id = "N4291", failsWith = "tasks that read with the standby's definition")
   void aPromotedStreamWaitsUntilLostChangesCanHaveBeenRepeated() {
@@ -106,6 +171,17 @@ final class LostWindowTest {
     var _ = join(Node.WRITER);
 
     assertThat(table().tasks()).as("tasks that read with the standby's definition").isEmpty();
+  }
+
+  private long queueAJobAndBackUp() {
+    long job = done(new Command.SubmitJob(++requests, new JobSpec("t", Interval.ALL, "", null)));
+    var _ = leader.backUp();
+    return job;
+  }
+
+  private void run(long job) {
+    long lock = done(new Command.ClaimJob(++requests, job, join(Node.WORKER)));
+    done(new Command.CommitReplace(lock, null));
   }
 
   private void startOn(ObjectStore storage) {

@@ -366,6 +366,21 @@ class StandbyTest {
         .noneMatch(each -> each.file().key().equals(erased));
   }
 
+  @Test
+  @KnownBug(id = "N4472", failsWith = "the copy that had rotted")
+  void aFailoverMendsACopyThatHasRotted() {
+    follower.round();
+    String key = original.now().table().getLast();
+    standby.put(key, new byte[StorageLife.SEGMENT.bytes().length]);
+    assertThat(promotion.preview().faults()).hasSize(1);
+
+    var _ = failover(original.storage(), promotion).run();
+
+    assertThat(standby.get(key))
+        .as("the copy that had rotted")
+        .isEqualTo(StorageLife.SEGMENT.bytes());
+  }
+
   private String damageANewFile() {
     original.push();
     String key = original.now().table().getLast();

@@ -104,27 +104,31 @@ public record Restore(
         Identity.mendIn(objects, cluster);
       }
       Identity.establishIn(objects, cluster);
-      CatalogImage latest = plan.history().latest();
-      CatalogImage state =
-          settleIn.apply(KnownStores.carriedBack(latest, plan.withJobsCancelled()));
-      long highest = seen.applyAsLong(latest);
-      long now = Clock.SYSTEM.wallMillis();
+      long highest = seen.applyAsLong(plan.history().latest());
+      RestorePlan done = plan;
       Mark ended =
-          new Opening(
-                  objects, planned, Lineage.succeeding(latest, false, state, now), highest, kept)
+          new Opening(objects, planned, beginning(done, false, settleIn), highest, kept)
               .make(planned, allowed.and(planned::equals));
       if (ended == null && allowed.test(new Witness(objects, Clock.SYSTEM).read())) {
         // A leader is at work here, so this is no old copy, and going back gives up its commits.
+        // Jobs may have run while the files were read.
+        done = plan.knowing(History.read(objects));
         ended =
-            new Opening(
-                    objects, planned, Lineage.succeeding(latest, true, state, now), highest, kept)
+            new Opening(objects, planned, beginning(done, true, settleIn), highest, kept)
                 .make(planned, allowed);
       }
       if (ended == null) {
         throw overtaken(planned);
       }
-      return report.after(ended);
+      return report.after(ended, done);
     }
+  }
+
+  private static CatalogImage beginning(
+      RestorePlan plan, boolean goesOn, UnaryOperator<CatalogImage> settleIn) {
+    CatalogImage latest = plan.history().latest();
+    CatalogImage state = settleIn.apply(KnownStores.carriedBack(latest, plan.withJobsCancelled()));
+    return Lineage.succeeding(latest, goesOn, state, Clock.SYSTEM.wallMillis());
   }
 
   /** Makes a new cluster in other storage, and changes nothing that counts here. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,8 +68,17 @@ record RestorePlan(
     return new RestorePlan(history, true, backup, backup.image(), skipped);
   }
 
-  private List<Long> jobsToCancel() {
-    return new UnfinishedJobs(state.timeline()).toCancel(history.latest().timeline(), goesBack);
+  /** The same plan, once more is known of the history that it ends. */
+  RestorePlan knowing(History later) {
+    return new RestorePlan(later, goesBack, start, state, skipped);
+  }
+
+  List<Long> jobsToCancel() {
+    UnfinishedJobs jobs = new UnfinishedJobs(state.timeline());
+    List<Long> known = jobs.toCancel(history.latest().timeline(), goesBack);
+    return history.isWhole()
+        ? known
+        : Stream.concat(known.stream(), jobs.toCancelBlindly().stream()).distinct().toList();
   }
 
   CatalogImage withJobsCancelled() {

@@ -37,9 +37,10 @@ public record RestoreReport(
     List<Verify.Fault> faults,
     List<Long> cancelled) {
 
-  RestoreReport after(Mark ended) {
+  RestoreReport after(Mark ended, RestorePlan done) {
+    CatalogImage lost = done.history().latest();
     return new RestoreReport(
-        state, start, latest, ended, backups, skipped, unnamed, faults, cancelled);
+        state, start, lost, ended, backups, skipped, unnamed, faults, done.jobsToCancel());
   }
 
   boolean losesCommits() {

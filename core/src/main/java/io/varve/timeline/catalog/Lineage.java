@@ -42,9 +42,8 @@ public final class Lineage {
     State copy = restored.thaw();
     if (copy.rules.since(Rules.V7)) {
       long commit = latest.timeline().commit();
-      long lastOfIncarnation = commit | ((1L << Catalog.INCARNATION_SHIFT) - 1);
-      copy.breaks =
-          with(latest.thaw().breaks, new Break(goesOn ? lastOfIncarnation : commit, wallMillis));
+      long after = goesOn ? lastOfIncarnation(commit) : commit;
+      copy.breaks = with(latest.thaw().breaks, new Break(after, wallMillis));
     }
     return new CatalogImage(copy);
   }
@@ -53,10 +52,19 @@ public final class Lineage {
   public static boolean descends(CatalogImage later, CatalogImage earlier) {
     long commit = earlier.timeline().commit();
     Break last = lastBefore(commit, later);
-    return later.timeline().commit() >= commit
-        && (last == null
-            ? later.thaw().breaks.size() < MAX_BREAKS
-            : last.equals(lastBefore(commit, earlier)));
+    if (later.timeline().commit() < commit) {
+      return false;
+    } else if (last == null) {
+      return later.thaw().breaks.size() < MAX_BREAKS;
+    }
+    // A restore that gave up a leader's further commits knows none of their breaks.
+    boolean givenUp = later.thaw().breaks.has(lastOfIncarnation(commit));
+    return last.equals(
+        givenUp ? earlier.thaw().breaks.find(last.after()) : lastBefore(commit, earlier));
+  }
+
+  private static long lastOfIncarnation(long commit) {
+    return commit | ((1L << Catalog.INCARNATION_SHIFT) - 1);
   }
 
   private static @Nullable Break lastBefore(long commit, CatalogImage image) {
