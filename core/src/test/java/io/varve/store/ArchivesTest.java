@@ -3,6 +3,7 @@ package io.varve.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.cluster.api.JobRequest;
 import io.varve.known.KnownBug;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.ColumnChange;
@@ -295,6 +296,33 @@ final class ArchivesTest {
 
     assertThat(table().buckets(Rig.hours(daysAgo(5), daysAgo(4)))).hasSize(1);
     CHARTS.forEach(this::assertRight);
+  }
+
+  @Test
+  @KnownBug(id = "N4456", failsWith = "late rows after their erasure")
+  void lateRowsBesideAnArchiveCanBeErased() {
+    archiveSomeDays();
+    define(30, BY_KEY, BY_TEXT);
+    rig.append(30, daysAgo(5));
+    var query = new SqlQuery("DELETE FROM t", List.of(), SqlQuery.DEFAULT_ZONE, 0);
+    var erasure =
+        new JobSpec(
+            Rig.TABLE,
+            Interval.ALL,
+            new JobRequest(query, false, true).toJson(),
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.FINAL,
+            null,
+            null,
+            null,
+            List.of());
+    rig.apply(new Command.SubmitJob(1_000_000, erasure));
+    pass(30);
+
+    assertThat(table().buckets(Rig.hours(daysAgo(5), daysAgo(4))))
+        .as("late rows after their erasure")
+        .isEmpty();
   }
 
   /** N4208. */

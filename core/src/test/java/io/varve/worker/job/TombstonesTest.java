@@ -15,6 +15,7 @@ import io.varve.schema.Transform;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
 import io.varve.timeline.JobSpec.Kind;
 import io.varve.timeline.JobSpec.Mode;
 import io.varve.timeline.TableView;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -269,6 +271,23 @@ final class TombstonesTest extends OnATableWithErasures {
     read(Kind.LOAD, PEOPLE);
 
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
+  }
+
+  @Test
+  @KnownBug(id = "N4455", failsWith = "rows that are dropped as erased")
+  void aStoredRowThatDiffersInAnAddedDerivedColumnIsNotDropped() {
+    read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n");
+    List<Vector> columns = new ArrayList<>();
+    RowBatch erased = rig.visible();
+    IntStream.range(0, erased.width()).mapToObj(erased::column).forEach(columns::add);
+    columns.add(Vector.of(ColumnType.LONG, new long[] {999}));
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+    defineGross("amount * 2", "");
+
+    ErasedRows tombstones = ErasedRows.of(rig.timeline().requireTable(Rig.TABLE));
+    assertThat(tombstones.judge(RowBatch.of(1, columns), (_, _) -> false).erased().cardinality())
+        .as("rows that are dropped as erased")
+        .isZero();
   }
 
   @Test
