@@ -1,6 +1,5 @@
 package io.varve.timeline;
 
-import io.varve.timeline.command.LogPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,13 +38,6 @@ public record StreamProgress(
     heldFiles = Objects.requireNonNullElse(heldFiles, List.of());
     latestEvents = Objects.requireNonNullElse(latestEvents, Map.of());
     epochs = Objects.requireNonNullElse(epochs, Map.of());
-  }
-
-  /** It is the log's start for a partition that has none yet. */
-  public LogPosition position(int partition) {
-    return new LogPosition(
-        Math.max(0, committed.getOrDefault(partition, 0L)),
-        epochs.getOrDefault(partition, LogPosition.NO_EPOCH));
   }
 
   /** Whether some partition is to go on from an end of its log that no writer has found yet. */

@@ -17,6 +17,7 @@ import io.varve.timeline.StreamProgress;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
 import io.varve.transport.Protocols;
 import java.time.Duration;
@@ -220,7 +221,7 @@ public final class UnreadRecords {
     private Optional<Behind> unreadBefore(TopicEnds target, TableView table) {
       StreamProgress progress = meta.progress(name.table(), name.stream()).join();
       for (int partition : progress.committed().keySet()) {
-        if (target.partsFrom(partition, progress.position(partition))) {
+        if (target.partsFrom(partition, positionIn(progress, partition))) {
           return behind(
               "has read records of partition %d that its new leader lacks.".formatted(partition),
               false);
@@ -229,7 +230,7 @@ public final class UnreadRecords {
       long unread = 0;
       String transaction = "";
       for (Map.Entry<Integer, Long> end : goal(target, table).entrySet()) {
-        long at = progress.position(end.getKey()).offset();
+        long at = positionIn(progress, end.getKey()).offset();
         unread += Math.max(0, end.getValue() - at);
         if (at < end.getValue() && target.hadOpenTransactionBy(end.getKey(), at)) {
           transaction =
@@ -322,5 +323,12 @@ public final class UnreadRecords {
     private boolean hasPassed(Duration time, long sinceNanos) {
       return clock.nanos() - sinceNanos >= time.toNanos();
     }
+  }
+
+  /** It is the log's start for a partition that has none yet. */
+  private static LogPosition positionIn(StreamProgress progress, int partition) {
+    return new LogPosition(
+        Math.max(0, progress.committed().getOrDefault(partition, 0L)),
+        progress.epochs().getOrDefault(partition, LogPosition.NO_EPOCH));
   }
 }

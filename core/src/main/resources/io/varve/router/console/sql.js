@@ -7,7 +7,7 @@ import { count, exact } from "./format.js";
 
 const MAX_SHOWN_ROWS = 1000;
 const DRAFT = "varve-sql";
-const CHANGE = /^(?:\s|--.*\n|\/\*[^]*?\*\/)*(?:CREATE|ALTER|DROP|INSERT)\b/i;
+const CHANGE = /^(?:\s|--.*\n|\/\*[\s\S]*?\*\/)*(?:CREATE|ALTER|DROP|INSERT)\b/i;
 const LIVE = "varve-live";
 
 const byHour = (table) => `SELECT TIME_FLOOR(__time, 'PT1H') AS "hour", COUNT(*) AS "rows"
