@@ -3,6 +3,7 @@ package io.varve.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.cluster.api.JobRequest;
 import io.varve.known.KnownBug;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.ColumnChange;
@@ -131,6 +132,29 @@ final class ArchivesTest {
     pass(30);
     assertThat(rig.entries()).isEmpty();
     assertRight(CHART);
+  }
+
+  @Test
+  @KnownBug(id = "N4534", failsWith = "has only rollups before")
+  void anErasureReachesTheKeysInArchives() {
+    archiveSomeDays();
+    String sql = "DELETE FROM t WHERE key = -3";
+    String json = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson();
+    var spec =
+        new JobSpec(
+            Rig.TABLE,
+            Interval.ALL,
+            json,
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.FINAL,
+            null,
+            sql,
+            null,
+            null);
+
+    assertThat(rig.await(rig.done(new Command.SubmitJob(random.nextLong(), spec))).error())
+        .isNull();
   }
 
   @Test
@@ -272,6 +296,33 @@ final class ArchivesTest {
 
     assertThat(table().buckets(Rig.hours(daysAgo(5), daysAgo(4)))).hasSize(1);
     CHARTS.forEach(this::assertRight);
+  }
+
+  @Test
+  @KnownBug(id = "N4456", failsWith = "late rows after their erasure")
+  void lateRowsBesideAnArchiveCanBeErased() {
+    archiveSomeDays();
+    define(30, BY_KEY, BY_TEXT);
+    rig.append(30, daysAgo(5));
+    var query = new SqlQuery("DELETE FROM t", List.of(), SqlQuery.DEFAULT_ZONE, 0);
+    var erasure =
+        new JobSpec(
+            Rig.TABLE,
+            Interval.ALL,
+            new JobRequest(query, false, true).toJson(),
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.FINAL,
+            null,
+            null,
+            null,
+            List.of());
+    rig.apply(new Command.SubmitJob(1_000_000, erasure));
+    pass(30);
+
+    assertThat(table().buckets(Rig.hours(daysAgo(5), daysAgo(4))))
+        .as("late rows after their erasure")
+        .isEmpty();
   }
 
   /** N4208. */

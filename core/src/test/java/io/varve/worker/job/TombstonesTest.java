@@ -15,17 +15,21 @@ import io.varve.schema.Transform;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
 import io.varve.timeline.JobSpec.Kind;
 import io.varve.timeline.JobSpec.Mode;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.Rig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -214,6 +218,78 @@ final class TombstonesTest extends OnATableWithErasures {
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
   }
 
+  /** N4451. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE CAST(text AS BIGINT) = 5",
+        "UPDATE t SET text = NULL, amount = 1 / (key - 9) WHERE text <> '6'"
+      })
+  void aRowOfTheUndoHistoryDoesNotFailAnErasure(String sql) {
+    read(Kind.LOAD, "ts,key,text\n1,7,5\n1,8,6\n1,9,n/a\n2,7,5\n");
+    correct("DELETE FROM t WHERE key <> 8", Mode.COMMIT);
+    correct(sql, Mode.FINAL);
+
+    read(Kind.LOAD, "ts,key,text\n1,7,5\n2,7,5\n");
+
+    assertThat(people()).containsExactly("1 8 6");
+  }
+
+  /** N4452. */
+  @Test
+  void copiesInTheUndoHistoryTakeNoRoom() {
+    StringBuilder csv = new StringBuilder("ts,key,text\n0,7,bob\n");
+    for (int time = 0; time < Tombstones.MAX_OF_AN_ERASURE - 1_000; time++) {
+      csv.append(time).append(",7,ann\n");
+    }
+    read(Kind.LOAD, csv.toString());
+    correct("DELETE FROM t WHERE text = 'bob'", Mode.COMMIT);
+
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    assertThat(rig.entries()).isEmpty();
+  }
+
+  /** N4453. */
+  @Test
+  void aRowThatRetentionHadTakenGetsATombstoneToo() {
+    read(Kind.LOAD, PEOPLE);
+    TableSchema schema = rig.timeline().requireTable(Rig.TABLE).schema();
+    rig.define(
+        new TableSchema(
+            schema.time(),
+            schema.columns(),
+            schema.segmentGranularity(),
+            schema.clusterBy(),
+            List.of(),
+            Duration.ofHours(1)));
+    rig.apply(new Command.Tick());
+    assertThat(rig.entries()).isEmpty();
+    rig.define(schema);
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, PEOPLE);
+
+    assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
+  }
+
+  @Test
+  @KnownBug(id = "N4455", failsWith = "rows that are dropped as erased")
+  void aStoredRowThatDiffersInAnAddedDerivedColumnIsNotDropped() {
+    read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n");
+    List<Vector> columns = new ArrayList<>();
+    RowBatch erased = rig.visible();
+    IntStream.range(0, erased.width()).mapToObj(erased::column).forEach(columns::add);
+    columns.add(Vector.of(ColumnType.LONG, new long[] {999}));
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+    defineGross("amount * 2", "");
+
+    ErasedRows tombstones = ErasedRows.of(rig.timeline().requireTable(Rig.TABLE));
+    assertThat(tombstones.judge(RowBatch.of(1, columns), (_, _) -> false).erased().cardinality())
+        .as("rows that are dropped as erased")
+        .isZero();
+  }
+
   @Test
   @KnownBug(id = "N4217", failsWith = "the erased row's event")
   void anEventStaysErasedThoughTheErasureWentByACorrectedValue() {
@@ -232,6 +308,76 @@ final class TombstonesTest extends OnATableWithErasures {
     erase(Kind.UPDATE, "UPDATE t SET text = text");
 
     assertThat(rig.logged(Command.CommitReplace.class).getLast().erased()).isNull();
+  }
+
+  @Test
+  @KnownBug(id = "N3000", failsWith = "the copy with the event's own time")
+  void anEventStaysErasedThoughItsRowHadBeenMovedInTime() {
+    read(Kind.LOAD, "ts,key,text\n1,7,ann\n");
+    correct(
+        "REPLACE INTO t OVERWRITE ALL SELECT __time + INTERVAL '1' SECOND AS __time, key, text, \"real\", wide, flag, amount, \"unset\" FROM t",
+        Mode.COMMIT);
+    endTheUndoHistory();
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, "ts,key,text\n1,7,ann\n");
+
+    assertThat(rig.entries()).as("the copy with the event's own time").isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "N3000", failsWith = "the copy with a corrected amount")
+  void aLoadCannotBringAnErasedRowBackWithOtherValues() {
+    read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'ann'");
+
+    read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,6\n");
+
+    assertThat(rig.entries()).as("the copy with a corrected amount").isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "N4535", failsWith = "guesses that the metadata confirms")
+  void theMetadataAloneConfirmsNoGuessAtAnErasedRow() {
+    RowBatch guesses = SampleRows.random(new Random(1), 100, 0);
+    rig.append(List.of(guesses.take(new int[] {7})));
+    erase(Kind.DELETE, "DELETE FROM t WHERE TRUE");
+
+    RowBatch wrong = ErasedRows.of(rig.timeline().requireTable(Rig.TABLE)).dropFrom(guesses);
+
+    assertThat(guesses.rows() - wrong.rows()).as("guesses that the metadata confirms").isZero();
+  }
+
+  @Test
+  @KnownBug(id = "N4536", failsWith = "the dropped values in the table's file")
+  void aDroppedColumnsValuesLeaveTheFiles() {
+    read(Kind.LOAD, PEOPLE);
+
+    assertThat(drop("text")).isInstanceOf(Outcome.Done.class);
+    for (int second = 0; second < 300; second++) {
+      rig.loop.run(1_000);
+      rig.apply(new Command.Tick());
+    }
+
+    assertThat(people()).as("the dropped values in the table's file").doesNotContain("1 7 ann");
+  }
+
+  @Test
+  @KnownBug(id = "N4540", failsWith = "may be an erased row")
+  void aBackfillTakesAStrangersRowThatResemblesAnErasedOne() {
+    read(Kind.LOAD, "ts,key,text\n1,7,DE\n");
+    erase(Kind.DELETE, "DELETE FROM t WHERE text = 'DE'");
+
+    assertThat(read(Kind.BACKFILL, "ts,key,text\n1,8,DE\n").error()).isNull();
+  }
+
+  @Test
+  @KnownBug(id = "N4540", failsWith = "may be an erased row")
+  void anHourThatWasBackfilledAndErasedAsAWholeCanBeRefilled() {
+    read(Kind.BACKFILL, PEOPLE);
+    erase(Kind.DELETE, "DELETE FROM t WHERE __time < TIMESTAMP '1970-01-02 00:00:00'");
+
+    assertThat(read(Kind.BACKFILL, "ts,key,text\n1,9,cat\n").error()).isNull();
   }
 
   /** N2640. */
