@@ -24,8 +24,8 @@ import java.util.regex.Pattern;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /**
  * Suggests a column for each field of a sample. A person checks the result against a preview, so
@@ -95,18 +95,24 @@ public final class SampleFields {
   }
 
   private void readLine(String line) {
-    if (!(parsed(line) instanceof ObjectNode record)) {
+    if (!readObject(line)) {
       throw VarveException.badInput(
           "Each line must be one JSON object, and " + BadValue.quote(line) + " is none");
     }
-    record.forEachEntry((name, value) -> valuesOf(name).add(value));
   }
 
-  private static @Nullable JsonNode parsed(String line) {
-    try {
-      return Mappers.JSON.readTree(line);
+  /** It goes by tokens, since a number's type depends on how it is spelled. */
+  private boolean readObject(String line) {
+    try (JsonParser json = Mappers.JSON.createParser(line)) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        return false;
+      }
+      while (json.nextToken() == JsonToken.PROPERTY_NAME) {
+        valuesOf(json.currentName()).addNext(json);
+      }
+      return json.nextToken() == null;
     } catch (JacksonException _) {
-      return null;
+      return false;
     }
   }
 
@@ -160,12 +166,14 @@ public final class SampleFields {
       this.name = name;
     }
 
-    void add(JsonNode value) {
-      nested |= value.isContainer();
-      quoted |= value.isString();
-      if (!nested && !value.isNull()) {
-        add(value.asString());
+    void addNext(JsonParser json) {
+      JsonToken value = json.nextToken();
+      nested |= value.isStructStart();
+      quoted |= value == JsonToken.VALUE_STRING;
+      if (!nested && value != JsonToken.VALUE_NULL) {
+        add(json.getString());
       }
+      json.skipChildren();
     }
 
     void add(String text) {

@@ -3,6 +3,7 @@ package io.varve.input;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.json.JsonMapper;
@@ -52,6 +54,17 @@ final class ParquetWritersTest {
     for (int row = 0; row < read.size(); row++) {
       assertThat(read.get(row)).as("row %d of %s", row, file).isEqualTo(expected.get(row));
     }
+  }
+
+  /** {@code range-index.py} wrote the file. */
+  @Test
+  @KnownBug(id = "N4447", failsWith = "null, null, null")
+  void anIndexThatPandasKeepsOnlyInItsMetadataIsRead() throws Exception {
+    Path file = Path.of(requireNonNull(Inputs.class.getResource("range-index.parquet")).toURI());
+
+    assertThat(Inputs.cells(Inputs.file(file, Inputs.SCHEMA)))
+        .extracting(row -> row.get(Inputs.SCHEMA.indexOf("user_id")))
+        .containsExactly(7L, 8L, 9L);
   }
 
   private static TableSchema tableOf(Path twin) throws IOException {

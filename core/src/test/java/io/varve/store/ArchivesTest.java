@@ -6,6 +6,8 @@ import io.varve.base.Interval;
 import io.varve.cluster.api.JobRequest;
 import io.varve.known.KnownBug;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.TimelineTables;
 import io.varve.schema.ColumnChange;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
@@ -261,6 +263,17 @@ final class ArchivesTest {
     archiveSomeDays();
 
     assertRight("SELECT key, SUM(amount), APPROX_COUNT_DISTINCT(wide) FROM t GROUP BY 1");
+  }
+
+  /** N4418. A join reads the side that seems smaller raw, which an archive cannot give. */
+  @Test
+  void aTableSeemsNoSmallerToAJoinOnceItsRowsAreArchived() {
+    archiveSomeDays();
+
+    assertThat(
+            new TimelineTables(rig.timeline(), _ -> null)
+                .approximateRows(new Source.Table(Rig.TABLE)))
+        .isEqualTo(rig.appended.stream().mapToLong(each -> each.rows()).sum());
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
+import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -274,7 +275,10 @@ class KafkaStreamTest extends OnStreams {
 
       cluster.pause("meta-1");
       try {
-        assertThat(countOverJdbc("timeout", "30000", mark -> assertThat(mark).isEqualTo("stale")))
+        // N4414.
+        assertThat(
+                countOverJdbc(
+                    "timeout", "30000", mark -> assertThat(mark).isEqualTo("stale,partial")))
             .isEqualTo(100);
       } finally {
         cluster.resume("meta-1");
@@ -288,6 +292,30 @@ class KafkaStreamTest extends OnStreams {
       back.join();
     }
     awaitExactRows();
+  }
+
+  @Test
+  @KnownBug(id = "N4419", failsWith = "the rows after the reset")
+  void aResetDoesNotBringAUniqueTablesDeletedRowsBack() {
+    varve.send("DELETE", "/v1/tables/" + name, "").orThrow();
+    varve.putTable(
+        name,
+        """
+        {"time": {"field": "ts", "format": "millis"}, "columns": [{"name": "id", "type": "long"}],
+         "clusterBy": ["id"], "unique": ["id"]}
+        """);
+    startStream();
+    produce(0, 2);
+    awaitExactRows();
+    varve.awaitJob(varve.replace("DELETE FROM " + name + " WHERE id = 1", name), PATIENCE);
+    assertThat(ids()).containsExactly(0L);
+
+    // A refusal would do as well as dropping the row again.
+    var _ = varve.send("POST", stream() + "/reset", "{\"partitions\": {\"0\": \"earliest\"}}");
+    produce(0, 1);
+    Processes.await("the next record", PATIENCE, () -> ids().contains(2L));
+
+    assertThat(ids()).as("the rows after the reset").containsExactly(0L, 2L);
   }
 
   @Test

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient.Reply;
+import io.varve.known.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,6 +68,81 @@ class LaggingAnswersTest extends OnStreams {
     assertThat(varve.send("GET", "/metrics", "").body())
         .containsPattern(
             "varve_query_marked_total\\{.*mark=\"lagging\".*table=\"" + name + "\".*} [1-9]");
+  }
+
+  /** N4415. */
+  @Test
+  void driversTellOfRejectedRecordsUntilThoseAreDiscarded() throws SQLException {
+    startWithARejectedRecord();
+
+    assertThat(catalogOverJdbc(";live=false")).isEqualTo("rejected");
+    assertThat(warningOverPostgres()).hasMessageContaining("rejected");
+
+    long through = varve.get(stream() + "/rejected").path("through").asLong();
+    varve.send("DELETE", stream() + "/rejected?through=" + through, "").orThrow();
+    Processes.await("no header", PATIENCE, () -> !tellsOfRejectedRecords());
+    assertThat(catalogOverJdbc(";live=false")).isNull();
+    assertThat(warningOverPostgres()).isNull();
+  }
+
+  @Test
+  @KnownBug(id = "N4446", failsWith = "the header after the stream's deletion")
+  void answersTellOfTheRejectedRecordsOfADeletedStream() {
+    startWithARejectedRecord();
+
+    long commit = varve.send("DELETE", stream(), "").orThrow().json().path("commit").asLong();
+
+    assertThat(varve.get(stream() + "/rejected").path("records")).isNotEmpty();
+    assertThat(
+            varve
+                .sql(count, Map.of("minCommit", commit))
+                .orThrow()
+                .headers()
+                .firstValue("X-Varve-Rejected"))
+        .as("the header after the stream's deletion")
+        .isPresent();
+  }
+
+  @Test
+  @KnownBug(id = "N4446", failsWith = "the header of the INSERT")
+  void soDoesAnInsertOfATotalThatLacksThem() {
+    startWithARejectedRecord();
+    String sql =
+        "INSERT INTO %s SELECT TIMESTAMP '2027-01-05 00:00:00', COUNT(*) FROM %<s".formatted(name);
+
+    Reply stored = varve.sql(sql, Map.of("live", false)).orThrow();
+
+    assertThat(stored.headers().firstValue("X-Varve-Rejected"))
+        .as("the header of the INSERT")
+        .isPresent();
+  }
+
+  private void startWithARejectedRecord() {
+    kafka.createTopic(name, 1);
+    startStream();
+    try (Producer<String, String> producer = producer(Map.of())) {
+      assertThat(producer.send(new ProducerRecord<>(name, "no JSON"))).succeedsWithin(PATIENCE);
+    }
+    Processes.await("the header", PATIENCE, this::tellsOfRejectedRecords);
+  }
+
+  private boolean tellsOfRejectedRecords() {
+    return varve
+        .sql(count, Map.of())
+        .orThrow()
+        .headers()
+        .firstValue("X-Varve-Rejected")
+        .isPresent();
+  }
+
+  private @Nullable Throwable warningOverPostgres() throws SQLException {
+    String url = "jdbc:postgresql://127.0.0.1:%d/varve".formatted(varve.base().getPort() + 2);
+    try (Connection connection = DriverManager.getConnection(url, "me", "");
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET varve.live = off");
+      statement.execute(count);
+      return statement.getWarnings();
+    }
   }
 
   /** N1805. */

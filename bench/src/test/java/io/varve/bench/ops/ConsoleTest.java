@@ -3,6 +3,7 @@ package io.varve.bench.ops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
@@ -10,6 +11,7 @@ import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
+import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The console in a real browser, on a real cluster that has tokens. */
@@ -164,6 +168,241 @@ class ConsoleTest {
     } finally {
       useToken(readToken);
     }
+  }
+
+  private static void asAdmin(Runnable steps) {
+    useToken(adminToken);
+    try {
+      steps.run();
+    } finally {
+      useToken(readToken);
+    }
+  }
+
+  /** Gives the page for a new table a file, and waits for its preview or its refusal. */
+  private static void offer(String name, String text) {
+    Path file = dir.resolve(name + ".csv");
+    assertThatCode(() -> Files.writeString(file, text)).doesNotThrowAnyException();
+    show("new");
+    browser.choose("#new-file", file);
+    browser.await("#preview table, #definition .error", "");
+  }
+
+  private static void sample(String topic) {
+    producer.flush();
+    show("new");
+    browser.type("#brokers", kafka.address());
+    browser.type("#topic", topic);
+    browser.click("#sample");
+    browser.await("#preview table, #definition .error", "");
+  }
+
+  /** Runs a statement on the page that is shown, and gives its errors. */
+  private static List<String> errorsOf(String sql) {
+    browser.type("textarea", sql);
+    browser.click("#run");
+    browser.await("#result .card", "");
+    return browser.texts("#result .error");
+  }
+
+  /** N4426. */
+  @Test
+  void anEarlierResultDoesNotStandUnderANewTablesQuery() {
+    asAdmin(() -> {
+      run("SELECT 5000");
+      browser.await("#result td", "5000");
+      offer("afresh", "ts,n\n2027-01-05,1");
+      browser.click("#create");
+      browser.await("#columns", "afresh: __time");
+
+      assertThat(browser.texts("#result td")).isEmpty();
+    });
+  }
+
+  /** N4427. */
+  @Test
+  void theEditorListsAColumnByTheNameThatAStatementGaveIt() {
+    admin.putTable("relabelled", TABLE);
+    asAdmin(() -> {
+      show("sql/relabelled");
+      browser.await("#columns", "relabelled: __time, name string, n long");
+      assertThat(errorsOf("ALTER TABLE relabelled RENAME COLUMN n TO cents")).isEmpty();
+
+      browser.await("#columns", "cents long");
+    });
+  }
+
+  /** N4428. */
+  @Test
+  void aSampleIsNotOfferedForAnotherTopic() {
+    kafka.createTopic("first-choice", 1);
+    produce("first-choice", row(START, "a", 1));
+    asAdmin(() -> {
+      sample("first-choice");
+      browser.type("#topic", "second-choice");
+
+      assertThat(browser.texts("#create")).isEmpty();
+    });
+  }
+
+  @Test
+  @KnownBug(id = "N4422", failsWith = "the sampled fields")
+  void aFieldOfOnlyTheLaterPartitionsIsOffered() {
+    kafka.createTopic("taxed", 5);
+    for (int partition = 0; partition < 5; partition++) {
+      String record = "{\"ts\": %d, \"%s\": 1}".formatted(START, partition < 4 ? "n" : "tax");
+      var _ = producer.send(new ProducerRecord<>("taxed", partition, "key", record));
+    }
+    asAdmin(() -> {
+      sample("taxed");
+
+      assertThat(browser.texts("#preview th")).contains("n");
+      assertThat(browser.texts("#preview th")).as("the sampled fields").contains("tax");
+    });
+  }
+
+  @Test
+  @KnownBug(id = "N4425", failsWith = "what the page says of equal keys")
+  void aKeyThatTheSampleRepeatsIsPointedOut() {
+    asAdmin(() -> {
+      offer("undated", "when,shop\n01/05/2027 00:00,a\n01/06/2027 00:00,a");
+      browser.evaluate(
+          "(e => { e.value = 'shop'; e.dispatchEvent(new Event('change')); })(document.querySelector('#key-field'))");
+      browser.await("#preview", "The sample gives");
+
+      assertThat(browser.texts("#preview").getFirst())
+          .as("what the page says of equal keys")
+          .containsAnyOf("same key", "gives 1 row");
+    });
+  }
+
+  @Test
+  @KnownBug(id = "N4430", failsWith = "one JSON object")
+  void oneBadRecordDoesNotBlockATopicsSample() {
+    kafka.createTopic("spotted", 1);
+    produce("spotted", row(START, "a", 1));
+    produce("spotted", "no JSON");
+    asAdmin(() -> {
+      sample("spotted");
+
+      assertThat(browser.texts("#definition .error")).isEmpty();
+    });
+  }
+
+  @ParameterizedTest
+  @KnownBug(id = "N4430", failsWith = "one JSON object|column 'due'")
+  @ValueSource(strings = {"[Date],n\n2027-01-05,1", "ts,due\n1800000000,2027-01-05"})
+  void aSoundFileHasAPreview(String file) {
+    asAdmin(() -> {
+      offer("sound", file);
+
+      assertThat(browser.texts("#definition .error")).isEmpty();
+    });
+  }
+
+  @Test
+  @KnownBug(id = "N4431", failsWith = "but was: .birth_date")
+  void aBirthdayIsNotSuggestedAsTheEventsTime() {
+    asAdmin(() -> {
+      offer("orders", "birth_date,ordered\n1984-03-01,2027-01-05T10:00:00Z");
+
+      assertThat(browser.evaluate("document.querySelector('#time-field').value"))
+          .isEqualTo("ordered");
+    });
+  }
+
+  @Test
+  @KnownBug(id = "N4432", failsWith = "requestId")
+  void theEditorSwapsTables() {
+    admin.putTable("blue", TABLE);
+    admin.putTable("green", TABLE);
+    asAdmin(() -> {
+      show("sql");
+
+      assertThat(errorsOf("ALTER TABLE blue SWAP WITH green")).isEmpty();
+    });
+  }
+
+  @Test
+  @KnownBug(id = "N4432", failsWith = "/v1/sql/task")
+  void theEditorRunsACorrection() {
+    admin.putTable("mended", TABLE);
+    asAdmin(() -> {
+      show("sql");
+
+      assertThat(errorsOf("DELETE FROM mended WHERE n = 1")).isEmpty();
+    });
+  }
+
+  @Test
+  @KnownBug(id = "N4433", failsWith = "the chosen table")
+  void thePickerFollowsATableThatTheEditorRenames() {
+    admin.putTable("maiden", TABLE);
+    asAdmin(() -> {
+      show("sql/maiden");
+      browser.await("#columns", "maiden: __time");
+      assertThat(errorsOf("ALTER TABLE maiden RENAME TO married")).isEmpty();
+      browser.await("#table option", "married");
+
+      assertThat(browser.evaluate("document.querySelector('#table').value"))
+          .as("the chosen table")
+          .isEqualTo("married");
+    });
+  }
+
+  @Test
+  @KnownBug(id = "N4433", failsWith = "the picker's choices")
+  void thePickerHasViews() {
+    admin.putTable("viewed", TABLE);
+    admin.sql("CREATE VIEW a_view AS SELECT n FROM viewed", Map.of()).orThrow();
+    show("sql");
+    browser.reload();
+    browser.await("#table option", "viewed");
+
+    assertThat(browser.texts("#table option")).as("the picker's choices").contains("a_view");
+  }
+
+  @Test
+  @KnownBug(id = "N4434", failsWith = "exists already.*no rows")
+  void aSecondTryIsToldThatTheFirstLeftItsTableEmpty() {
+    admin.putTable("unfilled", TABLE);
+    asAdmin(() -> {
+      offer("unfilled", "ts,name,n\n" + START + ",a,1");
+      browser.click("#create");
+      browser.await("#outcome .error", "");
+
+      assertThat(browser.texts("#outcome").getFirst()).contains("no rows");
+    });
+  }
+
+  @Test
+  @KnownBug(id = "N4435", failsWith = "whether the page fits")
+  void aLongNameOfATableFitsAPhone() {
+    String name = "long_".repeat(15);
+    admin.putTable(name, TABLE);
+    try {
+      browser.setWidth(390);
+      show("sql");
+      browser.await("#table option", name);
+
+      assertThat(browser.evaluate(ALL_FITS)).as("whether the page fits").isEqualTo("true");
+    } finally {
+      admin.send("DELETE", "/v1/tables/" + name, "").orThrow();
+      browser.reload();
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N4435", failsWith = "the dates of a table without times")
+  void aDimensionTablesTimelineShowsNoDate() {
+    admin.sql("CREATE TABLE timeless (id BIGINT PRIMARY KEY)", Map.of()).orThrow();
+    admin.sql("INSERT INTO timeless VALUES (1)", Map.of()).orThrow();
+    show("timeline/timeless");
+    browser.await("#strata .layer", "timeless_");
+
+    assertThat(browser.evaluate("/1969|1970/.test(document.querySelector('main').innerText)"))
+        .as("the dates of a table without times")
+        .isEqualTo("false");
   }
 
   @Test

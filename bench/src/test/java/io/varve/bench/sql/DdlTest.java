@@ -440,6 +440,37 @@ class DdlTest {
     assertThat(finished(export("gone", query)).path("state").asString()).isEqualTo("succeeded");
   }
 
+  @Test
+  @KnownBug(id = "N4442", failsWith = "DOUBLE")
+  void anAmountThatIsRoundedToItsCurrencysDigitsIsStoredExactly() {
+    run(
+        "CREATE TABLE undivided (__time TIMESTAMP, amount DECIMAL(18, 2), digits BIGINT)",
+        "INSERT INTO undivided VALUES (" + DAY + ", 1.00, 2)",
+        "CREATE TABLE thirds AS SELECT __time, ROUND(amount / 3, digits) AS third FROM undivided");
+
+    assertThat(values(admin, "DESCRIBE thirds")).contains("DECIMAL");
+  }
+
+  @Test
+  @KnownBug(id = "N4444", failsWith = "but was: ...1, 200")
+  void aTableThatIsPutBackFromASnapshotKeepsEachColumnsValues() {
+    run(
+        "CREATE TABLE crossed (__time TIMESTAMP, clicks BIGINT, cents BIGINT)",
+        "INSERT INTO crossed VALUES (" + DAY + ", 1, 200)");
+    admin.send("PUT", "/v1/snapshots/crossed", "{\"tables\": [\"crossed\"]}").orThrow();
+    run(
+        "ALTER TABLE crossed RENAME COLUMN clicks TO spare",
+        "ALTER TABLE crossed RENAME COLUMN cents TO clicks",
+        "ALTER TABLE crossed RENAME COLUMN spare TO cents");
+    String query = "SELECT clicks, cents FROM crossed";
+    String before = values(admin, query);
+
+    String sql = "REPLACE INTO crossed OVERWRITE ALL SELECT * FROM crossed AT SNAPSHOT 'crossed'";
+    var _ = finished(admin.replace(sql, UUID.randomUUID().toString()));
+
+    assertThat(values(admin.sql(query, Map.of("maxAgeMillis", 0)))).isEqualTo(before);
+  }
+
   /** Gives the query that reads it. */
   private static String snapshotOfANewTable(String name) {
     run(

@@ -21,6 +21,7 @@ import java.sql.JDBCType;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Timestamp;
 import java.sql.Types;
 import java.time.DayOfWeek;
@@ -417,5 +418,25 @@ class JdbcDriverTest extends OnEventsCluster {
             () -> DriverManager.getConnection("jdbc:varve:" + client.base() + ";sqlTimeZome=UTC"))
         .isInstanceOf(SQLException.class)
         .hasMessageContaining("did you mean 'sqlTimeZone'");
+  }
+
+  @Test
+  @KnownBug(id = "N4443", failsWith = "the rows of a statement that threw")
+  void anInsertThatIsSentAsAQueryIsRefusedBeforeItWrites() throws SQLException {
+    try (Connection connection = connect("UTC");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE mistaken (__time TIMESTAMP, n BIGINT)");
+      try {
+        assertThatThrownBy(
+                () -> statement.executeQuery("INSERT INTO mistaken VALUES ('2027-01-05', 1)"))
+            .isInstanceOf(SQLException.class);
+
+        assertThat(count(statement.executeQuery("SELECT n FROM mistaken")))
+            .as("the rows of a statement that threw")
+            .isZero();
+      } finally {
+        statement.execute("DROP TABLE mistaken");
+      }
+    }
   }
 }

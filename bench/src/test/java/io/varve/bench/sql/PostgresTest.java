@@ -368,6 +368,92 @@ final class PostgresTest {
     }
   }
 
+  private static void assertAsInPostgres(String items, String expected) throws SQLException {
+    try (Connection connection = connect(ADMIN)) {
+      assertThat(run(connection, "SELECT " + items)).as("in Postgres").isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @KnownBug(id = "N4437", failsWith = "in Postgres")
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          EXTRACT(HOUR FROM DATE '2027-01-05' AT TIME ZONE 'Asia/Tokyo') => 9
+          EXTRACT(HOUR FROM timestamptz '2027-01-05 10:00+00' AT TIME ZONE z) FROM (VALUES ('+05:30')) v(z) => 4
+          EXTRACT(HOUR FROM '2027-01-05 10:00 GMT+3'::timestamptz) => 13
+          EXTRACT(HOUR FROM timestamptz '2027-07-05 10:00+00' AT TIME ZONE 'CET') => 11
+          (now() AT TIME ZONE CAST(NULL AS text)) IS NULL => t
+          localtimestamp AT TIME ZONE 'Asia/Tokyo' < now() => t
+          """)
+  void zonesAreReadAsInPostgres(String items, String expected) throws Exception {
+    assertAsInPostgres(items, expected);
+  }
+
+  @ParameterizedTest
+  @KnownBug(id = "N4438", failsWith = "in Postgres")
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          EXTRACT(YEAR FROM DATE_TRUNC('century', DATE '2027-01-05')) => 2001
+          EXTRACT(YEAR FROM TO_DATE('69-01-05', 'YY-MM-DD')) => 2069
+          EXTRACT(HOUR FROM timestamp '2027-01-05 00:00:00' + INTERVAL '1.5' DAY) => 0
+          '2027-01-05 10:00:00.750'::timestamptz(0) = '2027-01-05 10:00:01' => t
+          30000000::float8::text => 30000000
+          GREATEST(true, false) => t
+          """)
+  void soAreRareUnitsAndCasts(String items, String expected) throws Exception {
+    assertAsInPostgres(items, expected);
+  }
+
+  @Test
+  @KnownBug(id = "N4439", failsWith = "the time later in the transaction")
+  void nowStandsStillInATransaction() throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      connection.setAutoCommit(false);
+      String first = run(connection, "SELECT now()");
+      Thread.sleep(5);
+
+      assertThat(run(connection, "SELECT now()"))
+          .as("the time later in the transaction")
+          .isEqualTo(first);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N4439", failsWith = "the reader's answer")
+  void aViewKeepsItsMakersMidnight() throws Exception {
+    try (Connection maker = connect(ADMIN);
+        Connection reader = connect(ADMIN)) {
+      run(maker, "SET TIME ZONE 'Europe/Berlin'");
+      run(
+          maker,
+          "CREATE VIEW berlins AS SELECT COUNT(*) AS n FROM clicks WHERE __time >= '2027-01-06'");
+      try {
+        assertThat(run(reader, "SELECT n FROM berlins"))
+            .as("the reader's answer")
+            .isEqualTo(run(maker, "SELECT n FROM berlins"));
+      } finally {
+        run(maker, "DROP VIEW berlins");
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N4439", failsWith = "but was: .timestamptz")
+  void aClocksReadingIsNotDescribedAsAnInstant() throws Exception {
+    try (Connection connection = connect(ADMIN);
+        Statement statement = connection.createStatement()) {
+      ResultSet rows = statement.executeQuery("SELECT now() AT TIME ZONE 'Asia/Tokyo'");
+
+      assertThat(rows.getMetaData().getColumnTypeName(1)).isEqualTo("timestamp");
+    }
+  }
+
   @Test
   void aColumnKeepsItsNameThroughACast() throws Exception {
     try (Connection connection = connect(ADMIN);

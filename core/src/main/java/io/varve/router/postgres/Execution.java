@@ -221,6 +221,9 @@ final class Execution {
     if (marks.lagging()) {
       replies.warn("The answer is lagging, and may lack events that are overdue");
     }
+    if (marks.age().rejects()) {
+      replies.warn("The answer lacks records that a stream has rejected");
+    }
   }
 
   /** Sends at most {@code most} rows, and then suspends the portal. */

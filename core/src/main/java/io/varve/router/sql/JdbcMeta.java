@@ -170,12 +170,27 @@ final class JdbcMeta extends MetaImpl {
       connections.hold(statement.connectionId, statement.id, grant, new Held(sql, result));
     }
     Signature signature = JdbcTypes.signature(sql, result.result().columns(), values.size());
-    if (result.result().stale() || result.result().lagging()) {
-      signature = JdbcTypes.marked(signature, result.result().stale() ? "stale" : "lagging");
+    List<String> marks = marksOf(result.result());
+    if (!marks.isEmpty()) {
+      signature = JdbcTypes.marked(signature, String.join(",", marks));
     }
     return new ExecuteResult(
         List.of(
             MetaResultSet.create(statement.connectionId, statement.id, false, signature, first)));
+  }
+
+  private static List<String> marksOf(SqlResult result) {
+    List<String> marks = new ArrayList<>();
+    if (result.stale() || result.lagging()) {
+      marks.add(result.stale() ? "stale" : "lagging");
+    }
+    if (result.partial()) {
+      marks.add("partial");
+    }
+    if (result.age().rejects()) {
+      marks.add("rejected");
+    }
+    return marks;
   }
 
   private JdbcResult run(String connectionId, String sql, List<TypedValue> values, long maxRows) {
@@ -214,8 +229,8 @@ final class JdbcMeta extends MetaImpl {
 
   /**
    * The protocol has no warnings, so a query is repeated until its answer is not partial. A stale
-   * one has its own mark, and must do: without quorum, no writer takes a dead one's place. So has a
-   * lagging one, since a backlog may take hours.
+   * one is marked as both, and must do: without quorum, no writer takes a dead one's place. A
+   * lagging one is only marked too, since a backlog may take hours.
    */
   private SqlResult answer(SqlQuery query, QueryContext context, QueryMetrics.Sample sample) {
     QueryOptions options = context.options(abandoned);

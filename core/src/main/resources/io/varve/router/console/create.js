@@ -96,16 +96,30 @@ function definitionCard(source, fields, created) {
 
 export function createPage(created) {
   const file = html("input", { id: "new-file", type: "file", change: () => take(() => sampleFile(file.files[0])) });
-  const brokers = html("input", { id: "brokers", placeholder: "kafka:9092" });
-  const topic = html("input", { id: "topic" });
-  const settings = html("textarea", { rows: 2, spellcheck: "false", placeholder: "security.protocol=SSL" });
+  const brokers = html("input", { id: "brokers", placeholder: "kafka:9092", input: forgetTopic });
+  const topic = html("input", { id: "topic", input: forgetTopic });
+  const settings = html("textarea", {
+    rows: 2,
+    spellcheck: "false",
+    placeholder: "security.protocol=SSL",
+    input: forgetTopic,
+  });
   const consumer = () => ({ ...settingsOf(settings.value), "bootstrap.servers": brokers.value.trim() });
-  const sample = () => take(() => sampleTopic({ topic: topic.value.trim(), consumer: consumer() }));
+  const sample = () => take(() => sampleTopic({ topic: topic.value.trim(), consumer: consumer() }), true);
   const rest = html("div", { id: "definition" });
   let taken = 0;
+  let ofTopic = false;
 
-  async function take(sampling) {
+  /** The stream would read what was sampled, and not what the fields say now. */
+  function forgetTopic() {
+    if (!ofTopic) return;
+    taken++;
+    fill(rest);
+  }
+
+  async function take(sampling, isTopic = false) {
     const turn = ++taken;
+    ofTopic = isTopic;
     fill(rest, note("Reading a sample…"));
     try {
       const source = await sampling();

@@ -109,6 +109,7 @@ export function sqlPage() {
     const text = editor.value;
     try {
       const result = await query(text, { live: live.checked }, running.signal);
+      if (CHANGE.test(text)) described = null;
       showResult(output, result, Math.round(performance.now() - began));
     } catch (error) {
       const stopped = CHANGE.test(text) ? "Stopped waiting. The statement may still take effect." : "Cancelled.";
@@ -121,7 +122,10 @@ export function sqlPage() {
 
   async function refresh({ table }) {
     const text = sessionStorage.getItem(DRAFT) ?? (table ? example(table, keyed) : "SELECT * FROM sys.servers");
-    if (editor.value !== text) editor.value = text;
+    if (editor.value !== text) {
+      editor.value = text;
+      fill(output);
+    }
     if (table === described) return;
     fill(columns);
     if (table) {

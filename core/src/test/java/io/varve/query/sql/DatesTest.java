@@ -3,6 +3,7 @@ package io.varve.query.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.base.VarveException;
 import io.varve.known.KnownBug;
 import io.varve.query.plan.Value;
 import java.sql.Connection;
@@ -231,5 +232,16 @@ class DatesTest {
             tables.select(
                 "SELECT CAST(TIME_FLOOR(TIMESTAMP '2010-11-06 23:30:00-03:30', 'P1D') AS VARCHAR)"))
         .isEqualTo("2010-11-06 00:00:00");
+  }
+
+  @Test
+  @KnownBug(id = "N4449", failsWith = "Expecting code to raise a throwable")
+  void aFractionOfAMonthIsRefusedAsAFactorToo() {
+    String sum = "SELECT DATE '2026-04-01' + INTERVAL ";
+    assertThatThrownBy(() -> tables.select(sum + "'1.5 months'"))
+        .isInstanceOf(VarveException.class);
+
+    assertThatThrownBy(() -> tables.select(sum + "'1 month' * 1.5"))
+        .isInstanceOf(VarveException.class);
   }
 }

@@ -3,6 +3,7 @@ package io.varve.query.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.known.KnownBug;
 import io.varve.query.exec.Limits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,5 +97,29 @@ class ExcludedRowsTest {
   void rowsThatCountDo(String sql) {
     tables.clustered = true;
     assertThatThrownBy(() -> tables.select(sql)).hasMessageContaining("Division by zero");
+  }
+
+  @ParameterizedTest
+  @KnownBug(id = "N4413", failsWith = "Division by zero")
+  @ValueSource(
+      strings = {
+        "UPDATE paid SET n = s.x FROM (SELECT id, 100 / n AS x FROM seats) s WHERE s.id = paid.id",
+        "MERGE INTO paid USING (SELECT id, 100 / n AS x FROM seats) s ON s.id = paid.id WHEN MATCHED THEN UPDATE SET n = s.x"
+      })
+  void norDoesASourcesRowThatAnEditDoesNotMatch(String sql) {
+    tables.with("paid", "id long, n long", "1 0; 3 0");
+
+    assertThat(tables.write(sql)).isEqualTo("1 100; 3 20");
+  }
+
+  @Test
+  @KnownBug(id = "N4413", failsWith = "Division by zero")
+  void norDoesAKeyOfARowThatAnotherKeyExcludes() {
+    tables.with("paid", "id long, n long", "1 100; 3 0");
+
+    assertThat(
+            tables.select(
+                "SELECT p.id FROM paid p JOIN seats s ON s.id = p.id AND 100 / s.n = p.n"))
+        .isEqualTo("1");
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.VarveException;
+import io.varve.known.KnownBug;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,19 @@ class NamedQueriesTest {
     assertThat(tables.select("WITH q AS (SELECT g, SUM(x) AS v FROM t GROUP BY 1) " + use))
         .isEqualTo(expected);
     assertThat(tables.scans).isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug(id = "N4412", failsWith = "but was: .2; 1.")
+  void itsOrderSurvivesACorrelatedExists() {
+    tables.with("watched", "id long", "1; 2");
+    String top =
+        "WITH q AS (SELECT k, SUM(k) AS v FROM t GROUP BY 1 ORDER BY 2 DESC)"
+            + " SELECT k FROM q WHERE v > 3 OR %s LIMIT 2";
+
+    assertThat(tables.select(top.formatted("k IN (SELECT id FROM watched)"))).isEqualTo("5; 4");
+    assertThat(tables.select(top.formatted("EXISTS (SELECT 1 FROM watched WHERE id = q.k)")))
+        .isEqualTo("5; 4");
   }
 
   @Test

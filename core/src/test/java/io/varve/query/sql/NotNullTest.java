@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.VarveException;
+import io.varve.known.KnownBug;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,5 +75,17 @@ class NotNullTest {
           """)
   void rowsThatAreNotWrittenAndOlderNullsDoNotCount(String sql, String rows) {
     assertThat(tables.write(sql)).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @KnownBug(id = "N4417", failsWith = "Column v cannot store null")
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT * FROM older",
+        "SELECT * FROM older QUALIFY ROW_NUMBER() OVER (PARTITION BY __time, k) = 1"
+      })
+  void norDoThoseThatARemovalOfDuplicatesKeeps(String query) {
+    assertThat(tables.write("REPLACE INTO older OVERWRITE ALL " + query).split("; ", -1))
+        .containsExactlyInAnyOrder("1 null", "2 0.20");
   }
 }

@@ -2,6 +2,7 @@ package io.varve.router.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,18 @@ final class StrictWritesTest extends ApiSetting {
     for (String none : List.of("null", "{'type': 'BIGINT'}", "{'type': 'NULL', 'value': null}")) {
       assertThat(ok("POST /v1/sql", body.formatted(none)).at("/0/v").isNull()).as(none).isTrue();
     }
+  }
+
+  @Test
+  @KnownBug(id = "N4440", failsWith = "with null")
+  void aNullParameterIsStillADecimal() throws IOException {
+    String body =
+        "{'query': 'SELECT COALESCE(?, 7) / 2 AS v', 'parameters': [{'type': 'DECIMAL', 'value': %s}]}";
+
+    assertThat(ok("POST /v1/sql", body.formatted("7")).at("/0/v").asDouble()).isEqualTo(3.5);
+    assertThat(ok("POST /v1/sql", body.formatted("null")).at("/0/v").asDouble())
+        .as("with null")
+        .isEqualTo(3.5);
   }
 
   @Test

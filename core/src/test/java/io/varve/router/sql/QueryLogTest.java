@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.known.KnownBug;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.freshness.Age;
@@ -82,6 +83,15 @@ class QueryLogTest {
         .hasValueSatisfying(row -> assertThat(row.key().shape()).isNotNull());
     assertThat(metrics.counter("varve.query.cost.queries", "tenant", "a", "table", "t").count())
         .isEqualTo(flood);
+  }
+
+  @Test
+  @KnownBug(id = "N4436", failsWith = "Expected size: 1 but was: 2")
+  void listsOfAnyLengthAreOneShape() {
+    run("a", "SELECT s FROM t WHERE n IN (1, 2)", 1);
+    run("a", "SELECT s FROM t WHERE n IN (1, 2, 3)", 1);
+
+    assertThat(log.costs.visibleTo("a")).hasSize(1);
   }
 
   @Test

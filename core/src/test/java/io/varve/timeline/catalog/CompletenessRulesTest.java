@@ -4,6 +4,7 @@ import static io.varve.timeline.catalog.World.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.known.KnownBug;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
@@ -105,6 +106,37 @@ final class CompletenessRulesTest extends RaceSetting {
     var again = new Completeness(H + HOUR, List.of(PATH + "0", PATH + "1", PATH + "left"));
     assertThat(rules.require(again, List.of(world.table()), THE_HOUR).accept())
         .isEqualTo(PARTITIONS);
+  }
+
+  @Test
+  @KnownBug(id = "N4445", failsWith = "clicks/pushed")
+  void aDimensionTableWithoutAStreamIsAGapAsAnyOtherIs() {
+    world.done(new Command.DeleteStream(world.request(), TABLE, STREAM));
+    var keyed =
+        new TableSchema(
+            TimeSpec.none(TimeSpec.Format.ISO),
+            World.SCHEMA.columns(),
+            Granularity.DAY,
+            List.of(),
+            List.of(),
+            null);
+    var asked = new Completeness(H + HOUR, List.of("clicks/pushed", PATH + "left"));
+
+    assertThat(
+            new CompletenessRules(world.catalog.image().thaw())
+                .require(asked, List.of(world.table().withSchema(keyed)), null)
+                .accept())
+        .contains("clicks/pushed");
+  }
+
+  /** N4276. */
+  @Test
+  void recordsThatWereCommittedBeforeAnExpiryAreNotCalledLost() {
+    var expiry = Command.StopPartition.Cause.EXPIRY;
+    world.done(new Command.StopPartition(writer.task.id(), 0, "They have expired.", 0L, expiry));
+    resetAndRead(500);
+
+    assertThat(refusal(THE_HOUR, false)).contains("offsets 10 to 499");
   }
 
   /** N4211. */

@@ -40,9 +40,11 @@ public final class Sharing {
     if (operator instanceof Shared) {
       return operator;
     }
-    return mayDiffer(operator)
-        ? new Shared(operator)
-        : Operators.mapInputs(operator, Sharing::throughout);
+    if (mayDiffer(operator)) {
+      return new Shared(operator);
+    }
+    Operator inner = Operators.mapInputs(operator, Sharing::throughout);
+    return isNearest(operator) ? readingAllOfRight((Join) inner) : inner;
   }
 
   private void visit(Operator operator) {

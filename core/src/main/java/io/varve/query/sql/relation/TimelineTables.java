@@ -1,10 +1,12 @@
 package io.varve.query.sql.relation;
 
+import io.varve.base.Interval;
 import io.varve.query.exec.Limits;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
+import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.View;
@@ -74,7 +76,8 @@ public record TimelineTables(Timeline timeline, Schemas others, Index<String, Vi
   public long approximateRows(Source source) {
     long rows = 0;
     if (source instanceof Source.Table(String name)) {
-      for (Bucket bucket : timeline.requireTable(name).buckets().reversed()) {
+      TableView table = timeline.requireTable(name);
+      for (Bucket bucket : table.buckets().reversed()) {
         for (Entry entry : bucket.committed()) {
           rows += entry.stored().summary().rows();
           if (rows >= ENOUGH_ROWS) {
@@ -82,7 +85,10 @@ public record TimelineTables(Timeline timeline, Schemas others, Index<String, Vi
           }
         }
       }
+      for (StoredRollup archive : table.rollups().archivesIn(Interval.ALL)) {
+        rows += archive.coveredRows();
+      }
     }
-    return rows;
+    return Math.min(rows, ENOUGH_ROWS);
   }
 }

@@ -1,0 +1,11 @@
+# N4439: `now()`, a view's midnight and a reading's type differ from Postgres's
+
+**Found by.** An independent tester (a model), on real processes of 0.6.0.
+
+**How it showed.** `now()` moved in a transaction. A view that was made in Berlin counted from its reader's midnight. A result of `AT TIME ZONE` was described as `timestamptz`, so psycopg gave a false instant.
+
+**Cause.** Each statement takes its own time, a view's text is bound in its reader's zone, and results have one type for times.
+
+**Still open.** No fix has been tried.
+
+**Test.** Three marked methods of `PostgresTest`.
