@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param millis when it committed, which decides in topics that its table had not read by then
  * @param offsets by the id of each other topic, how far the table had taken each partition
- * @param unread those of them that no stream was keeping up with, and when. Further records there
- *     go by their times.
+ * @param unread those of them that it did not wait for, or that no stream was keeping up with, and
+ *     when. Further records there go by their times.
  */
 @Since(6)
 public record OlderRecords(

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.VarveClient.Reply;
+import io.varve.known.KnownBug;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,47 @@ class OpenTransactionCutTest extends OnStreams {
     }
   }
 
+  /** N4510: a task is not given a record that has no value. */
+  @Test
+  void aLaterTransactionIsNoticedThoughItsFirstRecordHasNoValue() throws InterruptedException {
+    startReading();
+    try (Producer<String, String> producer = inTransaction()) {
+      producer.send(new ProducerRecord<>(name, 0, "key", null));
+      send(producer, 0, 5);
+      produce(0, 1);
+
+      assertThat(lockBeforeTheCommitOf(producer).status()).isEqualTo(409);
+    }
+  }
+
+  /**
+   * As among a Flink sink's subtasks, one begins its next transaction before another's last ends.
+   */
+  @Test
+  @KnownBug(id = "N4511", failsWith = "open transaction lay before")
+  void aReplaceGoesAheadBesideTransactionsThatOverlap() throws InterruptedException {
+    startReading();
+    try (Producer<String, String> quick = inTransaction();
+        Producer<String, String> slow = inTransaction(name + "-slow")) {
+      List<Long> later = send(quick, 0, 5);
+      send(slow, 0, 1);
+      slow.commitTransaction();
+
+      long id = lockBeforeTheCommitOf(quick).orThrow().json().path("id").asLong();
+      varve.send("POST", "/v1/replaces/" + id + "/commit", "{\"parts\": 0}").orThrow();
+      await("the markers", status -> status.at("/partitions/0/committed").asLong() == 8);
+      assertThat(ids()).isEqualTo(later);
+    }
+  }
+
+  private Reply lockBeforeTheCommitOf(Producer<String, String> producer)
+      throws InterruptedException {
+    var reply = CompletableFuture.supplyAsync(() -> lock("08"), Thread::startVirtualThread);
+    Thread.sleep(Duration.ofSeconds(5));
+    producer.commitTransaction();
+    return reply.join();
+  }
+
   private void startReading() {
     kafka.createTopic(name, 1);
     startStream();
@@ -82,8 +126,12 @@ class OpenTransactionCutTest extends OnStreams {
   }
 
   private Producer<String, String> inTransaction() {
+    return inTransaction(name);
+  }
+
+  private Producer<String, String> inTransaction(String id) {
     Producer<String, String> producer =
-        producer(Map.of("transactional.id", name, "transaction.timeout.ms", 600_000));
+        producer(Map.of("transactional.id", id, "transaction.timeout.ms", 600_000));
     producer.initTransactions();
     producer.beginTransaction();
     return producer;

@@ -71,7 +71,10 @@ record TombstoneRules(State state, TaskRules tasks) {
       Tombstones.Scope scope = each.form().scope();
       if (obstacle(each.form(), schema) == null) {
         boolean isDated = scope.dropsOlder() || (strict && scope == Tombstones.Scope.ROW);
-        Tombstones dated = isDated ? each.with(recordsSoFar(lock.table(), scope)) : each;
+        Tombstones dated =
+            isDated
+                ? each.with(recordsSoFar(lock.table(), scope, job.spec().awaitsStreams()))
+                : each;
         following(fitted(dated, schema), reread, schema)
             .forEach(some -> add(state.table(lock.table()), some));
       } else if (scope == Tombstones.Scope.ROW) {
@@ -160,7 +163,7 @@ record TombstoneRules(State state, TaskRules tasks) {
   }
 
   /** Rows that wait to be sealed come after the erasure. */
-  private OlderRecords recordsSoFar(String table, Tombstones.Scope scope) {
+  private OlderRecords recordsSoFar(String table, Tombstones.Scope scope, boolean waited) {
     Map<String, List<Long>> offsets = new TreeMap<>();
     for (TableBook.Offset offset : TakeBackRules.sealedBook(state, table).offsets()) {
       List<Long> ends =
@@ -172,7 +175,7 @@ record TombstoneRules(State state, TaskRules tasks) {
     // Other scopes are about one row's event, which the table had read.
     if (state.rules.since(Rules.V7) && scope == Tombstones.Scope.OLDER_RECORDS) {
       offsets.keySet().stream()
-          .filter(topicId -> !keepsUp(state.table(table), topicId))
+          .filter(topicId -> !waited || !keepsUp(state.table(table), topicId))
           .forEach(topicId -> unread.put(topicId, state.wallMillis));
     }
     return new OlderRecords(state.wallMillis, offsets, unread);

@@ -57,7 +57,7 @@ public final class SourceWithSchemas implements RecordSource {
       ends.putAll(read.ends());
       endsAtNanos = System.nanoTime();
     }
-    return new Records(registry.resolve(read.records(), endsAtNanos), read.next(), read.ends());
+    return read.with(registry.resolve(read.records(), endsAtNanos));
   }
 
   @Override

@@ -20,7 +20,7 @@ record ReturnedRecords(Map<Integer, List<LostRecords>> lost) {
                 lostBy(record).stream()
                     .noneMatch(some -> some.include(record.offset(), record.epoch())))
             .toList();
-    return new Records(others, records.next(), records.ends());
+    return records.with(others);
   }
 
   /** By partition, those that a record may be among, or may not. */

@@ -263,7 +263,7 @@ public final class StreamTask {
 
   /** Metadata hears before any of the records is committed, and so before the cuts are filled. */
   private void reportTransactions(Records records) {
-    List<Long> spoiled = watersheds.spoiledBy(records.records());
+    List<Long> spoiled = watersheds.spoiledBy(records.transactional());
     if (spoiled.isEmpty()) {
       decode(records);
     } else {

@@ -4,6 +4,7 @@ import io.varve.timeline.Arrival;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.writer.source.RecordSource.SourceRecord;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -48,16 +49,18 @@ record Watersheds(String topicId, List<Arrival> arrivals) {
     return null;
   }
 
-  /** The ids of the arrivals before whose ends one of these began a transaction that was open. */
-  List<Long> spoiledBy(List<SourceRecord> records) {
+  /**
+   * The ids of the arrivals before whose ends a transaction was open that has been committed since.
+   *
+   * @param committed by partition, where batches of committed transactions begin
+   */
+  List<Long> spoiledBy(Map<Integer, List<Long>> committed) {
     return arrivals.stream()
-        .filter(each -> {
-          Map<Integer, List<Long>> opened = each.doubtsAbout(topicId).opened();
-          return !opened.isEmpty()
-              && records.stream()
-                  .anyMatch(record ->
-                      opened.getOrDefault(record.partition(), List.of()).contains(record.offset()));
-        })
+        .filter(each ->
+            each.doubtsAbout(topicId).opened().entrySet().stream()
+                .anyMatch(opened ->
+                    !Collections.disjoint(
+                        opened.getValue(), committed.getOrDefault(opened.getKey(), List.of()))))
         .map(Arrival::id)
         .toList();
   }

@@ -64,7 +64,7 @@ class HalfWorkingBrokersTest {
     follower.frozen = true;
     StreamSpec spec = specWith(leader.address() + "," + follower.address());
 
-    for (int round = 0; round < 20; round++) {
+    for (int round = 0; round < 40; round++) {
       assertThat(KafkaSource.probe(spec, false).join().ranges()).allMatch(OffsetRange::known);
     }
   }

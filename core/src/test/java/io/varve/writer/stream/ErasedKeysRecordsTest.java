@@ -25,7 +25,7 @@ final class ErasedKeysRecordsTest {
   @Test
   void afterAStopForOffsetsThatHaveExpired() {
     send(1, 2, KEY, 8);
-    eraseTheKey();
+    eraseTheKey(true);
     rig.topic.expire(0, 2);
 
     reset(0);
@@ -40,12 +40,26 @@ final class ErasedKeysRecordsTest {
     send(KEY);
     rig.meta.done(new Command.DeleteStream(rig.request(), TABLE, STREAM));
     send(KEY, 8);
-    eraseTheKey();
+    eraseTheKey(true);
 
     rig.withStream().loop.run(3_000);
 
     assertThat(rig.committed()).contains(8L);
     assertThat(rig.committed()).as("the erased key's rows").containsOnlyOnce(KEY);
+  }
+
+  /** N4512: a stream that waits behind an open transaction has neither an error nor a backlog. */
+  @Test
+  void afterAnErasureThatDidNotWaitForTheStream() {
+    send(KEY);
+    eraseTheKey(false);
+
+    rig.topic.stamp = 0;
+    send(KEY, 8);
+    assertThat(rig.committed()).as("after an older record").containsExactlyInAnyOrder(KEY, 8L);
+    rig.topic.stamp = Long.MAX_VALUE / 2;
+    send(KEY);
+    assertThat(rig.committed()).as("after a later one").containsExactlyInAnyOrder(KEY, 8L, KEY);
   }
 
   private void send(long... ids) {
@@ -61,7 +75,7 @@ final class ErasedKeysRecordsTest {
   }
 
   /** Leaves a tombstone as a worker would, but takes no row away. */
-  private void eraseTheKey() {
+  private void eraseTheKey(boolean waits) {
     var reader = new RecordReader(rig.table().schema());
     assertThat(reader.add(WriterRig.row(1, KEY).getBytes(UTF_8), null)).isNull();
     List<Integer> columns = List.of(0, WriterRig.ID);
@@ -84,7 +98,7 @@ final class ErasedKeysRecordsTest {
             List.of());
     long worker =
         rig.meta.done(new Command.OpenSession(rig.request(), "worker", Node.WORKER, "h:1", "h:2"));
-    long job = rig.meta.done(new Command.SubmitJob(rig.request(), spec));
+    long job = rig.meta.done(new Command.SubmitJob(rig.request(), spec.awaitingStreams(waits)));
     rig.loop.run(500);
     long lock = rig.meta.done(new Command.ClaimJob(rig.request(), job, worker));
     var left = new Tombstones.Left(List.of(tombstones), 0);

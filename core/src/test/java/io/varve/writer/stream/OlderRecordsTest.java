@@ -153,7 +153,7 @@ final class OlderRecordsTest {
             List.of());
     long worker =
         rig.meta.done(new Command.OpenSession(rig.request(), "worker", Node.WORKER, "h:1", "h:2"));
-    long job = rig.meta.done(new Command.SubmitJob(rig.request(), spec));
+    long job = rig.meta.done(new Command.SubmitJob(rig.request(), spec.awaitingStreams(true)));
     rig.loop.run(500);
     long lock = rig.meta.done(new Command.ClaimJob(rig.request(), job, worker));
     var left = new Tombstones.Left(List.of(tombstones(scope, id)), 0);
