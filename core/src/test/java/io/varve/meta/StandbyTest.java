@@ -99,6 +99,19 @@ class StandbyTest {
   }
 
   @Test
+  @KnownBug(id = "N4530", failsWith = "the files of the promoted standby")
+  void anAcknowledgedAppendOutlivesTheOriginalsStorage() {
+    follower.round();
+    original.push();
+    String acknowledged = original.now().table().getLast();
+
+    assertThat(NeededFile.in(promotion.run().state()))
+        .map(each -> each.file().key())
+        .as("the files of the promoted standby")
+        .contains(acknowledged);
+  }
+
+  @Test
   void aFileThatTheOriginalHasDamagedHoldsItBackUnlessTheLossIsAccepted() {
     follower.round();
     long before = original.commit();
@@ -364,6 +377,21 @@ class StandbyTest {
     assertThat(NeededFile.in(promotion.run().state()))
         .as("the erased file")
         .noneMatch(each -> each.file().key().equals(erased));
+  }
+
+  @Test
+  @KnownBug(id = "N4472", failsWith = "the copy that had rotted")
+  void aFailoverMendsACopyThatHasRotted() {
+    follower.round();
+    String key = original.now().table().getLast();
+    standby.put(key, new byte[StorageLife.SEGMENT.bytes().length]);
+    assertThat(promotion.preview().faults()).hasSize(1);
+
+    var _ = failover(original.storage(), promotion).run();
+
+    assertThat(standby.get(key))
+        .as("the copy that had rotted")
+        .isEqualTo(StorageLife.SEGMENT.bytes());
   }
 
   private String damageANewFile() {

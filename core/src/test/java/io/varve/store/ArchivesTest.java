@@ -3,8 +3,11 @@ package io.varve.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.cluster.api.JobRequest;
 import io.varve.known.KnownBug;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.TimelineTables;
 import io.varve.schema.ColumnChange;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
@@ -134,6 +137,29 @@ final class ArchivesTest {
   }
 
   @Test
+  @KnownBug(id = "N4534", failsWith = "has only rollups before")
+  void anErasureReachesTheKeysInArchives() {
+    archiveSomeDays();
+    String sql = "DELETE FROM t WHERE key = -3";
+    String json = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson();
+    var spec =
+        new JobSpec(
+            Rig.TABLE,
+            Interval.ALL,
+            json,
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.FINAL,
+            null,
+            sql,
+            null,
+            null);
+
+    assertThat(rig.await(rig.done(new Command.SubmitJob(random.nextLong(), spec))).error())
+        .isNull();
+  }
+
+  @Test
   void rowsBesideARollupHoldItsDayUntilItHasThem() {
     fill(7);
     pass(30);
@@ -239,6 +265,17 @@ final class ArchivesTest {
     assertRight("SELECT key, SUM(amount), APPROX_COUNT_DISTINCT(wide) FROM t GROUP BY 1");
   }
 
+  /** N4418. A join reads the side that seems smaller raw, which an archive cannot give. */
+  @Test
+  void aTableSeemsNoSmallerToAJoinOnceItsRowsAreArchived() {
+    archiveSomeDays();
+
+    assertThat(
+            new TimelineTables(rig.timeline(), _ -> null)
+                .approximateRows(new Source.Table(Rig.TABLE)))
+        .isEqualTo(rig.appended.stream().mapToLong(each -> each.rows()).sum());
+  }
+
   @Test
   void aCompactionPassesOverArchives() {
     archiveSomeDays();
@@ -272,6 +309,33 @@ final class ArchivesTest {
 
     assertThat(table().buckets(Rig.hours(daysAgo(5), daysAgo(4)))).hasSize(1);
     CHARTS.forEach(this::assertRight);
+  }
+
+  @Test
+  @KnownBug(id = "N4456", failsWith = "late rows after their erasure")
+  void lateRowsBesideAnArchiveCanBeErased() {
+    archiveSomeDays();
+    define(30, BY_KEY, BY_TEXT);
+    rig.append(30, daysAgo(5));
+    var query = new SqlQuery("DELETE FROM t", List.of(), SqlQuery.DEFAULT_ZONE, 0);
+    var erasure =
+        new JobSpec(
+            Rig.TABLE,
+            Interval.ALL,
+            new JobRequest(query, false, true).toJson(),
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.FINAL,
+            null,
+            null,
+            null,
+            List.of());
+    rig.apply(new Command.SubmitJob(1_000_000, erasure));
+    pass(30);
+
+    assertThat(table().buckets(Rig.hours(daysAgo(5), daysAgo(4))))
+        .as("late rows after their erasure")
+        .isEmpty();
   }
 
   /** N4208. */
