@@ -83,7 +83,8 @@ class OpenTransactionCutTest extends OnStreams {
   void aLaterTransactionIsNoticedThoughItsFirstRecordHasNoValue() throws InterruptedException {
     startReading();
     try (Producer<String, String> producer = inTransaction()) {
-      producer.send(new ProducerRecord<>(name, 0, "key", null));
+      assertThat(producer.send(new ProducerRecord<>(name, 0, "key", null)))
+          .succeedsWithin(PATIENCE);
       send(producer, 0, 5);
       produce(0, 1);
 
