@@ -26,6 +26,10 @@ import java.util.stream.IntStream;
 /** A running cluster with one table and one stream, for seeded runs and scripts to act on. */
 final class Cluster {
   final World world;
+
+  /** All that requests have sent to the catalog, whether or not they were logged. */
+  final List<Command.NoteEnds> notesOfEnds = new ArrayList<>();
+
   final MemoryLake lake = new MemoryLake();
   final Shape shape;
   final Network network;

@@ -41,7 +41,7 @@ final class CutRequest {
 
   private @Nullable Map<Integer, Long> endsAfterFirstTry;
 
-  /** Null unless they were sent to the catalog. No record below them may count as late. */
+  /** Null unless they were sent to the catalog. */
   private @Nullable Map<Integer, Long> notedEnds;
 
   private Positions positions = new Positions(Map.of(), Map.of());
@@ -192,7 +192,9 @@ final class CutRequest {
 
   Command.NoteEnds noteEnds() {
     notedEnds = kafkasEnds();
-    return new Command.NoteEnds(Table.NAME, arrival, "topic", notedEnds);
+    var note = new Command.NoteEnds(Table.NAME, arrival, "topic", notedEnds);
+    cluster.notesOfEnds.add(note);
+    return note;
   }
 
   private Map<Integer, Long> kafkasEnds() {
@@ -232,11 +234,16 @@ final class CutRequest {
     return isLate(row.source, row.position, row.committedAt);
   }
 
-  /** The request of a cut that does not wait for streams notes no ends. */
+  /**
+   * The request of a cut that does not wait for streams notes no ends. Any other cut takes the
+   * first that are logged for it or for a later one.
+   */
   private boolean isPastTheEnds(int source, long position) {
-    // A first try's cut may have taken another's ends, before its repeat noted its own.
-    Map<Integer, Long> ends = arrival == firstArrival ? endsBefore : notedEnds;
-    return ends == null ? !awaitsStreams : position >= ends.getOrDefault(source, 0L);
+    return notedEnds == null
+        ? !awaitsStreams
+        : cluster.notesOfEnds.stream()
+            .filter(note -> note.arrival() >= arrival)
+            .anyMatch(note -> position >= note.offsets().getOrDefault(source, 0L));
   }
 
   private boolean cameAfterFirstTry(int source, long position, long committedAt) {
