@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.varve.known.KnownBug;
 import org.junit.jupiter.api.Test;
 
 final class StrangersTest {
@@ -20,6 +21,24 @@ final class StrangersTest {
             channel.inboundMessages().stream().mapToInt(it -> ((ByteBuf) it).readableBytes()).sum())
         .isBetween(1, 2_000);
     channel.releaseInbound();
+  }
+
+  @Test
+  @KnownBug(id = "N4492", failsWith = "the browser is served")
+  void stalledHeadsLeaveRoomForATokenBehindCookies() {
+    var strangers = new Strangers(new Shares(1 << 20));
+    var stalled = new EmbeddedChannel(strangers.new Meter());
+    var browser = new EmbeddedChannel(strangers.new Meter());
+    String head =
+        "GET / HTTP/1.1\r\nCookie: " + "x".repeat(3_000) + "\r\nAuthorization: Bearer t\r\n\r\n";
+
+    stalled.writeInbound(Unpooled.copiedBuffer("a:b\r\n".repeat(200), US_ASCII));
+    browser.writeInbound(Unpooled.copiedBuffer(head, US_ASCII));
+
+    boolean served = browser.isOpen();
+    stalled.finishAndReleaseAll();
+    browser.finishAndReleaseAll();
+    assertThat(served).as("the browser is served").isTrue();
   }
 
   @Test

@@ -455,6 +455,15 @@ final class PostgresTest {
   }
 
   @Test
+  @KnownBug(id = "N4493", failsWith = "expected: .7658.")
+  void quotedTextBesideADateIsADate() throws Exception {
+    String sql = "SELECT COUNT(*) FROM clicks WHERE __time::date = '2027-01-06T00:00:00+01:00'";
+    try (Connection connection = connect(ADMIN)) {
+      assertThat(run(connection, sql)).isEqualTo("7658");
+    }
+  }
+
+  @Test
   void aColumnKeepsItsNameThroughACast() throws Exception {
     try (Connection connection = connect(ADMIN);
         Statement statement = connection.createStatement()) {
