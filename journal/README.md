@@ -25,6 +25,18 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 and B another broken promise. K was known at the release, and N was found while the others were fixed.
 
 - [What the fixes cost](cost-of-fixes.md)
+- [What each tester found after 0.6.0](finds-after-0.6.md)
+- [One rule for every request id](request-ids.md)
+- [One memory of files](one-memory-of-files.md)
+- [The fates of a table's facts](fates-of-a-tables-facts.md)
+- [What stored SQL means](meaning-of-stored-sql.md)
+- [Tombstones that doubt](tombstones-that-doubt.md)
+- [The planner types parameters](typing-parameters.md)
+- [Readings and instants](readings-and-instants.md)
+- [Where an offset is not enough: unclean elections and open transactions](kafkas-elections-and-transactions.md)
+- [Merges in turn, and a bound on what waits](merges-in-turn.md)
+- [A share of each budget for each caller](shares-of-budgets.md)
+- [A failover that fails safe](failing-safe.md)
 
 ## Metadata
 
