@@ -2,7 +2,11 @@ package io.varve.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Interval;
+import io.varve.known.KnownBug;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.segment.SampleRows;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.command.Command;
 import io.varve.worker.Rig;
 import java.nio.file.Path;
@@ -57,6 +61,36 @@ class MergeBacklogTest {
     backlog.follow(rig.timeline().without(Rig.TABLE));
 
     assertThat(backlog.waiting()).isZero();
+  }
+
+  @Test
+  @KnownBug(id = "N4581", failsWith = "held back beside an edit")
+  void appendsAfterAnEditsCutStillCount() {
+    append(1);
+    String sql =
+        new SqlQuery("DELETE FROM t WHERE TRUE", List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson();
+    var spec =
+        new JobSpec(
+            Rig.TABLE,
+            Interval.ALL,
+            sql,
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.COMMIT,
+            null,
+            null,
+            null,
+            List.of());
+    rig.done(new Command.SubmitJob(1, spec));
+    rig.startWorker();
+    for (int step = 0; step < 5_000 && rig.timeline().locks().isEmpty(); step++) {
+      rig.loop.run(1);
+    }
+    assertThat(rig.timeline().locks()).hasSize(1);
+
+    append(5);
+
+    assertThat(backlog.holdsBack(table)).as("held back beside an edit").isTrue();
   }
 
   private void append(int times) {
