@@ -24,5 +24,11 @@ Each had about 25 minutes.
 | Erasure and casts | 7 | 5 | 4 | N4450 to N4456 |
 | Failover and backups | 5 | 4 | 1 | N4470 to N4474 |
 | Postgres and routers' memory | 5 | 3 | 3 | N4490 to N4494 |
+| Kafka | 3 | 2 | 1 | N4510 to N4512 |
 
 So the counts have not fallen. Every tester of a fix found that it had caused at least one bug, and that its kind had further members.
+
+## A check of the simulation that was wrong
+
+Seed 1196322338111543 failed with "keeps what was committed before its job, and not past the noted ends". A later cut had logged Kafka's ends first, and the earlier cut had taken them, as it has since 0.6.0.
+The kept row came after both requests. The check knew only a cut's own note, and now accepts a later cut's too. A reviewer that had not written the change agreed, and a mutant that lowers the ends fails the same 5 of 24 seeds under both checks.

@@ -235,8 +235,8 @@ final class CutRequest {
   }
 
   /**
-   * The request of a cut that does not wait for streams notes no ends. Any other cut takes the
-   * first that are logged for it or for a later one.
+   * The request of a cut that does not wait for streams notes no ends. Any other cut may have taken
+   * those that were sent for it or for a later one.
    */
   private boolean isPastTheEnds(int source, long position) {
     return notedEnds == null
