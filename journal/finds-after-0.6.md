@@ -25,8 +25,9 @@ Each had about 25 minutes.
 | Failover and backups | 5 | 4 | 1 | N4470 to N4474 |
 | Postgres and routers' memory | 5 | 3 | 3 | N4490 to N4494 |
 | Kafka | 3 | 2 | 1 | N4510 to N4512 |
+| Merges, views and backlogs, in 18 minutes | 2 | 0 | 0 | N4580, N4581 |
 
-So the counts have not fallen. Every tester of a fix found that it had caused at least one bug, and that its kind had further members.
+So the counts have not fallen. All but one of these testers found a bug that a fix had caused, and each found more bugs of the kinds that had been fixed.
 
 ## A check of the simulation that was wrong
 

@@ -6,6 +6,6 @@
 
 **Cause.** Not traced for each. Zones are read by Java's rules, except for a constant offset.
 
-**Still open.** No fix has been tried.
+**Still open.** The null zone is fixed, as N4491. No fix has been tried for the others.
 
 **Test.** `PostgresTest.zonesAreReadAsInPostgres`. The tests' values are those that testers gave for Postgres, or follow from its manual.

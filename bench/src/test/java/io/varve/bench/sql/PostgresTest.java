@@ -374,6 +374,12 @@ final class PostgresTest {
     }
   }
 
+  /** N4491 */
+  @Test
+  void aNullZoneGivesNull() throws Exception {
+    assertAsInPostgres("(now() AT TIME ZONE CAST(NULL AS text)) IS NULL", "t");
+  }
+
   @ParameterizedTest
   @KnownBug(id = "N4437", failsWith = "in Postgres")
   @CsvSource(
@@ -385,7 +391,6 @@ final class PostgresTest {
           EXTRACT(HOUR FROM timestamptz '2027-01-05 10:00+00' AT TIME ZONE z) FROM (VALUES ('+05:30')) v(z) => 4
           EXTRACT(HOUR FROM '2027-01-05 10:00 GMT+3'::timestamptz) => 13
           EXTRACT(HOUR FROM timestamptz '2027-07-05 10:00+00' AT TIME ZONE 'CET') => 11
-          (now() AT TIME ZONE CAST(NULL AS text)) IS NULL => t
           localtimestamp AT TIME ZONE 'Asia/Tokyo' < now() => t
           """)
   void zonesAreReadAsInPostgres(String items, String expected) throws Exception {
