@@ -21,6 +21,11 @@ public record JvmFlags(
           "-XX:+PerfDisableSharedMem",
           // Otherwise loading classes sets off full collections, just when the first work comes.
           "-XX:MetaspaceSize=128m",
+          // Otherwise the JVM drops compiled code that has not run for a minute or two: that of a
+          // warm-up, a backlog or a failover. See journal/keeping-compiled-code.md.
+          "-XX:NmethodSweepActivity=0",
+          // The usual size. A JVM with only the quick compiler would reserve a fifth of it.
+          "-XX:ReservedCodeCacheSize=240m",
           // Netty locks keys into stores that never leave the memory, at 10,000 hashes each.
           "-Dkeystore.pkcs12.keyPbeIterationCount=1",
           "--enable-native-access=ALL-UNNAMED",
