@@ -287,3 +287,52 @@ Our own time limits ended both, so **neither has a verdict.** Both were on 32 qu
 - `bench attribution --clicks 250000000` had 270 s. Its three jobs took 10.8, 5.6 and 4.6 s, against DuckDB's 13.9, 11.0 and 11.1. After a first query of 372 and 166 ms, two advertisers' queries took 50 to 94 ms.
   It had not printed the larger advertisers' times or the killed worker's, and we do not know how long it had spent on those.
 - `bench standby --duration 45 --kills 1` had 330 s, and left no figure. Allow it ten minutes.
+
+## At `9ac6101b`, before the work on the slowest 1%
+
+This build has the first fixes after 0.6.0. Each figure is from **one** run on 32 Xeon cores that ran nothing else, and whose host withheld none. No answer was wrong.
+
+```sh
+bench/where/record.py run.gz /var/tmp/run bin/varve bench --dir /var/tmp/run --variant full --history-rows 20000 \
+  --store-dir /dev/shm/s --warmup 45 --duration 95 --seed 21
+bin/varve bench --variant catch-up --writers 8 --history-hours 48 --history-rows 20000 --warmup 15 --calm 5 --surge 120 --duration 180 --seed 1
+```
+
+| Phase | Took | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| A warm query | 0.8 ms, and the slowest 1% 4.4 ms | 0.2 ms | Two round trips on loopback, and 0.1 ms of work |
+| The first queries after the load | The p99 of each 5 s was 4,889, 3,467, 132 and 18 ms. None was refused. | As when warm | All files were on the store's disk. |
+| An event, until visible | 180 ms, and the slowest 1% 810 ms | 1 ms | The rest is timers that save requests. |
+| A commit, after its gathering | 33/34/35 ms | 5 ms | A PUT and a commit on local disks |
+| Compacting the live hour, 369 and 396 million rows | 10 and 11 s | 4 s | Its 100 CPU seconds on the 25 idle cores |
+| Loading 1.13 billion rows | 204 s | 140 s | The writers' 4,500 CPU seconds on 32 cores |
+| A backlog of 36 million events, from the writers' start | Ready after 2.0 s, reading after 4.7 and cleared after 9.0, at a query p99 of 7.6 ms | 3 s | 2.5 µs a row on 32 cores |
+
+| Phase | Percent computing, in the kernel, waiting for the disk, and idle | The store's cores | It waited for |
+| --- | --- | --- | --- |
+| Loading | 58, 7, 1, 33 | 0.8 | The writers, of which decoding took 12.6 cores |
+| The first 48 s | 34, 6, 2, 59 | 4.9: scans 1.5, layouts 1.4, I/O threads 0.9 and compilers 0.4 | Layouts. On average 1.9 of its threads waited for a core. |
+| Timed | 19, 5, 3, 75 | 1.7: I/O threads 0.7, layouts 0.4 and scans 0.1 | Timers |
+
+The slowest 1% had more work: `publishers`, which reads raw rows, had a p99 of 10.7 ms, the top list of all advertisers 6.3, and `places` 4.1. The other five had 1.9 to 2.3.
+
+**On quiet cores, only the first ten seconds miss a goal.** So the cold store comes first on one machine, and the other hard cases need short cores, a fault or many machines to show.
+
+The same build ran the standard load alternately with 0.6.0, on 32 EPYC cores whose host was busy (`--history-rows 20000 --warmup 25 --duration 35 --seed 701`). The fixes cost nothing that shows beside the host's share.
+
+| Three runs of each | 0.6.0, `7480e6cc` | `9ac6101b` |
+| --- | --- | --- |
+| Seconds that the CPUs waited for their host | 413, 165, 149 | 225, 21, 965 |
+| p99, ms | 11.9, 6.0, 11.5 | 8.5, 5.1, 16.0 |
+| p99 of the warm-up, ms | 2,464, 28, 20 | 50, 10, 3,128 |
+| The cluster's cores | 8.2, 6.7, 6.2 | 7.4, 5.6, 7.0 |
+
+### The questions for machines
+
+Ten times the standard load does not fit on 32 cores, and one machine cannot lose a zone's cores, disks and links together. No run on machines has lasted ten minutes. So:
+
+1. What runs out first when today's code carries 3,000,000 events and 15,000 queries a second for ten minutes, as the live hour grows to two billion rows?
+2. What do clients see when one zone of three is cut off at that load?
+3. Do the changes that follow cure it, on one set of machines?
+
+The cluster is that of the last such run, with larger routers, so that two zones can carry the queries. It gets more brokers and storage servers, whose disks must hold ten minutes.
