@@ -4,6 +4,7 @@ import io.varve.base.Loop;
 import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
+import io.varve.cluster.api.LiveApi.Need;
 import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.StreamView;
@@ -46,6 +47,7 @@ public final class StreamTask {
   static final int MAX_CHUNK_CELLS = 1 << 19;
 
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
+  private static final int HOLDS_OF_A_SLOW_BACKLOG = 3;
   private static final String ALLOCATING = "allocating";
   private static final String MATCHING = "matching records with columns";
   private static final String DEFINING = "reading the definition";
@@ -67,6 +69,7 @@ public final class StreamTask {
   private final CommitDemands demands;
   private final Lag lag;
   private final Backlog backlog;
+  private final BacklogPace pace;
   private final IntSupplier finalizedProtocol;
   private final RetentionClock retentionClock;
   private final OriginPool origins = new OriginPool();
@@ -123,6 +126,7 @@ public final class StreamTask {
     demands = new CommitDemands(channel, task);
     lag = new Lag(limits.backlogRecords(), task.lagging());
     backlog = new Backlog(loop, source::receiving, task.lagging());
+    pace = new BacklogPace(loop, limits.pollHold());
     finalizedProtocol = env.finalizedProtocol();
     retentionClock = new RetentionClock(loop);
     loop.await(channel.ended(), _ -> release(), _ -> release());
@@ -194,6 +198,9 @@ public final class StreamTask {
   }
 
   public CompletableFuture<LiveReply> poll(LivePoll poll, Consumer<LiveReply> parts) {
+    if (poll.need() == Need.GENTLY && !Boolean.getBoolean("x.nopace")) {
+      pace.hearCrowded();
+    }
     return live.poll(poll, parts);
   }
 
@@ -247,7 +254,7 @@ public final class StreamTask {
     checkAge();
     if (live.isCutStuck()) {
       channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
-    } else if (!restoresShownRows() && live.awaitsStores(skipsLiveStage())) {
+    } else if (!restoresShownRows() && awaitsStores()) {
       meters.heldForStores(WAIT_FOR_STORES);
       channel.schedule(WAIT_FOR_STORES, this::readOn);
     } else if (unpublished.isEmpty()) {
@@ -259,6 +266,10 @@ public final class StreamTask {
     } else {
       decode(unpublished.removeFirst());
     }
+  }
+
+  private boolean awaitsStores() {
+    return live.awaitsStores(skipsLiveStage()) || (skipsLiveStage() && pace.rests());
   }
 
   /** Metadata hears before any of the records is committed, and so before the cuts are filled. */
@@ -516,7 +527,9 @@ public final class StreamTask {
 
   private void advance(Records records) {
     long passed = offsets.advance(records);
-    lag.note(offsets.lag(reader::canRead));
+    long unread = offsets.lag(reader::canRead);
+    lag.note(unread);
+    pace.read(passed, unread, lag.isBacklog());
     commitDue |= open.hasBacklog() && !lag.isBacklog();
     backlog.published(records);
     if (open.rejected() > 0
@@ -540,12 +553,28 @@ public final class StreamTask {
   /** No cut passes what is read from now on before its commit, which comes soon. */
   private void holdCut(Generation generation) {
     generation.holdCut();
+    commitAfterHolds(generation, Integer.getInteger("x.holds", HOLDS_OF_A_SLOW_BACKLOG));
+  }
+
+  private void commitAfterHolds(Generation generation, int most) {
     channel.schedule(
         LONGEST_HOLD,
         () -> {
-          commitDue |= open.equals(generation);
-          commitIfDue();
+          if (open.equals(generation) && most > 1 && isSlowBacklog()) {
+            commitAfterHolds(generation, most - 1);
+          } else {
+            commitDue |= open.equals(generation);
+            commitIfDue();
+          }
         });
+  }
+
+  /**
+   * Whether a commit now would make files so small that stores must sort their rows, or so many
+   * that queries pay for it. That would be just when cores are short.
+   */
+  private boolean isSlowBacklog() {
+    return open.hasBacklog() && !paused && open.rows() / 2 < limits.backlogRecords();
   }
 
   /** Records without rows make no chunk, and answers age until a chunk or a commit passes them. */
