@@ -139,6 +139,17 @@ final class BacklogFilesTest {
     assertThat(rig.visible()).isEqualTo(rig.produced());
   }
 
+  /** N3040 */
+  @Test
+  void aSlowBacklogStillMakesFilesThatSkipTheTails() {
+    rig.backlogRecords = Entry.MAX_FRESH_ROWS;
+    rig.topic.fetchMillis = 200;
+    rig.produce(0, 0, BACKLOG);
+    rig.withStream().loop.run(7_500);
+
+    assertThat(entries()).hasSize(2).noneMatch(Entry::fresh);
+  }
+
   @Test
   void laterRowsDoNotShowBeforeABacklogIsCommitted() {
     rig.objects.setFailing(true);
