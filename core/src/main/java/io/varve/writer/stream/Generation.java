@@ -42,6 +42,7 @@ final class Generation {
   private long rows;
   private long filtered;
   private boolean holdsCut;
+  private volatile boolean encoded;
 
   /** {@code chunkBytes} is the chunk's own {@link DecodedRecords#heapBytes}. */
   void add(DecodedRecords chunk, long chunkBytes) {
@@ -71,6 +72,11 @@ final class Generation {
 
   boolean hasBacklog() {
     return !backlog.isEmpty();
+  }
+
+  /** Once it is cut, whether its backlog's files have yet to be made. */
+  boolean isEncodingBacklog() {
+    return hasBacklog() && !encoded;
   }
 
   int backlogBuckets() {
@@ -154,6 +160,7 @@ final class Generation {
           var one = new BucketedRows(new long[] {bucket}, new int[] {all.rows()}, all);
           segments.add(one, groups);
         });
+    encoded = true;
     List<StoredSegment> stored = segments.finish();
     return new Uploaded(
         IntStream.range(0, sealed)

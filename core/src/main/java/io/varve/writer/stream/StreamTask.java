@@ -254,6 +254,8 @@ public final class StreamTask {
     checkAge();
     if (live.isCutStuck()) {
       channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
+    } else if (outrunsEncoding()) {
+      channel.schedule(WAIT_FOR_STORES, this::readOn);
     } else if (!restoresShownRows() && awaitsStores()) {
       meters.heldForStores(WAIT_FOR_STORES);
       channel.schedule(WAIT_FOR_STORES, this::readOn);
@@ -266,6 +268,20 @@ public final class StreamTask {
     } else {
       decode(unpublished.removeFirst());
     }
+  }
+
+  /**
+   * More rows would only take cores from the last commit, and make the next one slower still. All
+   * tasks' backlogs would then reach the stores together, with nothing left to hold back. Slow
+   * storage is different, since large commits are what keeps up with it.
+   */
+  private boolean outrunsEncoding() {
+    return committing != null
+        && !Boolean.getBoolean("x.outrun")
+        && committing.isEncodingBacklog()
+        && open.hasBacklog()
+        && !isSlowBacklog()
+        && open.rows() >= committing.rows();
   }
 
   private boolean awaitsStores() {
