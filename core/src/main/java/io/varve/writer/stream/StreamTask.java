@@ -271,17 +271,17 @@ public final class StreamTask {
   }
 
   /**
-   * More rows would only take cores from the last commit, and make the next one slower still. All
-   * tasks' backlogs would then reach the stores together, with nothing left to hold back. Slow
-   * storage is different, since large commits are what keeps up with it.
+   * More rows would take cores from the last commit, and make the next one slower still. All tasks'
+   * backlogs would then reach the stores together, with nothing left to hold back. Live rows would
+   * pile up there unsorted, since no cut passes that commit.
+   *
+   * <p>It does not wait for slow storage, since large commits are what keeps up with that.
    */
   private boolean outrunsEncoding() {
     return committing != null
         && !Boolean.getBoolean("x.outrun")
         && committing.isEncodingBacklog()
-        && open.hasBacklog()
-        && !isSlowBacklog()
-        && open.rows() >= committing.rows();
+        && (!skipsLiveStage() || (fillsFiles() && open.rows() >= committing.rows()));
   }
 
   private boolean awaitsStores() {
@@ -576,7 +576,7 @@ public final class StreamTask {
     channel.schedule(
         LONGEST_HOLD,
         () -> {
-          if (open.equals(generation) && most > 1 && isSlowBacklog()) {
+          if (open.equals(generation) && most > 1 && open.hasBacklog() && !paused && !fillsFiles()) {
             commitAfterHolds(generation, most - 1);
           } else {
             commitDue |= open.equals(generation);
@@ -585,12 +585,9 @@ public final class StreamTask {
         });
   }
 
-  /**
-   * Whether a commit now would make files so small that stores must sort their rows, or so many
-   * that queries pay for it. That would be just when cores are short.
-   */
-  private boolean isSlowBacklog() {
-    return open.hasBacklog() && !paused && open.rows() / 2 < limits.backlogRecords();
+  /** If not, stores would have to sort a backlog's rows, or queries to read very many files. */
+  private boolean fillsFiles() {
+    return open.rows() / 2 >= limits.backlogRecords();
   }
 
   /** Records without rows make no chunk, and answers age until a chunk or a commit passes them. */
