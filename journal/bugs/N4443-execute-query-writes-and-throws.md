@@ -2,10 +2,10 @@
 
 **Found by.** An independent tester (a model), on real processes of 0.6.0.
 
-**How it showed.** The row was there after the exception, so a retry doubles it. The tester also saw a read-only connection write, which no test shows.
+**How it showed.** The row was there after the exception, so a retry doubles it.
 
 **Cause.** The router runs whatever it is sent, and the driver misses a result only afterwards.
 
-**Still open.** No fix has been tried.
+**Fix.** The driver refuses a change in `executeQuery` before it sends it, as it did for prepared statements.
 
 **Test.** `JdbcDriverTest.anInsertThatIsSentAsAQueryIsRefusedBeforeItWrites`

@@ -2,20 +2,12 @@ package io.varve.base;
 
 /** Time, passed in so that a simulation can own it. */
 public interface Clock {
-  Clock SYSTEM =
-      new Clock() {
-        @Override
-        public long nanos() {
-          return System.nanoTime();
-        }
+  Clock SYSTEM = SteadyClock.ofThisMachine();
 
-        @Override
-        public long wallMillis() {
-          return System.currentTimeMillis();
-        }
-      };
-
-  /** A monotonic reading, for measuring waits. */
+  /**
+   * A monotonic reading, for measuring waits and ages. It counts a suspension of the machine, so
+   * never compare it with {@link System#nanoTime}.
+   */
   long nanos();
 
   /** The calendar time. It may jump either way, so no promise may rest on it. */

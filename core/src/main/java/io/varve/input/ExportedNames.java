@@ -35,7 +35,11 @@ final class ExportedNames {
 
   static void requireSame(String mark, TableSchema table) {
     String ending = endingOf(table);
-    if (!ending.isEmpty() && !ExportedPaths.removeFrom(mark).endsWith(ending)) {
+    String named = ExportedPaths.removeFrom(mark);
+    if (ending.isEmpty() && !removeFrom(named).equals(named)) {
+      throw VarveException.badInput(
+          "it was exported after a name had passed to another column, and this table knows of no such change, as after a restore. So its values may reach the wrong column. Repeat the change, or check the file's names and give --rows stored");
+    } else if (!named.endsWith(ending)) {
       throw VarveException.badInput(
           "it was exported before one of the names %s passed to another column or was given up, so its values may reach the wrong column. Correct the file's names, and give --rows stored"
               .formatted(passedNames(table)));

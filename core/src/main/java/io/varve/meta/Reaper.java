@@ -53,7 +53,7 @@ final class Reaper {
   private final Unaccounted unaccounted;
   private final NodeDisks disks;
   private final Set<Round> doneEarly = new HashSet<>();
-  private volatile @Nullable String awaitedDisks;
+  private volatile @Nullable String awaited;
   private @Nullable Sweep sweep;
   private long turn;
   private long listAfterNanos;
@@ -83,7 +83,7 @@ final class Reaper {
 
   @Nullable String problem() {
     String undeleted = deletions.problem();
-    return undeleted == null ? awaitedDisks : undeleted;
+    return undeleted == null ? awaited : undeleted;
   }
 
   private void reap() {
@@ -108,12 +108,15 @@ final class Reaper {
       sweep = due.isEmpty() ? null : new Sweep(due.keySet());
     }
     if (due.isEmpty()) {
-      awaitedDisks = null;
+      awaited = null;
     }
     if (sweep != null && sweep.advance()) {
       for (Round round : due.keySet().stream().filter(sweep::serves).toList()) {
         Job erasure = Objects.requireNonNull(due.get(round));
-        if (clearDisks(erasure) && clearLog(erasure) && clearBeginnings(erasure)) {
+        if (clearDisks(erasure)
+            && clearStandbys(erasure, sweep)
+            && clearLog(erasure)
+            && clearBeginnings(erasure)) {
           if (round.early()) {
             doneEarly.add(round);
           } else {
@@ -136,6 +139,8 @@ final class Reaper {
    */
   private final class Sweep {
     private final Set<Round> rounds;
+    private final long commit = leader.image().timeline().commit();
+    private final long begunNanos = loop.nanos();
     private final Set<String> uploads = new HashSet<>(unfinished.abortSeenFor(PATIENCE_OF_ERASURE));
     private @Nullable List<String> orphans;
     private long listedNanos;
@@ -178,12 +183,23 @@ final class Reaper {
 
   private boolean clearDisks(Job erasure) {
     List<String> nodes = disks.mayHold(erasure, leader.image());
-    awaitedDisks =
+    awaited =
         nodes.isEmpty()
             ? null
             : "Erasure %d waits for the disks of %s, which may hold its rows. Start those nodes, or free their disks. If a store is gone for good, wipe its disk and send DELETE /v1/nodes/NAME."
                 .formatted(erasure.id(), String.join(", ", nodes));
     return nodes.isEmpty();
+  }
+
+  /** A standby that has the sweep's commit has deleted the erasure's files. */
+  private boolean clearStandbys(Job erasure, Sweep of) {
+    List<ObjectInfo> behind = new KnownStandbys(objects).before(of.commit);
+    if (!behind.isEmpty() && loop.nanos() - of.begunNanos >= PATIENCE_OF_ERASURE.toNanos()) {
+      awaited =
+          "Erasure %d waits for a standby, whose follower last reported at %s. Start that follower. If the standby is promoted or gone for good, delete the object %s from this cluster's storage."
+              .formatted(erasure.id(), behind.getFirst().modified(), behind.getFirst().key());
+    }
+    return behind.isEmpty();
   }
 
   /** False until a backup can take the place of the entries that may quote the rows. */

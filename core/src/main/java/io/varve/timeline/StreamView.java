@@ -23,6 +23,10 @@ public record StreamView(
     int scale) {
   static final Order<String, StreamView> ORDER = Order.by(StreamView::name);
 
+  /** The error of a stream that is {@link #held}. It is stored, so it never changes. */
+  public static final String HELD =
+      "It waits, since the promoted standby may lack changes to its table. Repeat those, and then reset the stream with no body, or PUT it. It goes on from its committed offsets.";
+
   public StreamView(
       String name,
       StreamSpec spec,
@@ -43,6 +47,11 @@ public record StreamView(
 
   public StreamView withScale(int tasks) {
     return new StreamView(name, spec, state, topicId, partitions, error, rejecting, tasks);
+  }
+
+  /** Whether a promotion has stopped it. */
+  public boolean held() {
+    return state == State.FAILED && HELD.equals(error);
   }
 
   /** What an operator must know about a stream's rejected records. */

@@ -24,6 +24,21 @@ class StatementsTest {
   }
 
   @Test
+  void nothingRunsThatIsInsideANestedComment() {
+    String opened = "SELECT 1; /* Not yet:\n/* the old rows */ DELETE FROM t WHERE a = 1;\n";
+
+    assertThat(Statements.split(opened + "*/ SELECT /* /* ' */ */ 2;").all())
+        .containsExactly("SELECT 1", "SELECT               2");
+    assertThat(Statements.split(opened).finished()).as("while the shell waits for lines").isFalse();
+  }
+
+  @Test
+  void aPathInACommentOpensNoOther() {
+    assertThat(Statements.split("/* from in/*.csv */ SELECT 1; /* next */ SELECT 2").all())
+        .containsExactly("/* from in/*.csv */ SELECT 1", "/* next */ SELECT 2");
+  }
+
+  @Test
   void aCommentEndsAtACarriageReturnAsItDoesOnTheRouter() {
     assertThat(Statements.split("-- one\rSELECT 1; -- two\rSELECT 2").all()).hasSize(2);
     assertThat(Statements.isWrite("-- fix\rDELETE FROM t WHERE a = 1")).isTrue();

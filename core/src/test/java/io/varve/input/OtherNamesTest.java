@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 /** Input that was made by other names than the table's, after a restore or by an old command. */
 final class OtherNamesTest {
   @Test
-  @KnownBug(id = "N4295", failsWith = "the refusal of the later export")
   void anExportIsRefusedOnceARestoreHasTakenItsExchangeOfNamesBack() {
     TableSchema restored = table("a", "b");
     TableSchema exchanged =

@@ -14,6 +14,8 @@ import io.varve.meta.recovery.Restore;
 import io.varve.objects.InterruptedStore;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.ObjectStore;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
 import io.varve.segment.SampleRows;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.FileRef;
@@ -29,6 +31,7 @@ import io.varve.timeline.catalog.Lineage;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that come again after going back or a promotion meet a state that they never met. */
 final class LostWindowTest {
+  private static final StreamSpec STREAM =
+      new StreamSpec("topic", Map.of(), "json", 1, StreamSpec.StartAt.EARLIEST);
+
   private final VirtualLoop time = new VirtualLoop();
   private final MemoryObjectStore objects = new MemoryObjectStore(time);
   private final Path dir;
@@ -144,33 +150,99 @@ final class LostWindowTest {
   }
 
   @Test
-  @KnownBug(id = "N4471", failsWith = "a job that the original has run")
   void aRestoreOfAPlainCopyCancelsAJobWithoutACut() throws Restore.WouldLose {
     long job = queueAJobAndBackUp();
     var copy = new MemoryObjectStore(time);
     objects.list("").forEach(object -> copy.put(object.key(), objects.get(object.key())));
     run(job);
 
-    assertThat(new Restore(copy, null, true, false).run(null).cancelled())
+    assertThat(new Restore(copy, null, true, false, true).run(null).cancelled())
         .as("a job that the original has run")
         .containsExactly(job);
   }
 
-  @Test
-  @KnownBug(id = "N4291", failsWith = "tasks that read with the standby's definition")
-  void aPromotedStreamWaitsUntilLostChangesCanHaveBeenRepeated() {
-    var stream = new StreamSpec("topic", Map.of(), "json", 1, StreamSpec.StartAt.EARLIEST);
-    done(new Command.PutStream(++requests, "t", "live", stream));
-    var _ = leader.backUp();
-    var standby = new MemoryObjectStore(time);
-    new Follower(objects, standby, false, time).round();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPromotedStreamWaitsUntilLostChangesCanHaveBeenRepeated(boolean byReset) {
+    ObjectStore standby = standbyWithAStream();
+    var _ = leader.kill();
+    assertThat(new Promotion(standby, false).run().lines(null))
+        .anyMatch(line -> line.contains("stream live waits"))
+        .noneMatch(line -> line.contains("by itself"));
+    startOn(standby);
+    var _ = join(Node.WRITER);
 
+    assertThat(table().tasksOf("live"))
+        .as("tasks that read with the standby's definition")
+        .isEmpty();
+    assertThat(table().lacksLiveRows()).isTrue();
+    List<Column> columns = new ArrayList<>(table().schema().columns());
+    columns.add(new Column("spend", ColumnType.LONG));
+    done(new Command.PutTable(++requests, "t", table().schema().withColumns(columns)));
+    assertThat(table().tasksOf("live")).isEmpty();
+
+    done(
+        byReset
+            ? new Command.ResetStream(++requests, "t", "live", Map.of(), false)
+            : new Command.PutStream(++requests, "t", "live", STREAM));
+    startTheTask("its id");
+    assertThat(table().tasks())
+        .singleElement()
+        .matches(task -> task.inherits() && !task.standsIn());
+    assertThat(leader.image().progress("t", "live").committed()).isEqualTo(Map.of(0, 5L));
+  }
+
+  @Test
+  void aHeldStreamThatGoesOnNoticesAMirrorOfItsTopic() {
+    ObjectStore standby = standbyWithAStream();
     var _ = leader.kill();
     var _ = new Promotion(standby, false).run();
     startOn(standby);
     var _ = join(Node.WRITER);
+    done(new Command.ResetStream(++requests, "t", "live", Map.of(), false));
 
-    assertThat(table().tasks()).as("tasks that read with the standby's definition").isEmpty();
+    startTheTask("another id");
+
+    assertThat(table().streams().getFirst().error()).contains("is in another cluster");
+  }
+
+  @Test
+  void aFailoverThatLacksNoCommitHoldsNoStream() {
+    ObjectStore standby = standbyWithAStream();
+
+    var _ = new Failover(objects, new Promotion(standby, false), time, _ -> {}).run();
+
+    assertThat(History.read(standby).latest().timeline().requireTable("t").tasksOf("live"))
+        .hasSize(1);
+  }
+
+  @Test
+  @KnownBug(id = "N4750", failsWith = "tasks that read with the copy's definition")
+  void aStreamOfARestoredPlainCopyWaitsToo() throws Restore.WouldLose {
+    var _ = standbyWithAStream();
+    var copy = new MemoryObjectStore(time);
+    objects.list("").forEach(object -> copy.put(object.key(), objects.get(object.key())));
+
+    var _ = new Restore(copy, null, true, false, true).run(null);
+
+    assertThat(History.read(copy).latest().timeline().requireTable("t").tasksOf("live"))
+        .as("tasks that read with the copy's definition")
+        .isEmpty();
+  }
+
+  private ObjectStore standbyWithAStream() {
+    var _ = join(Node.WRITER);
+    done(new Command.PutStream(++requests, "t", "live", STREAM));
+    startTheTask("its id");
+    var _ = leader.backUp();
+    var standby = new MemoryObjectStore(time);
+    new Follower(objects, standby, false, time).round();
+    return standby;
+  }
+
+  private void startTheTask(String topicId) {
+    long task = table().tasksOf("live").getFirst().id();
+    leader.submit(new Command.StartTask(task, topicId, List.of(new Command.OffsetRange(5, 9, 0))));
   }
 
   private long queueAJobAndBackUp() {

@@ -91,7 +91,7 @@ final class StandbyLife {
     assertThat(catchThrowable(followerOn(standby)::round)).hasMessageContaining("promoted");
     assertThat(standby.list("")).isEqualTo(before);
     assertThat(standby.list(UnfinishedCopy.STANDBY))
-        .allMatch(object -> object.key().endsWith("/seen"));
+        .allMatch(object -> object.key().matches(".*/(seen|name)"));
 
     StoredLeader leader = new StoredLeader(standby, time, null, dir, random.nextLong());
     time.run(200_000);
@@ -125,12 +125,18 @@ final class StandbyLife {
     promised = steady.commit();
   }
 
-  /** One round later, neither a file nor a catalog of the standby has what was erased. */
+  /** Once it is complete, neither a file nor a catalog of the standby has what was erased. */
   private void erase() {
     original.push();
     remember();
     follow();
-    String erased = original.eraseTheLastPush();
+    String erased =
+        original.eraseTheLastPush(() -> {
+          remember();
+          followerOn(standby).round();
+        });
+    StorageLife.assertNoStoredTableHas(standby, erased);
+    assertThat(standby.has(erased)).isFalse();
     remember();
     steady = followerOn(standby);
     follow();

@@ -92,7 +92,11 @@ class StandbyTest {
   @Test
   void itNamesAnErasureThatItLacks() {
     follower.round();
-    var _ = original.eraseTheLastPush();
+    original
+        .storage()
+        .list(KnownStandbys.PREFIX)
+        .forEach(it -> original.storage().delete(it.key()));
+    var _ = original.eraseTheLastPush(() -> {});
 
     assertThat(promotion.run().lines(History.read(original.storage())))
         .anyMatch(line -> line.endsWith("(final DELETE of t) was submitted"));
@@ -315,14 +319,7 @@ class StandbyTest {
   void anOriginalThatCannotBeSealedIsLeftOnlyIfThatIsAccepted() {
     follower.round();
     original.push();
-    ObjectStore readOnly =
-        intercepted(
-            original.storage(),
-            request -> {
-              if (request.startsWith("put")) {
-                throw new VarveException(ErrorCode.UNAVAILABLE, "Access denied");
-              }
-            });
+    ObjectStore readOnly = readOnly(original.storage());
 
     assertThatThrownBy(failover(readOnly, promotion)::run).hasMessageContaining("not be sealed");
     PromotionReport report = failover(readOnly, new Promotion(standby, true)).run();
@@ -369,10 +366,15 @@ class StandbyTest {
   }
 
   @Test
-  @KnownBug(id = "N4318", failsWith = "the erased file")
   void aCompletedErasureDoesNotComeBackWithAPromotion() {
     follower.round();
-    String erased = original.eraseTheLastPush();
+    AtomicInteger minutes = new AtomicInteger();
+    String erased =
+        original.eraseTheLastPush(() -> {
+          if (minutes.incrementAndGet() > 15) {
+            follower.round();
+          }
+        });
 
     assertThat(NeededFile.in(promotion.run().state()))
         .as("the erased file")
@@ -380,7 +382,21 @@ class StandbyTest {
   }
 
   @Test
-  @KnownBug(id = "N4472", failsWith = "the copy that had rotted")
+  void oneThatNoErasureWaitsForIsPromotedOnlyIfThatIsAccepted() {
+    followerOf(readOnly(original.storage()), standby).round();
+
+    assertThatThrownBy(promotion::run).hasMessageContainingAll("erased", "--accept-loss");
+    assertThat(new Promotion(copyOf(standby), true).run().faults()).isEmpty();
+    assertThat(
+            failover(copyOf(original.storage()), new Promotion(copyOf(standby), false))
+                .run()
+                .faults())
+        .isEmpty();
+    follower.round();
+    assertThat(promotion.run().faults()).isEmpty();
+  }
+
+  @Test
   void aFailoverMendsACopyThatHasRotted() {
     follower.round();
     String key = original.now().table().getLast();
@@ -409,6 +425,16 @@ class StandbyTest {
     MemoryObjectStore copy = new MemoryObjectStore(time);
     storage.list("").forEach(object -> copy.put(object.key(), storage.get(object.key())));
     return copy;
+  }
+
+  private static ObjectStore readOnly(ObjectStore storage) {
+    return intercepted(
+        storage,
+        request -> {
+          if (request.startsWith("put")) {
+            throw new VarveException(ErrorCode.UNAVAILABLE, "Access denied");
+          }
+        });
   }
 
   /** Gives each request's name to something that may fail it. */

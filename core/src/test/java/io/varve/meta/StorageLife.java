@@ -280,16 +280,16 @@ final class StorageLife {
 
   private void erase(Runnable whileASnapshotHoldsItUp) {
     push();
-    var _ = eraseTheLastPush(whileASnapshotHoldsItUp);
+    var _ = eraseTheLastPush(whileASnapshotHoldsItUp, () -> {});
   }
 
   /** Returns the key of the erased file. */
-  String eraseTheLastPush() {
-    return eraseTheLastPush(() -> {});
+  String eraseTheLastPush(Runnable eachMinute) {
+    return eraseTheLastPush(() -> {}, eachMinute);
   }
 
   /** Afterwards, no catalog in storage tells of the erased segment, unless a snapshot has it. */
-  private String eraseTheLastPush(Runnable whileASnapshotHoldsItUp) {
+  private String eraseTheLastPush(Runnable whileASnapshotHoldsItUp, Runnable eachMinute) {
     Entry erased = lastEntry();
     leader.backUp();
     var _ = catchThrowable(() -> new Restore(stoppedBy(this::kill), null, false, false).run(null));
@@ -326,6 +326,7 @@ final class StorageLife {
     }
     for (int minutes = 0; requireNonNull(leader.image().timeline().job(job)).purging(); minutes++) {
       assertThat(minutes).as("minutes until the erasure is complete").isLessThan(20);
+      eachMinute.run();
       pass(60_000);
     }
     assertNoStoredTableHas(objects, key);

@@ -19,11 +19,18 @@ final class Changes {
     return CHANGE.matcher(sql).lookingAt();
   }
 
+  static SQLException givesNoRows() {
+    return new SQLException("A change gives no rows: use executeUpdate", "07005");
+  }
+
   static String newId() {
     return "jdbc-" + UUID.randomUUID();
   }
 
-  static void requireAutoCommit(Connection connection) throws SQLException {
+  static void requireAllowed(Connection connection) throws SQLException {
+    if (connection.isReadOnly()) {
+      throw new SQLException("The connection is read-only, so it takes no change", "25006");
+    }
     if (!connection.getAutoCommit()) {
       throw new SQLFeatureNotSupportedException(
           "A change cannot be rolled back, so it needs auto-commit to be on", "0A000");

@@ -93,14 +93,14 @@ final class VarvePreparedStatement extends AvaticaPreparedStatement {
   @Override
   public ResultSet executeQuery() throws SQLException {
     if (changes) {
-      throw new SQLException("A change gives no rows: use executeUpdate", "07005");
+      throw Changes.givesNoRows();
     }
     return super.executeQuery();
   }
 
   private void checkCommits() throws SQLException {
     if (changes) {
-      Changes.requireAutoCommit(owner);
+      Changes.requireAllowed(owner);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.varve.jdbc;
 
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import org.apache.calcite.avatica.AvaticaConnection;
 import org.apache.calcite.avatica.AvaticaStatement;
@@ -17,9 +18,17 @@ final class VarveStatement extends AvaticaStatement {
   }
 
   @Override
+  public ResultSet executeQuery(String sql) throws SQLException {
+    if (Changes.isOne(sql)) {
+      throw Changes.givesNoRows();
+    }
+    return super.executeQuery(sql);
+  }
+
+  @Override
   protected void executeInternal(String sql) throws SQLException {
     if (Changes.isOne(sql)) {
-      Changes.requireAutoCommit(connection);
+      Changes.requireAllowed(connection);
       super.executeInternal(sql + "\n-- requestId " + Changes.newId());
     } else {
       super.executeInternal(sql);

@@ -128,6 +128,11 @@ public final class VarveTarget implements Target {
     return Map.of("timeout", QueryDriver.TIMEOUT.toMillis());
   }
 
+  /** Lets the stream go on, after a promotion has held it. */
+  public void readOn() {
+    control.call(client -> client.send("POST", tablePath + "/streams/" + STREAM + "/reset", ""));
+  }
+
   @Override
   public void stopReading() {
     control.once(client -> client.send("DELETE", tablePath + "/streams/" + STREAM, ""));

@@ -100,7 +100,7 @@ public final class Drill implements AutoCloseable {
             new Load.Plan(target, broker, tasks, replaces, plan.seed(), () -> 0, 0))) {
       List<Failover> failovers = new ArrayList<>();
       for (int kill = 0; kill < plan.kills(); kill++) {
-        failovers.add(failOver(load, replaces, router));
+        failovers.add(failOver(load, target, replaces, router));
       }
       survivors.keepAllBeside(count(router).commit());
       load.finishWithTotals();
@@ -116,7 +116,8 @@ public final class Drill implements AutoCloseable {
     }
   }
 
-  private Failover failOver(Load load, ReplaceSchedule replaces, Endpoints router) {
+  private Failover failOver(
+      Load load, VarveTarget target, ReplaceSchedule replaces, Endpoints router) {
     Site original = sites.getLast();
     Site standby = addSite();
     load.queries().setRate(plan.queryRate());
@@ -146,6 +147,7 @@ public final class Drill implements AutoCloseable {
               },
               Thread::startVirtualThread);
       standby.start(port, plan.shape());
+      target.readOn();
       double answering = (answered.join() - killed) / 1e9;
       Processes.await("an answer without a mark", PATIENCE, SAMPLE_GAP, () -> isCurrent(router));
       double current = (load.clock().now() - killed) / 1e9;

@@ -421,7 +421,27 @@ class JdbcDriverTest extends OnEventsCluster {
   }
 
   @Test
-  @KnownBug(id = "N4443", failsWith = "the rows of a statement that threw")
+  void aReadOnlyConnectionWritesNothing() throws SQLException {
+    String insert = "INSERT INTO guarded VALUES ('2027-01-05', 1)";
+    try (Connection connection = connect("UTC");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE guarded (__time TIMESTAMP, n BIGINT)");
+      try (PreparedStatement prepared = connection.prepareStatement(insert)) {
+        connection.setReadOnly(true);
+        assertThatThrownBy(() -> statement.executeUpdate(insert)).hasMessageContaining("read-only");
+        assertThatThrownBy(() -> statement.execute("DROP TABLE guarded"))
+            .hasMessageContaining("read-only");
+        assertThatThrownBy(prepared::executeUpdate).hasMessageContaining("read-only");
+
+        assertThat(count(statement.executeQuery("SELECT n FROM guarded"))).isZero();
+      } finally {
+        connection.setReadOnly(false);
+        statement.execute("DROP TABLE guarded");
+      }
+    }
+  }
+
+  @Test
   void anInsertThatIsSentAsAQueryIsRefusedBeforeItWrites() throws SQLException {
     try (Connection connection = connect("UTC");
         Statement statement = connection.createStatement()) {

@@ -62,9 +62,9 @@ public final class RestoreCommand implements Callable<Integer> {
     return target.connect((_, objects, metadata) -> {
       try {
         if (dryRun) {
-          preview(restoreOf(objects).preview());
+          preview(restoreOf(objects, metadata).preview());
         } else if (to != null) {
-          copy(restoreOf(MetaTarget.adopted(objects)), NodeFile.absolute(to));
+          copy(restoreOf(MetaTarget.adopted(objects), metadata), NodeFile.absolute(to));
         } else {
           restore(MetaTarget.adopted(objects), metadata);
         }
@@ -92,8 +92,8 @@ public final class RestoreCommand implements Callable<Integer> {
             Clock.SYSTEM));
   }
 
-  private Restore restoreOf(ObjectStore objects) {
-    return new Restore(objects, backup, backup == null && !force, acceptLoss);
+  private Restore restoreOf(ObjectStore objects, MetaAdmin metadata) {
+    return new Restore(objects, backup, backup == null && !force, acceptLoss, metadata.isOnACopy());
   }
 
   private static void preview(RestoreReport report) {
@@ -118,13 +118,13 @@ public final class RestoreCommand implements Callable<Integer> {
         force
             ? null
             : new RestoreGuard(witness, metadata.replicas(), target.emptiedReplicas()).check();
-    boolean onACopy = metadata.isOnACopy();
+    Restore restore = restoreOf(objects, metadata);
+    boolean onACopy = restore.mayBeACopy();
     RestoreReport report =
-        restoreOf(objects)
-            .run(
-                still,
-                state -> metadata.highestSeenBy(state, target.dataDirs()),
-                beginning -> onACopy ? leaveOriginal(beginning, metadata) : beginning);
+        restore.run(
+            still,
+            state -> metadata.highestSeenBy(state, target.dataDirs()),
+            beginning -> onACopy ? leaveOriginal(beginning, metadata) : beginning);
     if (onACopy) {
       metadata.takeOverCopy();
     }

@@ -34,6 +34,9 @@ public final class Failover {
 
   /** The original is stopped only once the standby has shown that it can take its place. */
   public PromotionReport run() {
+    if (!promotion.acceptsLoss()) {
+      progress.accept("Every file of the standby is read, which --accept-loss would leave out");
+    }
     catchUp("To promote without its later commits, leave out --from.");
     promotion.requireWhole();
     boolean sealed = seal();

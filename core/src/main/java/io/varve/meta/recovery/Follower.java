@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a {@link Standby} up with its original, which it only reads. It may be killed or paused at
- * any point, and several may run at once. One thread runs the rounds.
+ * Keeps a {@link Standby} up with its original, where it writes only its {@link Registration}. It
+ * may be killed or paused at any point, and several may run at once. One thread runs the rounds.
  */
 public final class Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
@@ -43,11 +43,16 @@ public final class Follower {
   private final boolean acceptsLoss;
   private final Clock clock;
   private final boolean promotes;
+  private final Registration registration;
   private @Nullable UUID cluster;
   private @Nullable CopiedFiles files;
   private long listedNanos;
   private Set<FileRef> lacked = Set.of();
   private boolean heldUp;
+
+  /** A file may have rotted since, and a promotion is the last chance to copy it again. */
+  private boolean trustsEarlierReads;
+
   private @Nullable CatalogImage known;
   private volatile @Nullable Sighting reached;
 
@@ -73,6 +78,8 @@ public final class Follower {
     this.target = target;
     this.standby = new Standby(target);
     this.acceptsLoss = acceptsLoss;
+    this.trustsEarlierReads = !promotes || acceptsLoss;
+    this.registration = new Registration(original, standby);
     this.clock = clock;
   }
 
@@ -98,6 +105,9 @@ public final class Follower {
     heldUp = false;
     requireWanted();
     requireSameOriginal();
+    if (!promotes) {
+      registration.beforeRound(this::requireWanted);
+    }
     CopiedFiles copied = listedFiles();
     long held = standby.commit();
     CatalogImage own = known != null && known.timeline().commit() == held ? known : ownState();
@@ -113,8 +123,10 @@ public final class Follower {
     if (!promotes) {
       standby.deleteStates(commit -> commit < sighting.commit(), this::requireWanted);
       copied.deleteDead(state, needed, this::requireWanted);
+      registration.reached(sighting.commit());
     }
     known = state;
+    trustsEarlierReads = true;
     reached = sighting;
   }
 
@@ -164,7 +176,9 @@ public final class Follower {
       Whole last = readableState();
       CopiedFiles listed = new CopiedFiles(target);
       if (last != null) {
-        listed.trust(last.state(), standby.badObjects());
+        if (trustsEarlierReads) {
+          listed.trust(last.state(), standby.badObjects());
+        }
         known = last.state();
         reached = reached == null ? last.sighting() : reached;
       }

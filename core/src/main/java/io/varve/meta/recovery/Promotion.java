@@ -47,11 +47,16 @@ public record Promotion(ObjectStore objects, boolean acceptsLoss) {
   PromotionReport run(boolean isLevel) {
     requireWhole();
     Standby standby = new Standby(objects);
+    if (!isLevel && !acceptsLoss && standby.isUnawaited()) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "The standby's follower could not write to the original, so no erasure has waited for it, and rows that were erased since its commit would be back. Nothing was changed. Give --from, or add --accept-loss and repeat those erasures.");
+    }
     standby.fence();
     Inspected last = inspect(false);
-    PromotionReport report = isLevel ? last.report().cancellingNothing() : last.report();
+    PromotionReport report = isLevel ? last.report().ofALevelStandby() : last.report();
     requireAskedFor(report);
-    CatalogImage state = report.state().cancelling(report.cancelled());
+    CatalogImage state = report.beginning();
     // The original's stores keep their rows, so an erasure must wait until they are forgotten.
     Copy.found(
         objects,

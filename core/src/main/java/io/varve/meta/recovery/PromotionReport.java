@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param seenCommit the last that a follower found in the original
  * @param faults the state's files that the standby lacks
  * @param cancelled the state's unfinished jobs that do not run again
+ * @param holdsStreams whether streams wait for the changes that the standby may lack
  */
 public record PromotionReport(
     CatalogImage state,
@@ -29,7 +30,8 @@ public record PromotionReport(
     long seenCommit,
     Instant seenAt,
     List<Verify.Fault> faults,
-    List<Long> cancelled) {
+    List<Long> cancelled,
+    boolean holdsStreams) {
 
   static PromotionReport of(Whole whole, @Nullable Sighting noted, List<Verify.Fault> faults) {
     Sighting own = whole.sighting();
@@ -40,11 +42,21 @@ public record PromotionReport(
         seen.commit(),
         Instant.ofEpochMilli(seen.wallMillis()),
         faults,
-        new UnfinishedJobs(whole.state().timeline()).toCancelBlindly());
+        new UnfinishedJobs(whole.state().timeline()).toCancelBlindly(),
+        true);
   }
 
-  PromotionReport cancellingNothing() {
-    return new PromotionReport(state, wholeAt, seenCommit, seenAt, faults, List.of());
+  PromotionReport ofALevelStandby() {
+    return new PromotionReport(state, wholeAt, seenCommit, seenAt, faults, List.of(), false);
+  }
+
+  /** What the new cluster begins with. */
+  CatalogImage beginning() {
+    return withStreamsSettled().cancelling(cancelled);
+  }
+
+  private CatalogImage withStreamsSettled() {
+    return holdsStreams ? state.holdingStreams() : state;
   }
 
   /**
@@ -72,7 +84,7 @@ public record PromotionReport(
     }
     lines.addAll(
         RestoreReport.linesOf(
-            state, original == null ? state : original.latest(), cancelled, faults));
+            withStreamsSettled(), original == null ? state : original.latest(), cancelled, faults));
     return lines;
   }
 

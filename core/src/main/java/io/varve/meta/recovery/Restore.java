@@ -28,9 +28,19 @@ import org.jspecify.annotations.Nullable;
  * @param wanted the commit of the backup to go back to, or null for the newest
  * @param replays whether to apply what was committed after that, and not go back
  * @param acceptsLoss whether to go on with commits lost or files unreadable that nobody chose
+ * @param mayBeACopy whether the original may have commits of which this storage has no trace
  */
 public record Restore(
-    ObjectStore objects, @Nullable Long wanted, boolean replays, boolean acceptsLoss) {
+    ObjectStore objects,
+    @Nullable Long wanted,
+    boolean replays,
+    boolean acceptsLoss,
+    boolean mayBeACopy) {
+
+  /** On the cluster's own storage. */
+  public Restore(ObjectStore objects, @Nullable Long wanted, boolean replays, boolean acceptsLoss) {
+    this(objects, wanted, replays, acceptsLoss, false);
+  }
 
   /** A restore that changed nothing, because it would have lost more than was asked for. */
   public static final class WouldLose extends Exception {
@@ -146,9 +156,11 @@ public record Restore(
   }
 
   private RestorePlan plan() {
-    return replays
-        ? RestorePlan.replaying(objects)
-        : RestorePlan.goingBack(objects, wanted, StoredImages.backups(objects).list());
+    RestorePlan plan =
+        replays
+            ? RestorePlan.replaying(objects)
+            : RestorePlan.goingBack(objects, wanted, StoredImages.backups(objects).list());
+    return mayBeACopy ? plan.onACopy() : plan;
   }
 
   private void requireAskedFor(RestorePlan plan, RestoreReport report) throws WouldLose {

@@ -23,22 +23,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param goesBack whether the operator has asked to drop what came after a backup
  * @param skipped why each later start could not be used
+ * @param mayLag whether the history may have gone on elsewhere, though its log is whole
  */
 record RestorePlan(
-    History history, boolean goesBack, Start start, CatalogImage state, List<String> skipped) {
+    History history,
+    boolean goesBack,
+    Start start,
+    CatalogImage state,
+    List<String> skipped,
+    boolean mayLag) {
 
   /** As much of the current history as storage has. */
   static RestorePlan replaying(ObjectStore objects) {
     History history = History.read(objects);
     RestorePlan plan =
-        new RestorePlan(history, false, history.start(), history.latest(), history.skipped());
+        new RestorePlan(
+            history, false, history.start(), history.latest(), history.skipped(), false);
     // A state short of the last may name files that are gone, and its backup is then the better.
     return history.isWhole()
             || !history.keeps(history.start().commit())
             || plan.faultsIn(objects, false).isEmpty()
         ? plan
         : new RestorePlan(
-            history, false, history.start(), history.start().image(), history.skipped());
+            history, false, history.start(), history.start().image(), history.skipped(), false);
   }
 
   /**
@@ -65,18 +72,22 @@ record RestorePlan(
           wanted == null ? "" : " of commit %d. It has those of %s".formatted(wanted, kept),
           skipped);
     }
-    return new RestorePlan(history, true, backup, backup.image(), skipped);
+    return new RestorePlan(history, true, backup, backup.image(), skipped, false);
   }
 
   /** The same plan, once more is known of the history that it ends. */
   RestorePlan knowing(History later) {
-    return new RestorePlan(later, goesBack, start, state, skipped);
+    return new RestorePlan(later, goesBack, start, state, skipped, mayLag);
+  }
+
+  RestorePlan onACopy() {
+    return new RestorePlan(history, goesBack, start, state, skipped, true);
   }
 
   List<Long> jobsToCancel() {
     UnfinishedJobs jobs = new UnfinishedJobs(state.timeline());
     List<Long> known = jobs.toCancel(history.latest().timeline(), goesBack);
-    return history.isWhole()
+    return history.isWhole() && !mayLag
         ? known
         : Stream.concat(known.stream(), jobs.toCancelBlindly().stream()).distinct().toList();
   }

@@ -7,6 +7,7 @@ import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Positions;
+import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.CatalogImage;
 import java.util.ArrayList;
@@ -99,10 +100,21 @@ public record RestoreReport(
     lines.add("Table %s: %d rows".formatted(table.name(), rows));
     Positions positions = state.positions(table.name());
     new TreeMap<>(positions.streams())
-        .forEach((name, offsets) ->
+        .forEach((name, offsets) -> {
+          StreamView stream = table.stream(name);
+          if (stream == null || !stream.held()) {
             lines.add(
                 "  stream %s reads again by itself from %s"
-                    .formatted(name, new TreeMap<>(offsets))));
+                    .formatted(name, new TreeMap<>(offsets)));
+          }
+        });
+    for (StreamView stream : table.streams()) {
+      if (stream.held()) {
+        lines.add(
+            "  stream %s waits. Repeat any lost change to its table, and then POST to /v1/tables/%s/streams/%1$s/reset"
+                .formatted(stream.name(), table.name()));
+      }
+    }
     Map<String, Long> producers = new TreeMap<>(positions.producers());
     latest.timeline().tables().stream()
         .filter(later -> later.id() == table.id())

@@ -28,6 +28,8 @@ record Standby(ObjectStore objects) {
   private static final String PREFIX = UnfinishedCopy.STANDBY;
   private static final String SEEN = PREFIX + "seen";
   private static final String BAD = PREFIX + "bad-";
+  private static final String NAME = PREFIX + "name";
+  private static final String UNAWAITED = PREFIX + "unawaited";
   private static final String FENCE = "meta/promoted";
   private static final Pattern TIME_AND_COPY = Pattern.compile("-([0-9]{1,18})-[12]");
   private static final Pattern SIGHTING = Pattern.compile("([0-9]{1,18}) ([0-9]{1,18})\n");
@@ -130,6 +132,29 @@ record Standby(ObjectStore objects) {
 
   private static String noteOf(String key) {
     return BAD + key.substring(ObjectKeys.PREFIX.length());
+  }
+
+  /** What the original knows it by. The first to ask chooses that. */
+  String name() {
+    if (!objects.has(NAME)) {
+      objects.putIfAbsent(NAME, UUID.randomUUID().toString().getBytes(UTF_8));
+    }
+    return UUID.nameUUIDFromBytes(objects.get(NAME)).toString();
+  }
+
+  /** Whether the original may have completed an erasure without waiting for it. */
+  boolean isUnawaited() {
+    return objects.has(UNAWAITED);
+  }
+
+  void noteUnawaited() {
+    objects.put(UNAWAITED, new byte[] {1});
+  }
+
+  void forgetUnawaited() {
+    if (isUnawaited()) {
+      objects.delete(UNAWAITED);
+    }
   }
 
   /** Stops every follower, for good. */

@@ -60,7 +60,7 @@ public record Limits(
   /** The default limits, with a deadline that starts now. */
   public static Limits within(Duration timeout) {
     return new Limits(
-        System.nanoTime() + timeout.toNanos(),
+        Clock.SYSTEM.nanos() + timeout.toNanos(),
         DEFAULT_MAX_BYTES,
         Integer.MAX_VALUE,
         DEFAULT_MAX_ROWS,

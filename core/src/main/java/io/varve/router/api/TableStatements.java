@@ -1,5 +1,6 @@
 package io.varve.router.api;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.DefinitionChange;
@@ -224,7 +225,7 @@ public final class TableStatements {
         };
     return once(
             sending,
-            () -> whenReady(rename.table(), change, System.nanoTime() + SEAL_PATIENCE.toNanos()))
+            () -> whenReady(rename.table(), change, Clock.SYSTEM.nanos() + SEAL_PATIENCE.toNanos()))
         .commit();
   }
 
@@ -236,7 +237,7 @@ public final class TableStatements {
         .thenCompose(outcome ->
             outcome instanceof Outcome.Refused no
                     && no.reason() == Outcome.Reason.NOT_READY
-                    && System.nanoTime() - deadline < 0
+                    && Clock.SYSTEM.nanos() - deadline < 0
                 ? whenReady(name, change, deadline)
                 : catalog.observe(outcome.expect(Outcome.Done.class).commit()));
   }

@@ -1,6 +1,7 @@
 package io.varve.router.postgres;
 
 import io.netty.channel.EventLoop;
+import io.varve.base.Clock;
 import io.varve.base.VarveException;
 import io.varve.query.sql.relation.Source;
 import io.varve.router.postgres.types.SqlState;
@@ -66,7 +67,7 @@ final class OneCommit implements AutoCloseable {
         commit = answer.commit();
         lapse =
             loop.schedule(
-                () -> lapse(read), used.left(System.nanoTime()).toNanos(), TimeUnit.NANOSECONDS);
+                () -> lapse(read), used.left(Clock.SYSTEM.nanos()).toNanos(), TimeUnit.NANOSECONDS);
       }
     } else if (!settings.isRecentEnough(answer)) {
       throw unanswerable();

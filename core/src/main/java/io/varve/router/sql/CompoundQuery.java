@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.base.Clock;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.sql.SqlPlanner;
@@ -119,13 +120,13 @@ final class CompoundQuery implements PlanRunner {
   }
 
   private CompletableFuture<RowBatch> scan(TableView table, PlannedQuery plan, boolean live) {
-    long sent = System.nanoTime();
+    long sent = Clock.SYSTEM.nanos();
     CompletableFuture<Answer> answer =
         timing.of(
             () -> tables.holding((Source.Table) plan.source()).run(SqlService.scanOf(plan), live));
     Function<Answer, RowBatch> rest =
         first -> {
-          parts.add(new Explanation.Part(plan, table.schema(), first, sent, System.nanoTime()));
+          parts.add(new Explanation.Part(plan, table.schema(), first, sent, Clock.SYSTEM.nanos()));
           return LocalStages.run(Regrouping.of(plan), 1, first.rows(), limits);
         };
     return plan.stages().size() == 1

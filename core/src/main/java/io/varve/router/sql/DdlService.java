@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.SnapshotTables;
@@ -164,7 +165,7 @@ record DdlService(
 
   /** The table and the job that fills it come in one commit, whose number is the id of both. */
   private Changed createAs(Ddl.CreateTable table, String query, DdlCall call) {
-    long deadline = System.nanoTime() + call.options().timeout().toNanos();
+    long deadline = Clock.SYSTEM.nanos() + call.options().timeout().toNanos();
     SqlQuery replace =
         call.query()
             .withSql(
@@ -198,7 +199,7 @@ record DdlService(
     Timeline timeline = tasks.metadata().latest(tasks.feed()).join();
     Job job = timeline.job(id);
     while (job != null && !job.finished()) {
-      long left = deadline - System.nanoTime();
+      long left = deadline - Clock.SYSTEM.nanos();
       if (left <= 0 || call.abandoned().isDone()) {
         throw new VarveException(
             ErrorCode.TIMEOUT,

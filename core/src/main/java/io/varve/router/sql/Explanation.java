@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.base.Clock;
 import io.varve.base.Mappers;
 import io.varve.query.exec.ScanStats;
 import io.varve.query.exec.read.ProjectionVerdict;
@@ -62,7 +63,7 @@ final class Explanation {
       Lexed query,
       long startNanos) {
     boolean withReads = query.tenant() == null;
-    Millis millis = millis(parts, startNanos, System.nanoTime());
+    Millis millis = millis(parts, startNanos, Clock.SYSTEM.nanos());
     boolean withSteps = withReads || plan.views().isEmpty();
     Map<String, Object> facts = new LinkedHashMap<>();
     if (withSteps) {

@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.http.Grant;
@@ -234,12 +235,12 @@ final class JdbcMeta extends MetaImpl {
    */
   private SqlResult answer(SqlQuery query, QueryContext context, QueryMetrics.Sample sample) {
     QueryOptions options = context.options(abandoned);
-    long deadline = System.nanoTime() + options.timeout().toNanos();
+    long deadline = Clock.SYSTEM.nanos() + options.timeout().toNanos();
     SqlResult result = ask(query, options, sample);
     for (long pause = FIRST_PAUSE.toNanos();
         result.partial() && !result.stale();
         pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
-      long left = deadline - System.nanoTime() - pause;
+      long left = deadline - Clock.SYSTEM.nanos() - pause;
       if (left < pause || abandoned.isDone()) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE,

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.router.scatter.Refusal;
@@ -45,7 +46,7 @@ final class QueryMetrics {
 
   /** One request, from its arrival. */
   final class Sample {
-    final long startNanos = System.nanoTime();
+    final long startNanos = Clock.SYSTEM.nanos();
     private volatile OfTable table = ofNoTable;
 
     /** Only for a table that exists, so that clients cannot make up labels. */
@@ -54,7 +55,7 @@ final class QueryMetrics {
     }
 
     void answered(SqlResult result) {
-      table.latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+      table.latency.record(Clock.SYSTEM.nanos() - startNanos, TimeUnit.NANOSECONDS);
       if (result.stale()) {
         table.stale.increment();
       }
@@ -67,7 +68,7 @@ final class QueryMetrics {
     }
 
     void failed(VarveException failure) {
-      table.latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+      table.latency.record(Clock.SYSTEM.nanos() - startNanos, TimeUnit.NANOSECONDS);
       table
           .failures
           .computeIfAbsent(

@@ -428,7 +428,7 @@ final class SqlService {
     }
 
     static Execution of(Lexed query, QueryOptions options, QueryLog.@Nullable Entry entry) {
-      long now = System.nanoTime();
+      long now = Clock.SYSTEM.nanos();
       Execution plain =
           new Execution(query, options, now, now + options.timeout().toNanos(), entry, null);
       return new Execution(
@@ -466,7 +466,7 @@ final class SqlService {
     }
 
     Duration left() {
-      return Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()));
+      return Duration.ofNanos(Math.max(1, deadlineNanos - Clock.SYSTEM.nanos()));
     }
 
     /** With a timeout of what is left. */
@@ -495,7 +495,7 @@ final class SqlService {
    */
   private final class TableQuery {
     private final Execution execution;
-    private final long sentNanos = System.nanoTime();
+    private final long sentNanos = Clock.SYSTEM.nanos();
     private volatile PlannedQuery plan;
     private volatile Timeline read = Timeline.EMPTY;
 
@@ -548,7 +548,7 @@ final class SqlService {
     }
 
     private SqlResult finish(Answer answer) {
-      long answeredNanos = plan.explain() ? System.nanoTime() : 0;
+      long answeredNanos = plan.explain() ? Clock.SYSTEM.nanos() : 0;
       RowBatch rows = LocalStages.run(Regrouping.of(plan), 1, answer.rows(), execution.limits());
       SqlResult result =
           new SqlResult(

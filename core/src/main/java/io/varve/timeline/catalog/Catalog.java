@@ -348,4 +348,9 @@ public final class Catalog {
     sessions.closeAll();
     return new CatalogImage(state);
   }
+
+  CatalogImage holdStreams() {
+    streams.holdAll();
+    return new CatalogImage(state);
+  }
 }

@@ -135,6 +135,11 @@ public final class CatalogImage {
     return new CatalogImage(copy);
   }
 
+  /** The same state, but with its streams {@linkplain StreamView#held held}. */
+  public CatalogImage holdingStreams() {
+    return new Catalog(this).holdStreams();
+  }
+
   /** The same state, for a new cluster to begin with. */
   public CatalogImage ofNoCluster() {
     State copy = thaw();

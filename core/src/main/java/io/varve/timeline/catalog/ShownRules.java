@@ -178,10 +178,12 @@ record ShownRules(State state) {
         .filter(id -> !running || !id.equals(stream.topicId()))
         .findFirst()
         .map(id ->
-            ("It no longer reads topic %s, of which queries may have shown rows that are not committed."
-                    + " Answers are partial and corrections wait until it reads that topic again."
-                    + " To give those rows up, reset the stream with no body, or delete it.")
-                .formatted(nameOf(table, stream, id)));
+            stream.held()
+                ? StreamView.HELD
+                : ("It no longer reads topic %s, of which queries may have shown rows that are not committed."
+                        + " Answers are partial and corrections wait until it reads that topic again."
+                        + " To give those rows up, reset the stream with no body, or delete it.")
+                    .formatted(nameOf(table, stream, id)));
   }
 
   private String nameOf(String table, StreamView stream, String topicId) {

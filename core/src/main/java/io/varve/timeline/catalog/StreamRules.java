@@ -66,7 +66,7 @@ final class StreamRules {
     if (state.rules.since(Rules.V2)) {
       rejects.requireRoomFor(table, name);
     }
-    if (old == null || !old.spec().equals(spec)) {
+    if (old == null || !old.spec().equals(spec) || old.held()) {
       new FormerSourceRules(state).beforePut(table, name, spec);
       if (old != null && goesOn(old, spec)) {
         update(table, old.withSpec(spec));
@@ -78,7 +78,10 @@ final class StreamRules {
         tasks.readsElsewhere(table, name);
         restart(table, new StreamView(name, spec, StreamView.State.STARTING, null, 0, null));
       }
-      if (old != null && state.rules.since(Rules.V4) && !old.spec().decodesLike(spec)) {
+      if (old != null
+          && state.rules.since(Rules.V4)
+          && !old.held()
+          && !old.spec().decodesLike(spec)) {
         requireNothingOwed(table, name);
       }
       Refusal.limit(
@@ -128,6 +131,29 @@ final class StreamRules {
     boolean resetting = state.rules.since(Rules.V3) && old.state() == StreamView.State.RESETTING;
     StreamView.State start = resetting ? StreamView.State.RESETTING : StreamView.State.STARTING;
     return new StreamView(old.name(), spec, start, old.topicId(), 0, null).withScale(old.scale());
+  }
+
+  /** Stops every stream, so that lost changes can be repeated before their events are read. */
+  void holdAll() {
+    for (TableView table : state.rules.since(Rules.V7) ? state.tables : List.<TableView>of()) {
+      for (StreamView stream : table.streams()) {
+        if (stream.state() == StreamView.State.RUNNING
+            || stream.state() == StreamView.State.STARTING) {
+          shown.raiseAll(table.name(), stream);
+          update(table.name(), failed(stream, StreamView.HELD).withScale(stream.scale()));
+        }
+      }
+    }
+  }
+
+  private static StreamView failed(StreamView stream, String why) {
+    return new StreamView(
+        stream.name(),
+        stream.spec(),
+        StreamView.State.FAILED,
+        stream.topicId(),
+        stream.partitions(),
+        why);
   }
 
   /** Ends all a table's tasks, so that no row which they have read is shown from now on. */
@@ -186,6 +212,10 @@ final class StreamRules {
           "A reset would read all of stream "
               + name
               + "'s topic. Correct its 'startAt' with a PUT, or delete the stream and create it again");
+    }
+    if (offsets.isEmpty() && stream.held()) {
+      restart(table, startingAgain(stream, stream.spec()));
+      return state.done();
     }
     new BackfillRules(state).streamMoved(table, name);
     if (offsets.isEmpty()) {
@@ -275,15 +305,7 @@ final class StreamRules {
     int partitions = command.ranges().size();
     String obstacle = obstacleToReading(table, stream, command);
     if (obstacle != null) {
-      update(
-          table,
-          new StreamView(
-              stream.name(),
-              stream.spec(),
-              StreamView.State.FAILED,
-              stream.topicId(),
-              stream.partitions(),
-              obstacle));
+      update(table, failed(stream, obstacle));
     } else if (partitions > stream.partitions()) {
       pinNewPartitions(table, stream, command);
       if (task.lagging() && task.partitions().isEmpty() && isAllRead(table, command)) {

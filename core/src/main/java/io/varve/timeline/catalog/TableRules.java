@@ -189,7 +189,8 @@ final class TableRules {
     String change =
         state.rules.since(Rules.V5) ? "The new definition" : "A new path or required column";
     for (Task task : table.tasks()) {
-      if (task.inherits()) {
+      // The lost history may have shown a held stream's rows by this very definition.
+      if (task.inherits() && !Objects.requireNonNull(table.stream(task.stream())).held()) {
         throw new Refusal(
             Outcome.Reason.NOT_READY,
             change

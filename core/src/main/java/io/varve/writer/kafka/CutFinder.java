@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.cluster.api.WriterApi.TopicCut;
 import io.varve.timeline.BackfillCut;
 import io.varve.timeline.CutDoubts;
@@ -34,14 +35,14 @@ record CutFinder(TopicWatch watch) {
     TopicWatch.requireNone(link.confirmLeadersBriefly());
     boolean unconfirmed = link.awaitsOpinions();
     Topic topic = TopicWatch.whole(watch.look(false));
-    long deadline = System.nanoTime() + LONGEST_SCAN.toNanos();
+    long deadline = Clock.SYSTEM.nanos() + LONGEST_SCAN.toNanos();
     Map<Integer, Long> ends = new TreeMap<>();
     Map<Integer, List<Long>> opened = new TreeMap<>();
     Map<Integer, Integer> epochs = new TreeMap<>();
     for (int partition = 0; partition < topic.ranges().size(); partition++) {
       OffsetRange range = topic.ranges().get(partition);
       var tail = new UnstableTail(topic.readableEnd(partition), range.latest());
-      while (!tail.isRead() && System.nanoTime() - deadline < 0) {
+      while (!tail.isRead() && Clock.SYSTEM.nanos() - deadline < 0) {
         for (RecordBatch batch : fetch(partition, range.epoch(), tail.next()).batches()) {
           tail.pass(batch);
         }

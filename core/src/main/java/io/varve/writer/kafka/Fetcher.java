@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.kafka.ReadMemory.Stage;
 import io.varve.writer.source.RecordSource;
@@ -112,7 +113,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
 
   /** Whether a broker has for a while sent none of the records that it has for a partition. */
   boolean isKeptWaiting() {
-    return withheld.isLate(System.nanoTime());
+    return withheld.isLate(Clock.SYSTEM.nanos());
   }
 
   List<PartitionCursor> cursors() {
@@ -161,7 +162,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
 
   /** Waits until then for the brokers that have yet to answer, and asks none again. */
   void gather(long untilNanos) {
-    for (long left; !open.isEmpty() && (left = untilNanos - System.nanoTime()) > 0; ) {
+    for (long left; !open.isEmpty() && (left = untilNanos - Clock.SYSTEM.nanos()) > 0; ) {
       hear(Duration.ofNanos(left).plusMillis(1));
     }
   }
@@ -190,7 +191,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
 
   /** A broker that has frozen would keep its partitions until a timeout, if only as a follower. */
   private void dropIfDeposed(int broker, Request request) {
-    if (System.nanoTime() - request.sentAtNanos() > SLOW_ANSWER.toNanos()
+    if (Clock.SYSTEM.nanos() - request.sentAtNanos() > SLOW_ANSWER.toNanos()
         && (link.broker(broker) == null
             || request.cursors().values().stream().anyMatch(PartitionCursor::hasNewLeader))) {
       link.hangUp(broker);
@@ -235,7 +236,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
       check |= cursor.needsCheck();
       asked.put(cursor.partition(), cursor);
     }
-    long now = System.nanoTime();
+    long now = Clock.SYSTEM.nanos();
     var answer =
         check
             ? link.send(broker, checkOf(served), 0)
@@ -316,7 +317,7 @@ final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
           withheld.hear(
               topic.partitions(),
               partition -> laneOf(asked, partition).fetchOffset(),
-              System.nanoTime());
+              Clock.SYSTEM.nanos());
           for (var each : topic.partitions()) {
             laneOf(asked, each.partitionIndex()).onFetched(each, request.sentAtNanos());
           }

@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.input.KafkaSettings;
 import io.varve.timeline.StreamSpec;
 import java.time.Duration;
@@ -272,7 +273,7 @@ final class KafkaLink implements AutoCloseable {
   }
 
   private List<Node> confirmLeaders(boolean widely, Duration forOthers) {
-    long since = System.nanoTime();
+    long since = Clock.SYSTEM.nanos();
     opinions.askAll();
     if (widely) {
       opinions.askOutsiders();

@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
@@ -81,7 +82,7 @@ public final class KafkaSource implements RecordSource {
   private volatile Duration throttled = Duration.ZERO;
   private volatile boolean struggling;
   private boolean quiet;
-  private long readAtNanos = System.nanoTime();
+  private long readAtNanos = Clock.SYSTEM.nanos();
 
   /** Kafka's client asks for OAuth tokens only at URLs that the process has listed, with commas. */
   public static void allowOauthUrls(String urls) {
@@ -101,7 +102,7 @@ public final class KafkaSource implements RecordSource {
   /** A task may pause for good, and its replies can be fetched again. */
   private void dropRepliesIfPaused() {
     Long since = idleSinceNanos;
-    if (since != null && System.nanoTime() - since > ReadMemory.PATIENCE.toNanos()) {
+    if (since != null && Clock.SYSTEM.nanos() - since > ReadMemory.PATIENCE.toNanos()) {
       thread.execute(this::disconnect);
     }
   }
@@ -201,7 +202,7 @@ public final class KafkaSource implements RecordSource {
             // The cause is left out, because the client's messages can quote a login's settings.
             throw new VarveException(ErrorCode.UNAVAILABLE, complaint(why(failure)));
           } finally {
-            idleSinceNanos = System.nanoTime();
+            idleSinceNanos = Clock.SYSTEM.nanos();
           }
         },
         thread);
@@ -224,7 +225,7 @@ public final class KafkaSource implements RecordSource {
     }
     KafkaLink brokers = link();
     long deadline =
-        System.nanoTime() + (quiet ? QUIET_HOLD : MAX_SILENCE.plus(chunkPeriod)).toNanos();
+        Clock.SYSTEM.nanos() + (quiet ? QUIET_HOLD : MAX_SILENCE.plus(chunkPeriod)).toNanos();
     while (new TopicWatch(brokers).matches(topic)) {
       if (fetcher == null || unknown == null) {
         fetcher =
@@ -240,7 +241,7 @@ public final class KafkaSource implements RecordSource {
         return new Unserved(unserved);
       }
       Fetch found = collect(brokers, topic, fetcher);
-      long left = deadline - System.nanoTime();
+      long left = deadline - Clock.SYSTEM.nanos();
       if (found != null || left <= 0) {
         quiet = found == null;
         return found == null ? new Records(List.of(), Map.of(), Map.of()) : found;
@@ -263,13 +264,13 @@ public final class KafkaSource implements RecordSource {
   private void gather(Fetcher open) {
     if (open.cursors().stream().anyMatch(PartitionCursor::hasRecords)
         && memory.held(Stage.REPLY) < MIN_FETCH_BYTES) {
-      open.gather(System.nanoTime() + GATHERING.toNanos());
+      open.gather(Clock.SYSTEM.nanos() + GATHERING.toNanos());
     }
   }
 
   /** The time that the task took since the last chunk counts towards the next one's period. */
   private Pace pace(KafkaLink brokers, Fetcher open) {
-    Duration rest = chunkPeriod.minusNanos(System.nanoTime() - readAtNanos);
+    Duration rest = chunkPeriod.minusNanos(Clock.SYSTEM.nanos() - readAtNanos);
     Duration hold = quiet ? QUIET_HOLD : rest.isPositive() ? rest : chunkPeriod;
     int millis =
         brokers.chosen(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) Math.max(1, hold.toMillis()));
@@ -289,7 +290,7 @@ public final class KafkaSource implements RecordSource {
         return explain(brokers, topic, cursor);
       }
     }
-    long start = System.nanoTime();
+    long start = Clock.SYSTEM.nanos();
     Records records = harvest(open.cursors());
     open.freeMemory();
     if (records.next().isEmpty()) {

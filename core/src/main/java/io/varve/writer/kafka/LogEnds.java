@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.base.Pools;
 import io.varve.timeline.StreamSpec;
 import java.time.Duration;
@@ -36,7 +37,7 @@ final class LogEnds implements AutoCloseable {
   private final ExecutorService thread;
   private final List<Question> waiting = new ArrayList<>();
   private final Map<Integer, Long> heard = new ConcurrentHashMap<>();
-  private long busyUntilNanos = System.nanoTime();
+  private long busyUntilNanos = Clock.SYSTEM.nanos();
   private int busyPartitions;
   private boolean closed;
 
@@ -50,7 +51,7 @@ final class LogEnds implements AutoCloseable {
   }
 
   synchronized CompletableFuture<Map<Integer, Long>> ask(Collection<Integer> partitions) {
-    Question question = new Question(partitions, System.nanoTime(), new CompletableFuture<>());
+    Question question = new Question(partitions, Clock.SYSTEM.nanos(), new CompletableFuture<>());
     if (question.atNanos() - busyUntilNanos < 0 && partitions.size() == busyPartitions) {
       waiting.add(question);
     } else if (!closed) {
@@ -84,7 +85,7 @@ final class LogEnds implements AutoCloseable {
   }
 
   private synchronized List<Question> takeAnswerable(List<PartitionCursor> cursors, boolean busy) {
-    long now = System.nanoTime();
+    long now = Clock.SYSTEM.nanos();
     busyUntilNanos = busy ? now + busyFor.toNanos() : now;
     busyPartitions = cursors.size();
     List<Question> answerable = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.Topic;
 import io.varve.writer.source.Sighting;
@@ -105,11 +106,11 @@ final class Lookout {
   }
 
   private static boolean isOld(long nanos) {
-    return System.nanoTime() - nanos >= EVERY.toNanos();
+    return Clock.SYSTEM.nanos() - nanos >= EVERY.toNanos();
   }
 
   private void inquire(Node leader, List<PartitionCursor> led) {
-    long now = System.nanoTime();
+    long now = Clock.SYSTEM.nanos();
     Map<Integer, Long> positions = new TreeMap<>();
     for (PartitionCursor cursor : led) {
       if (cursor.isCheckedAt(leader)) {
@@ -130,7 +131,7 @@ final class Lookout {
 
   private void list() {
     if (lister != null && link.isReady(lister)) {
-      listingSentAtNanos = System.nanoTime();
+      listingSentAtNanos = Clock.SYSTEM.nanos();
       var request = new MetadataRequest.Builder(List.of(link.topic()), false);
       listings.add(new Question(listingSentAtNanos, link.sendAside(lister, request)));
       lister = null;

@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.ReadSpan;
 import java.time.Duration;
@@ -86,7 +87,7 @@ final class PartitionCursor implements AutoCloseable {
   private @Nullable String damage;
   private int replica = NO_REPLICA;
   private long replicaSinceNanos;
-  private long retryAtNanos = System.nanoTime();
+  private long retryAtNanos = Clock.SYSTEM.nanos();
   private @Nullable Long unservedSinceNanos;
   private long end = UNKNOWN;
   private long highWatermark = UNKNOWN;
@@ -185,7 +186,7 @@ final class PartitionCursor implements AutoCloseable {
   /** Whether no broker has been within reach for longer than an election takes. */
   boolean isUnserved() {
     return unservedSinceNanos != null
-        && System.nanoTime() - unservedSinceNanos > KafkaLink.TIMEOUT.toNanos();
+        && Clock.SYSTEM.nanos() - unservedSinceNanos > KafkaLink.TIMEOUT.toNanos();
   }
 
   boolean hasNewLeader() {
@@ -195,7 +196,7 @@ final class PartitionCursor implements AutoCloseable {
   /** The broker to ask now, if there is one. */
   @Nullable Node broker() {
     LeaderAndEpoch leader = link.leaderOf(partition);
-    long now = System.nanoTime();
+    long now = Clock.SYSTEM.nanos();
     if (!leader.epoch.equals(leaderEpoch)) {
       leaderEpoch = leader.epoch;
       checked = false;
@@ -287,7 +288,7 @@ final class PartitionCursor implements AutoCloseable {
       unservedSinceNanos = null;
       if (FetchResponse.isPreferredReplica(answer)) {
         replica = answer.preferredReadReplica();
-        replicaSinceNanos = System.nanoTime();
+        replicaSinceNanos = Clock.SYSTEM.nanos();
         return;
       }
       if (answer.lastStableOffset() >= 0) {
@@ -296,7 +297,7 @@ final class PartitionCursor implements AutoCloseable {
         endAskedAtNanos = askedAtNanos;
         if (end < position.offset() && position.offset() <= highWatermark) {
           // The position was chosen within an open transaction. A broker holds no such fetch.
-          retryAtNanos = System.nanoTime() + KafkaLink.RETRY.toNanos();
+          retryAtNanos = Clock.SYSTEM.nanos() + KafkaLink.RETRY.toNanos();
         }
       }
       keep(answer);
@@ -346,7 +347,7 @@ final class PartitionCursor implements AutoCloseable {
   private void stumble(String why) {
     damage = why;
     replica = NO_REPLICA;
-    retryAtNanos = System.nanoTime() + RETRY_OF_DAMAGE.toNanos();
+    retryAtNanos = Clock.SYSTEM.nanos() + RETRY_OF_DAMAGE.toNanos();
   }
 
   private String complaint(Errors error) {
@@ -359,7 +360,7 @@ final class PartitionCursor implements AutoCloseable {
       throw new KafkaException(complaint(error));
     }
     replica = NO_REPLICA;
-    retryAtNanos = System.nanoTime() + KafkaLink.RETRY.toNanos();
+    retryAtNanos = Clock.SYSTEM.nanos() + KafkaLink.RETRY.toNanos();
     link.refresh();
   }
 

@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +18,7 @@ final class Pauses {
 
   /** A recurring request that brings no records. */
   final class Chore {
-    private long doneAtNanos = System.nanoTime();
+    private long doneAtNanos = Clock.SYSTEM.nanos();
     private long fetchesBefore = fetches;
 
     /**
@@ -28,14 +29,14 @@ final class Pauses {
       boolean due =
           areRecent() ? hasWaited(RATIONED_PERIOD) && fetches > fetchesBefore : hasWaited(period);
       if (due) {
-        doneAtNanos = System.nanoTime();
+        doneAtNanos = Clock.SYSTEM.nanos();
         fetchesBefore = fetches;
       }
       return due;
     }
 
     private boolean hasWaited(Duration time) {
-      return System.nanoTime() - doneAtNanos >= time.toNanos();
+      return Clock.SYSTEM.nanos() - doneAtNanos >= time.toNanos();
     }
   }
 
@@ -47,7 +48,7 @@ final class Pauses {
 
   /** Notes that a broker's pause has this much longer to run. */
   void hear(String broker, Duration left) {
-    long now = System.nanoTime();
+    long now = Clock.SYSTEM.nanos();
     long more = left.toNanos() - Math.max(0, endNanos.getOrDefault(broker, now) - now);
     if (more > 0) {
       endNanos.put(broker, now + left.toNanos());
@@ -68,13 +69,13 @@ final class Pauses {
 
   /** For how long a broker has been free to answer since some time. Negative during a pause. */
   Duration waitedFor(String broker, long sinceNanos) {
-    long now = System.nanoTime();
+    long now = Clock.SYSTEM.nanos();
     return Duration.ofNanos(
         Math.min(now - sinceNanos, now - endNanos.getOrDefault(broker, sinceNanos)));
   }
 
   boolean isPaused(String broker) {
-    return waitedFor(broker, System.nanoTime()).isNegative();
+    return waitedFor(broker, Clock.SYSTEM.nanos()).isNegative();
   }
 
   boolean anyIsPaused() {
@@ -82,13 +83,13 @@ final class Pauses {
   }
 
   boolean areRecent() {
-    long now = System.nanoTime();
+    long now = Clock.SYSTEM.nanos();
     return endNanos.values().stream().anyMatch(end -> now - end < LATELY.toNanos());
   }
 
   /** At most that wait, but none that outlasts a pause. */
   Duration shorten(Duration wait) {
-    long now = System.nanoTime();
+    long now = Clock.SYSTEM.nanos();
     return endNanos.values().stream()
         .map(end -> Duration.ofNanos(end - now))
         .filter(Duration::isPositive)

@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ public final class ReadMemory {
     /** It may block, and throws {@link CancellationException} once the account is closed. */
     void take(Stage stage, long bytes) {
       if (firstNeedNanos == null) {
-        firstNeedNanos = System.nanoTime();
+        firstNeedNanos = Clock.SYSTEM.nanos();
       }
       synchronized (ReadMemory.this) {
         if (held.keySet().stream().allMatch(own -> own.compareTo(stage) < 0)) {
@@ -115,11 +116,11 @@ public final class ReadMemory {
     private void awaitTurn(Part part, long bytes) {
       part.waiting.add(this);
       try {
-        long since = System.nanoTime();
+        long since = Clock.SYSTEM.nanos();
         while (!closed && !(part.waiting.peek() == this && part.fits(bytes))) {
           ReadMemory.this.wait(PATIENCE.toMillis());
-          if (part.waiting.peek() == this && System.nanoTime() - since >= PATIENCE.toNanos()) {
-            since = System.nanoTime();
+          if (part.waiting.peek() == this && Clock.SYSTEM.nanos() - since >= PATIENCE.toNanos()) {
+            since = Clock.SYSTEM.nanos();
             accounts.stream().filter(Account::holdsReplies).forEach(other -> other.onWanted.run());
           }
         }
@@ -166,7 +167,7 @@ public final class ReadMemory {
     /** Only records need memory, so this tells when they began to arrive. */
     Duration sinceFirstNeed() {
       Long first = firstNeedNanos;
-      return first == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - first);
+      return first == null ? Duration.ZERO : Duration.ofNanos(Clock.SYSTEM.nanos() - first);
     }
 
     boolean holdsReplies() {

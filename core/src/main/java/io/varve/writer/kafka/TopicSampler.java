@@ -2,6 +2,7 @@ package io.varve.writer.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.base.Clock;
 import io.varve.base.Pools;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command.OffsetRange;
@@ -52,10 +53,10 @@ public final class TopicSampler {
         }
       }
       StringBuilder lines = new StringBuilder();
-      long deadline = System.nanoTime() + PATIENCE.toNanos();
+      long deadline = Clock.SYSTEM.nanos() + PATIENCE.toNanos();
       while (from.entrySet().stream()
               .anyMatch(at -> at.getValue().offset() < topic.readableEnd(at.getKey()))
-          && System.nanoTime() - deadline < 0
+          && Clock.SYSTEM.nanos() - deadline < 0
           && source.fetch(topic, from).join() instanceof Records read) {
         from.putAll(read.next());
         read.records().forEach(record -> add(record, lines));

@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.Topic;
@@ -243,7 +244,7 @@ record TopicWatch(KafkaLink link) {
 
   /** Asks a partition's leader. It is null if that does not answer. */
   @Nullable AbstractResponse call(int partition, AbstractRequest.Builder<?> request) {
-    long since = System.nanoTime();
+    long since = Clock.SYSTEM.nanos();
     CompletableFuture<ClientResponse> answer = null;
     while (!areLate(List.of(partition), since)) {
       Node leader = link.leaderOf(partition).leader.orElse(null);
@@ -264,7 +265,7 @@ record TopicWatch(KafkaLink link) {
 
   private Map<Integer, LogPosition> offsets(
       Collection<Integer> partitions, long which, IsolationLevel level) {
-    long since = System.nanoTime();
+    long since = Clock.SYSTEM.nanos();
     Map<Integer, LogPosition> found = new TreeMap<>();
     List<Integer> missing = new ArrayList<>(partitions);
     while (!missing.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.timeline.command.LogPosition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ final class UnknownEnds {
 
   private final KafkaLink link;
   private final SortedMap<Integer, LogPosition> positions;
-  private final long sinceNanos = System.nanoTime();
+  private final long sinceNanos = Clock.SYSTEM.nanos();
   private final List<CompletableFuture<Boolean>> answers = new ArrayList<>();
   private final Pauses.Chore asking;
 
@@ -53,7 +54,7 @@ final class UnknownEnds {
   @Nullable String why() {
     for (var each : positions.entrySet()) {
       if (each.getValue().offset() < 0
-          || System.nanoTime() - sinceNanos > KafkaLink.TIMEOUT.toNanos()) {
+          || Clock.SYSTEM.nanos() - sinceNanos > KafkaLink.TIMEOUT.toNanos()) {
         return link.whyUnserved(each.getKey());
       }
     }

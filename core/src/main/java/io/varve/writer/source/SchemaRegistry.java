@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
@@ -113,7 +114,7 @@ public final class SchemaRegistry {
       return UnaryOperator.identity();
     }
     SchemaRegistry asked = new SchemaRegistry(registry, spec, lag);
-    return records -> asked.resolve(records, System.nanoTime());
+    return records -> asked.resolve(records, Clock.SYSTEM.nanos());
   }
 
   /** The lag counts from a time by which all these records had been produced. */
@@ -137,10 +138,10 @@ public final class SchemaRegistry {
 
   /** The node may only have lagged for longer. The pauses between these questions double. */
   private void checkIfDue(int id, Guess guess) {
-    if (!guess.isDue(System.nanoTime())) {
+    if (!guess.isDue(Clock.SYSTEM.nanos())) {
       return;
     }
-    guesses.put(id, new Guess(guess.madeAtNanos(), System.nanoTime()));
+    guesses.put(id, new Guess(guess.madeAtNanos(), Clock.SYSTEM.nanos()));
     // A stream needs no registry for the schemas that it has, so nothing waits for the outcome.
     var _ =
         CompletableFuture.runAsync(
@@ -185,7 +186,7 @@ public final class SchemaRegistry {
     }
     boolean patient = likely && missed.getIfPresent(id) == null;
     while (true) {
-      boolean last = !patient || System.nanoTime() - deadline >= 0;
+      boolean last = !patient || Clock.SYSTEM.nanos() - deadline >= 0;
       try {
         WriterSchema schema = load(id, last);
         missed.invalidate(id);
@@ -229,7 +230,7 @@ public final class SchemaRegistry {
     if (owner.equals(context + subject)) {
       home = context;
     } else if (home == null && last && mayBeHome(context)) {
-      guesses.putIfAbsent(id, new Guess(System.nanoTime(), System.nanoTime()));
+      guesses.putIfAbsent(id, new Guess(Clock.SYSTEM.nanos(), Clock.SYSTEM.nanos()));
     } else if (!context.equals(home)) {
       throw new VarveException(
           ErrorCode.NOT_FOUND,

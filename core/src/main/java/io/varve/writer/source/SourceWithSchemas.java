@@ -1,5 +1,6 @@
 package io.varve.writer.source;
 
+import io.varve.base.Clock;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.ReadSpan;
@@ -55,7 +56,7 @@ public final class SourceWithSchemas implements RecordSource {
     if (read.next().entrySet().stream()
         .anyMatch(next -> next.getValue().offset() > ends.getOrDefault(next.getKey(), 0L))) {
       ends.putAll(read.ends());
-      endsAtNanos = System.nanoTime();
+      endsAtNanos = Clock.SYSTEM.nanos();
     }
     return read.with(registry.resolve(read.records(), endsAtNanos));
   }

@@ -1,6 +1,5 @@
 package io.varve.writer.stream;
 
-import io.varve.base.Clock;
 import io.varve.base.Suspects;
 import io.varve.base.VarveException;
 import io.varve.cluster.ErasedRows;
@@ -27,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,7 @@ final class ChunkDecoder {
   private final Executor helpers;
   private final int threads;
   private final SuspectRecords suspects;
-  private final Clock clock;
+  private final LongSupplier calendar;
 
   private final List<RecordReader> readers = new ArrayList<>();
   private final NearKeyTally nearKeys = new NearKeyTally();
@@ -71,9 +71,16 @@ final class ChunkDecoder {
   private boolean grown;
   private @Nullable Executor elsewhere;
 
+  /**
+   * @param calendar the time by which an event is too far ahead
+   */
   ChunkDecoder(
-      TableSchema schema, Executor helpers, int threads, SuspectRecords suspects, Clock clock) {
-    this.clock = clock;
+      TableSchema schema,
+      Executor helpers,
+      int threads,
+      SuspectRecords suspects,
+      LongSupplier calendar) {
+    this.calendar = calendar;
     this.suspects = suspects;
     this.schema = schema;
     this.helpers = helpers;
@@ -130,7 +137,7 @@ final class ChunkDecoder {
     for (int nth = 0; nth < count; nth++) {
       RecordReader reader = readers.get(nth);
       reader.setWindow(
-          TimeWindow.retained(schema, nowMillis).upToMaxFuture(schema, clock.wallMillis()));
+          TimeWindow.retained(schema, nowMillis).upToMaxFuture(schema, calendar.getAsLong()));
       int first = records.size() * nth / count;
       PackedRecords own = packed.subList(first, records.size() * (nth + 1) / count);
       Executor usual = nth == count - 1 ? Runnable::run : helpers;
@@ -172,7 +179,7 @@ final class ChunkDecoder {
             null,
             schema.archivedBefore());
     Slice narrow =
-        new ChunkDecoder(older, helpers, threads, suspects, clock).parseAll(records, nowMillis);
+        new ChunkDecoder(older, helpers, threads, suspects, calendar).parseAll(records, nowMillis);
     if (narrow == null) {
       return null;
     }
@@ -260,7 +267,7 @@ final class ChunkDecoder {
     int measured = 0;
     SortedMap<Integer, RejectedRecord> rejects = new TreeMap<>();
     LatestEvents latest = new LatestEvents();
-    long plausible = clock.wallMillis() + CLOCK_SLACK_MILLIS;
+    long plausible = calendar.getAsLong() + CLOCK_SLACK_MILLIS;
     boolean trusted = !suspects.blamesAny();
 
     for (int nth = 0; nth < records.size(); nth++) {

@@ -156,7 +156,7 @@ final class RejectRewriter {
             Runnable::run,
             1,
             new SuspectRecords(env.suspects(), table.id(), stream),
-            Clock.SYSTEM);
+            Clock.SYSTEM::wallMillis);
     decoder.leaveOut(ErasedRows.of(table), null);
     decoder.nearKeys().recall(Task.otherFieldsOf(table.tasksOf(stream)));
     var schemas =

@@ -23,7 +23,15 @@ final class RetentionClock {
   }
 
   long millis() {
-    long elapsed = TimeUnit.NANOSECONDS.toMillis(clock.nanos() - heardAtNanos);
-    return Math.min(clock.wallMillis(), heardMillis + elapsed);
+    return Math.min(clock.wallMillis(), metadataMillis());
+  }
+
+  /** The time by which it finds a record too far ahead, which also takes both. */
+  long laterMillis() {
+    return Math.max(clock.wallMillis(), metadataMillis());
+  }
+
+  private long metadataMillis() {
+    return heardMillis + TimeUnit.NANOSECONDS.toMillis(clock.nanos() - heardAtNanos);
   }
 }

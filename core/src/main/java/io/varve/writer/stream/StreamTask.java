@@ -111,8 +111,9 @@ public final class StreamTask {
     helpers = env.background();
     backlogs = env.backlogs();
     suspects = new SuspectRecords(env.suspects(), table.id(), stream);
-
-    decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
+    retentionClock = new RetentionClock(loop);
+    decoder =
+        new ChunkDecoder(schema, helpers, limits.threads(), suspects, retentionClock::laterMillis);
     decoder.leaveOut(ErasedRows.of(table), topicId);
     recallOtherFields(table);
     channel = new TaskChannel(task, loop, env.metadata());
@@ -124,7 +125,6 @@ public final class StreamTask {
     lag = new Lag(limits.backlogRecords(), task.lagging());
     backlog = new Backlog(loop, source::receiving, task.lagging());
     finalizedProtocol = env.finalizedProtocol();
-    retentionClock = new RetentionClock(loop);
     loop.await(channel.ended(), _ -> release(), _ -> release());
   }
 
@@ -159,7 +159,9 @@ public final class StreamTask {
       if (!schema.equals(table.schema())) {
         schema = table.schema();
         List<Long> known = decoder.nearKeys().otherFields();
-        decoder = new ChunkDecoder(schema, helpers, limits.threads(), suspects, loop);
+        decoder =
+            new ChunkDecoder(
+                schema, helpers, limits.threads(), suspects, retentionClock::laterMillis);
         decoder.nearKeys().recall(known);
       }
       decoder.leaveOut(ErasedRows.of(table), topicId);

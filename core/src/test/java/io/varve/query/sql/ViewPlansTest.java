@@ -2,6 +2,7 @@ package io.varve.query.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
@@ -108,6 +109,20 @@ class ViewPlansTest {
     assertThat(plan.fits(later)).isFalse();
     assertThat(planner.plan(query, later).columns()).extracting(Column::name).containsExactly("k");
     assertThat(planner.cached(query, later)).isNotNull();
+  }
+
+  @Test
+  @KnownBug(id = "N4754", failsWith = "the plan of the old invoice")
+  void aViewThatWasReplacedSinceASnapshotDoesNotChangeItsAnswer() {
+    var then = (TimelineTables) with("SELECT spend FROM t WHERE fee > 1", "t");
+    var today = (TimelineTables) with("SELECT spend FROM t WHERE fee > 2", "t");
+    Timeline tables = today.timeline().withTablesAt("s", then.timeline().through(then.views()));
+    Lexed query = lexed("SELECT SUM(spend) FROM v AT SNAPSHOT 's'");
+
+    assertThat(planner.plan(query, new TimelineTables(tables, _ -> null, today.views())).stages())
+        .as("the plan of the old invoice")
+        .isEqualTo(
+            planner.plan(query, new TimelineTables(tables, _ -> null, then.views())).stages());
   }
 
   /** The catalog notes in a view that its table is now named "old". */

@@ -2,10 +2,11 @@ package io.varve.router.scatter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Clock;
 import io.varve.base.Loop;
+import io.varve.base.SteadyClock;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.metadata.TimelineFeed;
-import io.varve.known.KnownBug;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Timeline;
@@ -20,7 +21,21 @@ class SuspendedRouterTest {
   private long sleptMillis;
   private long confirmedAt;
 
+  private final class Jvm implements Clock {
+    @Override
+    public long nanos() {
+      return awake.nanos();
+    }
+
+    @Override
+    public long wallMillis() {
+      return awake.wallMillis() + sleptMillis;
+    }
+  }
+
   private final class Machine implements Loop {
+    private final Clock clock = new SteadyClock(new Jvm(), new Jvm()::wallMillis);
+
     @Override
     public void execute(Runnable task) {
       awake.execute(task);
@@ -33,12 +48,12 @@ class SuspendedRouterTest {
 
     @Override
     public long nanos() {
-      return awake.nanos();
+      return clock.nanos();
     }
 
     @Override
     public long wallMillis() {
-      return awake.wallMillis() + sleptMillis;
+      return clock.wallMillis();
     }
   }
 
@@ -77,18 +92,18 @@ class SuspendedRouterTest {
   }
 
   @Test
-  @KnownBug(id = "N4250", failsWith = "stale after an hour's sleep")
   void whatWasConfirmedBeforeASuspensionIsStaleAfterIt() {
+    Machine machine = new Machine();
     Freshness freshness =
-        new Snapshots(new Machine(), new NoStores(), null, new Feed(), CompletableFuture::new)
+        new Snapshots(machine, new NoStores(), null, new Feed(), CompletableFuture::new)
             .freshness();
     awake.run(8_000);
     confirmedAt = awake.nanos();
     awake.run(100);
-    assertThat(freshness.staleFor(awake.nanos())).as("stale at first").isFalse();
+    assertThat(freshness.staleFor(machine.nanos())).as("stale at first").isFalse();
 
     sleptMillis = Duration.ofHours(1).toMillis();
 
-    assertThat(freshness.staleFor(awake.nanos())).as("stale after an hour's sleep").isTrue();
+    assertThat(freshness.staleFor(machine.nanos())).as("stale after an hour's sleep").isTrue();
   }
 }

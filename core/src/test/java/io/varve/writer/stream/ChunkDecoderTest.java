@@ -43,7 +43,7 @@ final class ChunkDecoderTest {
                 threads,
                 3,
                 new SuspectRecords(Suspects.none(), 1, "s"),
-                Clock.SYSTEM)
+                Clock.SYSTEM::wallMillis)
             .decode(records, 0);
 
     assertThat(helpers).hasValue(2);
@@ -61,7 +61,11 @@ final class ChunkDecoderTest {
     var suspects = new SuspectRecords(Suspects.none(), 1, "s");
     var decoder =
         new ChunkDecoder(
-            new WriterRig(1).table().schema(), Runnable::run, 3, suspects, Clock.SYSTEM);
+            new WriterRig(1).table().schema(),
+            Runnable::run,
+            3,
+            suspects,
+            Clock.SYSTEM::wallMillis);
     var _ = decoder.decode(ids().mapToObj(ChunkDecoderTest::record).toList(), 0);
     assertThat(longsIn(decoder, Collections.newSetFromMap(new IdentityHashMap<>())))
         .isGreaterThan(RECORDS);
@@ -117,7 +121,11 @@ final class ChunkDecoderTest {
     // Retention's clock stands far behind, as it does after an outage.
     DecodedRecords chunk =
         new ChunkDecoder(
-                schema, Runnable::run, 1, new SuspectRecords(Suspects.none(), 1, "s"), Clock.SYSTEM)
+                schema,
+                Runnable::run,
+                1,
+                new SuspectRecords(Suspects.none(), 1, "s"),
+                Clock.SYSTEM::wallMillis)
             .decode(
                 List.of(
                     stamped(0, now, 11),
@@ -150,7 +158,11 @@ final class ChunkDecoderTest {
 
     DecodedRecords chunk =
         new ChunkDecoder(
-                schema, Runnable::run, 1, new SuspectRecords(Suspects.none(), 1, "s"), Clock.SYSTEM)
+                schema,
+                Runnable::run,
+                1,
+                new SuspectRecords(Suspects.none(), 1, "s"),
+                Clock.SYSTEM::wallMillis)
             .decode(List.of(stamped(0, now - 9, 1), stamped(0, nextYear, 2), bad), 0);
 
     assertThat(chunk.rows().rows().rows()).isEqualTo(2);

@@ -88,7 +88,11 @@ final class OlderRecordsTest {
         rig.table().schema().transformedBy(Transform.of(List.of(), List.of(), "id <> 5"));
     var decoder =
         new ChunkDecoder(
-            schema, Runnable::run, 2, new SuspectRecords(Suspects.none(), 1, "s"), Clock.SYSTEM);
+            schema,
+            Runnable::run,
+            2,
+            new SuspectRecords(Suspects.none(), 1, "s"),
+            Clock.SYSTEM::wallMillis);
     int count = 2 * ChunkDecoder.MIN_SLICE_RECORDS;
     var older = new OlderRecords(count - 9, Map.of("first", List.of(0L)));
     decoder.leaveOut(

@@ -67,7 +67,8 @@ final class RowCost {
             .toList();
     var replies = new Replies();
     var suspects = new SuspectRecords(Suspects.none(), 1, "s");
-    var decoder = new ChunkDecoder(schema, Runnable::run, slices, suspects, Clock.SYSTEM);
+    var decoder =
+        new ChunkDecoder(schema, Runnable::run, slices, suspects, Clock.SYSTEM::wallMillis);
     ByteBuf wire = Unpooled.buffer();
     int commits = Math.ceilDiv(EVENTS_A_ROUND, perChunk * chunksOfCommit);
     long events = (long) commits * chunksOfCommit * perChunk;

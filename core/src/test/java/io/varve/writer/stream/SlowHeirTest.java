@@ -45,9 +45,23 @@ class SlowHeirTest {
   }
 
   @Test
-  @KnownBug(id = "N4251", failsWith = "the row that was shown")
   void anHeirTakesAShownRowThatItsClockPutsBeyondMaxFuture() {
     handOverAShownRow(Duration.ofHours(2));
+
+    assertThat(rig.committed()).as("the row that was shown").containsExactly(7L);
+  }
+
+  @Test
+  @KnownBug(id = "N4751", failsWith = "the row that was shown")
+  void anHeirTakesARowThatAFastPredecessorHasShown() {
+    limitFutureTo(Duration.ofHours(1));
+    rig.withStream();
+    Duration ahead = Duration.ofHours(2);
+    restartWith(ahead.negated());
+    show(rig.loop.wallMillis() + ahead.toMillis());
+
+    restartWith(Duration.ZERO);
+    rig.loop.run(3_000);
 
     assertThat(rig.committed()).as("the row that was shown").containsExactly(7L);
   }
@@ -55,11 +69,19 @@ class SlowHeirTest {
   private void handOverAShownRow(Duration behind) {
     limitFutureTo(Duration.ofHours(1));
     rig.withStream();
-    rig.topic.add(0, "{\"ts\":" + rig.loop.wallMillis() + ",\"id\":7}");
+    show(rig.loop.wallMillis());
+    restartWith(behind);
+    rig.loop.run(3_000);
+  }
+
+  private void show(long time) {
+    rig.topic.add(0, "{\"ts\":" + time + ",\"id\":7}");
     rig.loop.run(400);
     assertThat(rig.visible()).containsExactly(7L);
     assertThat(rig.committed()).isEmpty();
+  }
 
+  private void restartWith(Duration behind) {
     rig.feedLags = true; // Or the rig would start the heir, on its own clock.
     rig.restartWriter();
     rig.loop.run(50);
@@ -78,7 +100,6 @@ class SlowHeirTest {
     rig.tasks.put(task.id(), heir);
     heir.start();
     rig.feedLags = false;
-    rig.loop.run(3_000);
   }
 
   private void limitFutureTo(Duration maxFuture) {
