@@ -113,13 +113,12 @@ final class Reaper {
     if (sweep != null && sweep.advance()) {
       for (Round round : due.keySet().stream().filter(sweep::serves).toList()) {
         Job erasure = Objects.requireNonNull(due.get(round));
-        if (clearDisks(erasure)
-            && clearStandbys(erasure, sweep)
-            && clearLog(erasure)
-            && clearBeginnings(erasure)) {
+        if (sweep.cleared.contains(round)
+            || (clearDisks(erasure) && clearLog(erasure) && clearBeginnings(erasure))) {
+          sweep.cleared.add(round);
           if (round.early()) {
             doneEarly.add(round);
-          } else {
+          } else if (clearStandbys(erasure, sweep)) {
             leader.submit(new Command.ConfirmErased(erasure.id()));
           }
         }
@@ -139,6 +138,7 @@ final class Reaper {
    */
   private final class Sweep {
     private final Set<Round> rounds;
+    private final Set<Round> cleared = new HashSet<>();
     private final long commit = leader.image().timeline().commit();
     private final long begunNanos = loop.nanos();
     private final Set<String> uploads = new HashSet<>(unfinished.abortSeenFor(PATIENCE_OF_ERASURE));
