@@ -6,6 +6,6 @@
 
 **Cause.** It follows Java's `replace`.
 
-**Still open.** The same statement over HTTP must keep its answer, and the binder does not know which protocol a statement came by.
+**Fix.** Over Postgres it now has that meaning, by [a mode of the binder](../postgres-meanings.md). The same statement over HTTP keeps its answer.
 
 **Test.** `PostgresTest.emptyTextIsNeverReplaced`

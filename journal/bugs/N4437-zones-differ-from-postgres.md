@@ -6,6 +6,6 @@
 
 **Cause.** Not traced for each. Zones are read by Java's rules, except for a constant offset.
 
-**Still open.** The null zone is fixed, as N4491. No fix has been tried for the others.
+**Fix.** In [a mode of the binder](../postgres-meanings.md), a date is an instant before `AT TIME ZONE`, and `localtimestamp` has no zone. `CET` and its like have no summer time there. An offset from a column and `GMT+3` in a time are refused, since most who write them mean the opposite of what Postgres does. The null zone was N4491.
 
-**Test.** `PostgresTest.zonesAreReadAsInPostgres`. The tests' values are those that testers gave for Postgres, or follow from its manual.
+**Test.** `PostgresTest.zonesAreReadAsInPostgres` and `whatWouldDifferIsAnError`.

@@ -6,6 +6,6 @@
 
 **Cause.** Not traced for each. A query over Postgres is bound as any other is.
 
-**Still open.** No fix has been tried.
+**Fix.** Each has Postgres's meaning in [a mode of the binder](../postgres-meanings.md).
 
-**Test.** `PostgresTest.soAreRareUnitsAndCasts`. The tests' values are those that testers gave for Postgres, or follow from its manual.
+**Test.** `PostgresTest.soAreRareUnitsAndCasts`.

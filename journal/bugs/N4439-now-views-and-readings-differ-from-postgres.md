@@ -6,6 +6,6 @@
 
 **Cause.** Each statement takes its own time, a view's text is bound in its reader's zone, and results have one type for times.
 
-**Still open.** No fix has been tried.
+**Fixed in part.** A transaction now keeps its time. The other two are open. A view would have to fix its constants in its maker's zone while its functions follow its reader's, and a result's columns have no type for a reading.
 
-**Test.** Three marked methods of `PostgresTest`.
+**Test.** `PostgresTest.nowStandsStillInATransaction`, and two marked methods of that class.

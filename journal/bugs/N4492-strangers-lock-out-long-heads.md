@@ -6,7 +6,8 @@
 
 **Cause.** A token is seen only when its head is complete. Until then a head of over about 2 KB draws on the share of callers without one, and a full share refuses the newcomer.
 
-**Still open.** The largest holder should give way instead. But a closed connection frees its memory only later, so the newcomer would have to stop reading until then, or N4356 would be back.
-That fix stays, since without it such callers can end the router.
+**Fix.** The connection that has drawn on the share for longest gives way. A closed one frees its memory only later, so the newcomer may use that room at once, but all such loans together are at most one more share. Evicting the largest holder would have let many heads just smaller than a browser's keep it out.
+
+**Cost.** Callers without a token can briefly hold a sixteenth of the budget, and not a thirty-second.
 
 **Test.** `StrangersTest.stalledHeadsLeaveRoomForATokenBehindCookies`

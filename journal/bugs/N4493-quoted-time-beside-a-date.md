@@ -7,6 +7,6 @@ Beside a result of `AT TIME ZONE`, an offset likewise counts, while Postgres dro
 
 **Cause.** The fix for N4152 reads parameters and casts by Postgres's rules. A bare literal is still read as an instant, as in 0.6.0.
 
-**Still open.** The same statement over HTTP must keep its answer, and the binder does not know which protocol a statement came by.
+**Fix.** In [a mode of the binder](../postgres-meanings.md), quoted text loses its offset beside times without a zone, and its time of day beside dates. The same statement over HTTP keeps its answer.
 
 **Test.** `PostgresTest.quotedTextBesideADateIsADate`

@@ -6,4 +6,8 @@
 
 **Cause.** Statements over that protocol are translated into Varve's SQL, whose functions, casts and orders keep their own meanings.
 
-**Not fixed.** No fix has been tried since that review. The marked test is `PostgresTest.anExpressionGivesWhatItDoesInPostgres`.
+**Fix.** Statements over Postgres are bound in [a mode of the binder](../postgres-meanings.md), which gives Postgres's figure or an error. `PostgresTest.anExpressionGivesWhatItDoesInPostgres` and `whatWouldDifferIsAnError` show it.
+
+**Cost.** Answers over that protocol change for programs that relied on Varve's meanings. A sum of `bigint`s and a result of `EXTRACT` arrive as `numeric`.
+
+**Still open.** Emoji, a quotient's digits after the 16th, the choice among a pattern's alternatives, and an array as text. Those need changes to the engine or new types of results. The marked test is `PostgresTest.soDoEmojiLongQuotientsAndAlternatives`.

@@ -4,6 +4,8 @@
 
 **Cause,** read from the code. `Scatter.past` fetches the lock's whole input from the metadata leader for each query, and derives a timeline from it. Neither is shared or charged, and both come before `ViewTurns`.
 
-**Open.** Queries could share one input for each lock, as `NamedSnapshots` does for names. Each must still renew the lock, and learn that it has ended.
+**Fix.** `LockInputs` keeps four inputs, as `NamedSnapshots` does. An input changes with a rename, a swap or an erasure, so each query first gets the leader's latest commit, and those are part of the key. That also tells it if the lock has ended.
 
-**Test.** `LockInputsTest`, marked as a known bug.
+**Cost.** A router keeps up to four inputs after their locks have ended.
+
+**Test.** `LockInputsTest`.

@@ -61,9 +61,14 @@ public final class Shares {
 
     /** A writer's only holding may pass its share, since one batch can be a whole budget. */
     boolean growTo(long total) {
+      return growTo(total, 0);
+    }
+
+    /** The same, where the caller is about to give some bytes back. */
+    boolean growTo(long total, long leaving) {
       synchronized (Shares.this) {
         long more = total - bytes;
-        boolean fits = more <= (writes && own() == bytes ? capacity - used : room());
+        boolean fits = more - leaving <= (writes && own() == bytes ? capacity - used : room());
         if (fits) {
           add(more);
         }

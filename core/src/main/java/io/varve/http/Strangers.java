@@ -5,7 +5,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections that have shown no valid token yet. What they send is paid for from the share of
@@ -31,6 +33,14 @@ final class Strangers {
   private final Shares budget;
   private final SequencedSet<Channel> oldestFirst = new LinkedHashSet<>();
 
+  /**
+   * Those that draw on the share, in the order in which they began to. It guards what they hold.
+   */
+  private final SequencedSet<Meter> holders = new LinkedHashSet<>();
+
+  /** What closed connections have yet to free. It is at most one share more. */
+  private long leaving;
+
   Strangers(Shares budget) {
     this.budget = budget;
   }
@@ -48,12 +58,16 @@ final class Strangers {
     return true;
   }
 
-  /** Stands before a connection's decoder until it has shown a token. Used only on its loop. */
+  /** Stands before a connection's decoder until it has shown a token. Others only evict it. */
   final class Meter extends ChannelInboundHandlerAdapter {
     private final Shares.Holding holding = budget.open(Tokens.NOBODY);
 
     /** It counts all heads so far, since the decoder does not tell what it still has. */
     private long bytes;
+
+    private long held;
+    private boolean evicted;
+    private @Nullable Channel channel;
 
     /** Whether the connection should end with its next response, which frees all that it holds. */
     boolean spent() {
@@ -65,8 +79,33 @@ final class Strangers {
       bytes -= weightOf(content);
     }
 
+    /** A head that comes at once takes the room of those that have stalled. */
+    private boolean pay() {
+      while (true) {
+        Meter oldest;
+        synchronized (holders) {
+          if (evicted) {
+            return false;
+          } else if (holding.growTo(bytes, leaving)) {
+            held = bytes;
+            holders.add(this);
+            return true;
+          }
+          oldest = holders.isEmpty() ? this : holders.getFirst();
+          if (oldest.equals(this) || leaving + oldest.held > holding.most()) {
+            return false;
+          }
+          holders.remove(oldest);
+          oldest.evicted = true;
+          leaving += oldest.held;
+        }
+        Objects.requireNonNull(oldest.channel).close();
+      }
+    }
+
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+      channel = context.channel();
       synchronized (oldestFirst) {
         oldestFirst.add(context.channel());
       }
@@ -79,7 +118,7 @@ final class Strangers {
         while (input.isReadable() && !context.isRemoved()) {
           ByteBuf piece = input.readSlice(Math.min(input.readableBytes(), PIECE_BYTES));
           bytes += weightOf(piece);
-          if (bytes > FREE_BYTES && !holding.growTo(bytes)) {
+          if (bytes > FREE_BYTES && !pay()) {
             context.close();
             return;
           }
@@ -95,7 +134,11 @@ final class Strangers {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-      holding.close();
+      synchronized (holders) {
+        holding.close();
+        holders.remove(this);
+        leaving -= evicted ? held : 0;
+      }
       synchronized (oldestFirst) {
         oldestFirst.remove(context.channel());
       }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the tables and the views that its text names
  * @param zone the one that it was made in, if another could change its rows
  * @param readsClock whether the current time could
+ * @param postgres whether its text means what it does in Postgres, whoever reads it
  */
 @Since(6)
 public record View(
@@ -25,8 +26,19 @@ public record View(
     List<Column> columns,
     List<Input> inputs,
     @Nullable String zone,
-    boolean readsClock) {
+    boolean readsClock,
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean postgres) {
   public static final Order<String, View> ORDER = Order.by(View::name);
+
+  public View(
+      String name,
+      String sql,
+      List<Column> columns,
+      List<Input> inputs,
+      @Nullable String zone,
+      boolean readsClock) {
+    this(name, sql, columns, inputs, zone, readsClock, false);
+  }
 
   /**
    * A table or a view, under the name that the text has for it.
@@ -119,6 +131,6 @@ public record View(
   }
 
   public View withInputs(List<Input> others) {
-    return new View(name, sql, columns, others, zone, readsClock);
+    return new View(name, sql, columns, others, zone, readsClock, postgres);
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.varve.known.KnownBug;
 import org.junit.jupiter.api.Test;
 
 final class StrangersTest {
@@ -24,7 +23,6 @@ final class StrangersTest {
   }
 
   @Test
-  @KnownBug(id = "N4492", failsWith = "the browser is served")
   void stalledHeadsLeaveRoomForATokenBehindCookies() {
     var strangers = new Strangers(new Shares(1 << 20));
     var stalled = new EmbeddedChannel(strangers.new Meter());
@@ -35,6 +33,7 @@ final class StrangersTest {
     stalled.writeInbound(Unpooled.copiedBuffer("a:b\r\n".repeat(200), US_ASCII));
     browser.writeInbound(Unpooled.copiedBuffer(head, US_ASCII));
 
+    assertThat(stalled.isOpen()).isFalse();
     boolean served = browser.isOpen();
     stalled.finishAndReleaseAll();
     browser.finishAndReleaseAll();

@@ -299,7 +299,6 @@ final class PostgresTest {
   }
 
   @Test
-  @KnownBug(id = "N4169", failsWith = "expected: .-1.")
   void anExpressionInOrderByReadsTheColumnAndNotTheAlias() throws Exception {
     try (Connection connection = connect(ADMIN)) {
       assertThat(
@@ -311,7 +310,6 @@ final class PostgresTest {
   }
 
   @Test
-  @KnownBug(id = "N4170", failsWith = "expected: .0.81.")
   void textThatIsCastToNumericStaysExact() throws Exception {
     try (Connection connection = connect(ADMIN)) {
       assertThat(run(connection, "SELECT ROUND(s::numeric * 0.70, 2) FROM (VALUES ('1.15')) v(s)"))
@@ -320,7 +318,6 @@ final class PostgresTest {
   }
 
   @Test
-  @KnownBug(id = "N4171", failsWith = "expected: .1799107200.")
   void theEpochOfADateIsThatOfUtc() throws Exception {
     try (Connection connection = connect(ADMIN)) {
       run(connection, "SET TIME ZONE 'Europe/Berlin'");
@@ -330,14 +327,13 @@ final class PostgresTest {
   }
 
   @Test
-  @KnownBug(id = "N4172", failsWith = "expected: .ab.")
   void emptyTextIsNeverReplaced() throws Exception {
     try (Connection connection = connect(ADMIN)) {
       assertThat(run(connection, "SELECT REPLACE('ab', '', 'x')")).isEqualTo("ab");
     }
   }
 
-  /** The differences that the manual lists. The answers are those of PostgreSQL 15 in Berlin. */
+  /** N4541. The answers are those of PostgreSQL in Berlin. */
   @ParameterizedTest
   @CsvSource(
       delimiterString = "=>",
@@ -345,10 +341,8 @@ final class PostgresTest {
       textBlock =
           """
           x FROM (VALUES (1), (NULL)) v(x) ORDER BY x LIMIT 1 => 1
-          s FROM (VALUES ('Ａ'), ('😀')) v(s) ORDER BY s LIMIT 1 => Ａ
           SUM(x) / 100 > 1 FROM (VALUES (150::bigint)) v(x) => t
           CAST(x AS bigint) FROM (VALUES (1.7)) v(x) => 2
-          x / 3.0 FROM (VALUES (1.0)) v(x) => 0.33333333333333333333
           CONCAT('a', NULL) => a
           CAST('abc' AS varchar(2)) => ab
           ROUND(2.5::float8) = 2 => t
@@ -357,14 +351,81 @@ final class PostgresTest {
           EXTRACT(HOUR FROM TIMESTAMP '2027-01-05 10:00+05') => 10
           DATE_PART('dow', DATE '2027-01-10') => 0
           EXTRACT(HOUR FROM timestamptz '2027-03-27 12:00+01' + INTERVAL '1 day') => 12
+          EXTRACT(HOUR FROM timestamptz '2027-03-27 12:00+01' + INTERVAL '1 day 2 hours') => 14
+          EXTRACT(HOUR FROM TIMESTAMP '2027-03-28 00:00' + INTERVAL '5 hours') => 5
+          SUM(CASE WHEN id < 3 THEN 1 ELSE 0 END) / 2 FROM clicks WHERE id < 9 => 1
+          SUM(x) / 100 FROM (SELECT 150 AS x UNION ALL SELECT 1) v => 1
+          ROUND(SUM(id) OVER () / 4, 2) FROM clicks WHERE id = 5 => 1.25
+          ROUND(SUM(x / 2.0)) FROM (VALUES (2), (3)) v(x) => 3
+          2.5::float8::bigint + ROUND(2.5::float8::numeric) => 5
+          EXTRACT(EPOCH FROM timestamptz '1970-01-01 01:30+00') / 3600 => 1.5
+          EXTRACT(SECOND FROM timestamptz '2027-01-05 10:00:01.25+00') = 1.25 => t
+          timestamptz '2027-01-05 10:00:01.25+00'::text => 2027-01-05 11:00:01.25+01
+          REGEXP_REPLACE('ab AB ab', '(a)(b)', '\\2\\1', 'gi') => ba BA ba
           """)
-  @KnownBug(id = "N4541", failsWith = "the answer of Postgres")
   void anExpressionGivesWhatItDoesInPostgres(String items, String expected) throws Exception {
     try (Connection connection = connect(ADMIN)) {
       run(connection, "SET TIME ZONE 'Europe/Berlin'");
       assertThat(run(connection, "SELECT " + items))
           .as("the answer of Postgres")
           .isEqualTo(expected);
+    }
+  }
+
+  /** The differences that the manual lists. */
+  @ParameterizedTest
+  @KnownBug(id = "N4541", failsWith = "in Postgres")
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          s FROM (VALUES ('Ａ'), ('😀')) v(s) ORDER BY s LIMIT 1 => Ａ
+          LENGTH('😀') => 1
+          x / 3.0 FROM (VALUES (1.0)) v(x) => 0.33333333333333333333
+          REGEXP_REPLACE('abc', 'a|ab', '') => c
+          ARRAY[1, 2]::text => {1,2}
+          """)
+  void soDoEmojiLongQuotientsAndAlternatives(String items, String expected) throws Exception {
+    assertAsInPostgres(items, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SUM(id) / 0 FROM clicks => Division by zero
+          price / (id - 1) FROM clicks WHERE id = 1 => Division by zero
+          '1.7'::bigint => cannot be read
+          DATE '2027-01-05' + INTERVAL '1 month' * 1.5 => fraction of a month
+          REGEXP_REPLACE('a1', '[[:digit:]]', '') => not supported
+          now() AT TIME ZONE z FROM (VALUES ('+05:30')) v(z) => a name such as
+          '2027-01-05 10:00 GMT+3'::timestamptz => leave out GMT
+          """)
+  void whatWouldDifferIsAnError(String items, String cause) throws Exception {
+    try (Connection connection = connect(ADMIN)) {
+      assertThatThrownBy(() -> run(connection, "SELECT " + items)).hasMessageContaining(cause);
+    }
+  }
+
+  @Test
+  void viewsAndCopiesStoreTheFiguresThatAQueryShows() throws Exception {
+    String query =
+        "SELECT MIN(__time) AS __time, (SUM(id) / 4)::bigint AS n FROM clicks WHERE id < 4";
+    try (Connection connection = connect(ADMIN)) {
+      run(connection, "CREATE VIEW shares AS " + query);
+      run(connection, "CREATE TABLE kept_shares AS " + query);
+      try {
+        run(connection, "INSERT INTO kept_shares " + query);
+
+        assertThat(run(connection, "SELECT n FROM shares")).isEqualTo("2");
+        assertThat(run(connection, "SELECT SUM(n) FROM kept_shares")).isEqualTo("4");
+      } finally {
+        run(connection, "DROP VIEW shares");
+        run(connection, "DROP TABLE kept_shares");
+      }
     }
   }
 
@@ -381,15 +442,12 @@ final class PostgresTest {
   }
 
   @ParameterizedTest
-  @KnownBug(id = "N4437", failsWith = "in Postgres")
   @CsvSource(
       delimiterString = "=>",
       quoteCharacter = '~',
       textBlock =
           """
           EXTRACT(HOUR FROM DATE '2027-01-05' AT TIME ZONE 'Asia/Tokyo') => 9
-          EXTRACT(HOUR FROM timestamptz '2027-01-05 10:00+00' AT TIME ZONE z) FROM (VALUES ('+05:30')) v(z) => 4
-          EXTRACT(HOUR FROM '2027-01-05 10:00 GMT+3'::timestamptz) => 13
           EXTRACT(HOUR FROM timestamptz '2027-07-05 10:00+00' AT TIME ZONE 'CET') => 11
           localtimestamp AT TIME ZONE 'Asia/Tokyo' < now() => t
           """)
@@ -398,7 +456,6 @@ final class PostgresTest {
   }
 
   @ParameterizedTest
-  @KnownBug(id = "N4438", failsWith = "in Postgres")
   @CsvSource(
       delimiterString = "=>",
       quoteCharacter = '~',
@@ -416,7 +473,6 @@ final class PostgresTest {
   }
 
   @Test
-  @KnownBug(id = "N4439", failsWith = "the time later in the transaction")
   void nowStandsStillInATransaction() throws Exception {
     try (Connection connection = connect(ADMIN)) {
       connection.setAutoCommit(false);
@@ -460,7 +516,6 @@ final class PostgresTest {
   }
 
   @Test
-  @KnownBug(id = "N4493", failsWith = "expected: .7658.")
   void quotedTextBesideADateIsADate() throws Exception {
     String sql = "SELECT COUNT(*) FROM clicks WHERE __time::date = '2027-01-06T00:00:00+01:00'";
     try (Connection connection = connect(ADMIN)) {

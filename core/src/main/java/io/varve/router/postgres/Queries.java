@@ -36,8 +36,8 @@ record Queries(SqlRoutes.Installed sql, Settings settings) {
   /** {@code marks} tells what the rows came from. */
   record Answer(Rows rows, SqlResult marks) {}
 
-  /** Who sends a statement, and what completes if they stop waiting. */
-  record Caller(Grant grant, CompletableFuture<Void> cancellation) {}
+  /** Who sends a statement, what completes if they stop waiting, and their current time. */
+  record Caller(Grant grant, CompletableFuture<Void> cancellation, long nowMillis) {}
 
   record Description(List<PgType> parameters, @Nullable List<Field> fields) {}
 
@@ -76,7 +76,11 @@ record Queries(SqlRoutes.Installed sql, Settings settings) {
   private Statements.Call callOf(
       String text, List<Value> values, Caller caller, @Nullable HeldCommit held) {
     SqlQuery query =
-        settings.context().query(text, values, System.currentTimeMillis()).withStrictCasts();
+        settings
+            .context()
+            .query(text, values, caller.nowMillis)
+            .withStrictCasts()
+            .withPostgres(true);
     return Statements.Call.of(query, settings.context(), caller.grant, caller.cancellation, held);
   }
 

@@ -84,7 +84,8 @@ final class Session implements AutoCloseable {
 
   /** The token is judged each time, since it may have been revoked or changed. */
   Queries.Caller caller() {
-    return new Queries.Caller(server.tokens.authorizeToken(token, Access.TENANT), cancellation);
+    return new Queries.Caller(
+        server.tokens.authorizeToken(token, Access.TENANT), cancellation, transaction.nowMillis());
   }
 
   static String checkedName(String name) {

@@ -43,6 +43,7 @@ final class Transaction implements AutoCloseable {
   private Savepoint start;
   private Status status = Status.IDLE;
   private boolean hasRead;
+  private @Nullable Long beganMillis;
   private @Nullable OneCommit reads;
 
   Transaction(Settings settings, Portals portals, EventLoop loop) {
@@ -70,6 +71,15 @@ final class Transaction implements AutoCloseable {
     if (status == Status.IDLE) {
       status = Status.OPEN;
     }
+    var _ = nowMillis();
+  }
+
+  /** The current time stands still until it ends. */
+  long nowMillis() {
+    if (beganMillis == null) {
+      beganMillis = System.currentTimeMillis();
+    }
+    return beganMillis;
   }
 
   /** Tells whether it committed. */
@@ -84,6 +94,7 @@ final class Transaction implements AutoCloseable {
     start = present("");
     status = Status.IDLE;
     hasRead = false;
+    beganMillis = null;
     close();
     return committed;
   }

@@ -29,7 +29,6 @@ import io.varve.rpc.RpcServer;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Node;
-import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
@@ -60,6 +59,7 @@ public final class Scatter implements QueryRunner {
   private final Metadata metadata;
   private final Snapshots snapshots;
   private final NamedSnapshots named;
+  private final LockInputs lockInputs;
   private final ScatterContext context;
   private final SharedAnswers shared;
   private final LostShards lostShards;
@@ -88,6 +88,7 @@ public final class Scatter implements QueryRunner {
     this.feed = feed;
     this.metadata = metadata;
     named = new NamedSnapshots(metadata, mergers);
+    lockInputs = new LockInputs(metadata, mergers);
     // It must hear of a stream before any snapshot with that stream is served.
     ages = new Ages(loop, rpc, feed, this::served);
     snapshots = new Snapshots(loop, rpc, zone, feed, metadata::latestCommit);
@@ -310,14 +311,12 @@ public final class Scatter implements QueryRunner {
               past -> snapshots.await(past.commit(), options.timeout()).thenApply(_ -> past));
     }
     long replace = Objects.requireNonNull(options.replace());
-    // Any request on a lock keeps it alive. If it has ended, the input says so.
+    // Any request on a lock keeps it alive.
     var _ = metadata.submit(new Command.RenewReplace(replace));
     return metadata
-        .input(replace)
-        .thenCompose(pinned ->
-            snapshots
-                .await(replace, options.timeout())
-                .thenApplyAsync(now -> hiddenBy(pinned, now.timeline()), context.mergers()));
+        .latest(feed)
+        .thenCompose(now -> lockInputs.get(replace, now))
+        .thenCompose(past -> snapshots.await(replace, options.timeout()).thenApply(_ -> past));
   }
 
   @Override
@@ -395,20 +394,6 @@ public final class Scatter implements QueryRunner {
   }
 
   /** A replace's input, with its own table cut down to the locked interval. */
-  private static Snapshot hiddenBy(Timeline input, Timeline now) {
-    ReplaceLock lock = now.lock(input.commit());
-    if (lock == null) {
-      throw new VarveException(
-          ErrorCode.NOT_FOUND, "Replace " + input.commit() + " is not running");
-    }
-    List<TableView> tables =
-        input.tables().stream()
-            .map(table ->
-                table.name().equals(lock.table()) ? table.restrictedTo(lock.interval()) : table)
-            .toList();
-    return Snapshot.EMPTY.advancedTo(Timeline.ofTables(input.commit(), input.nextOrigin(), tables));
-  }
-
   private CompletableFuture<Answer> start(
       ScanPlan plan,
       QueryOptions options,

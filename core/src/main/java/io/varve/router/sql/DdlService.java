@@ -153,12 +153,17 @@ record DdlService(
     return new Changed(0L, commit);
   }
 
+  /** Older nodes would read a view or a job by other rules than this one. */
+  private SqlQuery toStore(DdlCall call) {
+    return tasks.protocols().finalized() >= 7 ? call.query() : call.query().withPostgres(false);
+  }
+
   private View bound(Ddl.CreateView view, DdlCall call, Timeline timeline) {
     try (QueryMemory account = memory.open()) {
       Schemas schemas = new TimelineTables(timeline, table -> SystemTables.columns(table, null));
       View bound =
           SqlPlanner.planView(
-              view.name(), view.columns(), call.query().withSql(view.query()), schemas, account);
+              view.name(), view.columns(), toStore(call).withSql(view.query()), schemas, account);
       return tasks.protocols().finalized() >= 7 ? bound : bound.withoutKinds();
     }
   }
@@ -167,7 +172,7 @@ record DdlService(
   private Changed createAs(Ddl.CreateTable table, String query, DdlCall call) {
     long deadline = Clock.SYSTEM.nanos() + call.options().timeout().toNanos();
     SqlQuery replace =
-        call.query()
+        toStore(call)
             .withSql(
                 "REPLACE INTO \"%s\" OVERWRITE ALL %s"
                     .formatted(table.name().replace("\"", "\"\""), query));
@@ -175,7 +180,7 @@ record DdlService(
         tables.create(
             table,
             call.sending(),
-            timeline -> fieldsOf(call.query().withSql(query), timeline),
+            timeline -> fieldsOf(toStore(call).withSql(query), timeline),
             (created, timeline) ->
                 tasks.filling(created, replace, call.context(), timeline, call.grant().name()));
     long id = ended.commit();

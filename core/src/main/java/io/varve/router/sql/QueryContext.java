@@ -50,6 +50,7 @@ public record QueryContext(Map<String, ? extends @Nullable Object> values) {
         now(wallMillis),
         outerLimit(),
         text("sqlCurrentTimestamp") != null,
+        false,
         false);
   }
 

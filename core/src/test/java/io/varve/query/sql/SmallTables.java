@@ -127,7 +127,7 @@ final class SmallTables implements Schemas, PlanRunner {
     Lexed query =
         Lexed.of(
                 new SqlQuery(
-                    sql, List.of(parameters), zone, SampleSql.NOW, null, false, strictCasts),
+                    sql, List.of(parameters), zone, SampleSql.NOW, null, false, strictCasts, false),
                 tenant)
             .within(limits);
     try {

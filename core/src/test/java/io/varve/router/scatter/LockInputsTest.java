@@ -1,62 +1,62 @@
 package io.varve.router.scatter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.varve.base.VirtualLoop;
-import io.varve.cluster.link.MemoryMetadata;
+import io.varve.base.Interval;
 import io.varve.cluster.metadata.Metadata;
-import io.varve.known.KnownBug;
-import io.varve.rpc.Rpc;
+import io.varve.segment.SampleRows;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LockInputsTest {
   private static final long LOCK = 7;
 
-  private final List<String> calls = new ArrayList<>();
+  private int fetches;
+  private Timeline now = lockedAs("t");
+  private final LockInputs inputs = new LockInputs(leader(), Runnable::run);
 
   @Test
-  @KnownBug(id = "N4580", failsWith = "copies of one lock's input")
   void queriesOnOneLockShareItsInput() {
-    VirtualLoop loop = new VirtualLoop();
-    var scatter =
-        new Scatter(
-            loop,
-            silent(Rpc.class),
-            null,
-            new MemoryMetadata(loop),
-            silent(Metadata.class),
-            Runnable::run,
-            new SplittableRandom(1),
-            new SimpleMeterRegistry());
+    List<Snapshot> read =
+        IntStream.range(0, 100).mapToObj(_ -> inputs.get(LOCK, now).join()).toList();
 
-    for (int query = 0; query < 100; query++) {
-      var options =
-          new QueryOptions(0, true, LOCK, Duration.ofMinutes(1), true, new CompletableFuture<>());
-      var _ = scatter.locked(options);
-    }
-
-    assertThat(Collections.frequency(calls, "input"))
-        .as("copies of one lock's input")
-        .isBetween(1, 2);
+    assertThat(fetches).as("copies of one lock's input").isOne();
+    assertThat(read).allSatisfy(each -> assertThat(each).isSameAs(read.getFirst()));
   }
 
-  /** Notes each call, and never answers. */
-  private <T> T silent(Class<T> kind) {
-    return kind.cast(
+  @Test
+  void theCopyOutlivesNeitherATablesNameNorTheLock() {
+    var _ = inputs.get(LOCK, now).join();
+
+    now = lockedAs("renamed");
+
+    assertThat(inputs.get(LOCK, now).join().timeline().table("renamed")).isNotNull();
+    assertThatThrownBy(() -> inputs.get(LOCK, Timeline.ofTables(9, 9, now.tables())).join())
+        .hasMessageContaining("is not running");
+  }
+
+  private static Timeline lockedAs(String name) {
+    var table = new TableView(1, name, SampleRows.schema(List.of()), List.of());
+    var lock =
+        new ReplaceLock(LOCK, name, table.schema(), Interval.ALL, LOCK, 0, List.of(), false, false);
+    return new Timeline(LOCK, 1, List.of(table), List.of(), List.of(), List.of(lock), List.of());
+  }
+
+  private Metadata leader() {
+    return (Metadata)
         Proxy.newProxyInstance(
-            kind.getClassLoader(),
-            new Class<?>[] {kind},
-            (_, method, _) -> {
-              calls.add(method.getName());
-              return new CompletableFuture<>();
-            }));
+            Metadata.class.getClassLoader(),
+            new Class<?>[] {Metadata.class},
+            (_, _, _) -> {
+              fetches++;
+              return CompletableFuture.completedFuture(now);
+            });
   }
 }

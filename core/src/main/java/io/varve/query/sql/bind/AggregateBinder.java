@@ -151,10 +151,12 @@ record AggregateBinder(ExprBinder exprs) {
       Expr estimate = Exprs.call("$THETA_SKETCH_ESTIMATE", ColumnType.DOUBLE, Typed.bare(result));
       return new Expr.Cast(Exprs.call("ROUND", ColumnType.DOUBLE, estimate), ColumnType.LONG);
     }
-    if (kind == Kind.SUM) {
-      return exprs.blanks().neverWholeInPostgres(result);
-    }
-    return name.startsWith("STDDEV") ? Exprs.call("SQRT", ColumnType.DOUBLE, result) : result;
+    Expr value = name.startsWith("STDDEV") ? Exprs.call("SQRT", ColumnType.DOUBLE, result) : result;
+    boolean ofExact =
+        EnumSet.of(Kind.SUM, Kind.AVG, Kind.VAR_POP, Kind.VAR_SAMP).contains(kind)
+            && argument != null
+            && Decimals.isExact(argument);
+    return ofExact ? exprs.coercion().numbers().exact(value) : value;
   }
 
   /**
@@ -202,7 +204,7 @@ record AggregateBinder(ExprBinder exprs) {
     Expr argument = inside.bind(node);
     Coercion coercion = inside.coercion();
     return switch (kind) {
-      case SUM, AVG -> coercion.number(distinct ? Decimals.shown(argument) : argument, kind.name());
+      case SUM, AVG -> term(kind, distinct ? Decimals.shown(argument) : argument, coercion);
       case APPROX_QUANTILE, VAR_POP, VAR_SAMP ->
           Decimals.isFractional(argument)
               ? Decimals.toDouble(argument)
@@ -213,6 +215,12 @@ record AggregateBinder(ExprBinder exprs) {
           plainCount && argument instanceof Expr.Param ? null : Decimals.shown(argument);
       default -> argument;
     };
+  }
+
+  /** The argument of a SUM or an AVG. */
+  static Expr term(Kind kind, Expr given, Coercion coercion) {
+    Expr number = coercion.number(given, kind.name());
+    return kind == Kind.SUM ? coercion.numbers().term(number) : coercion.numbers().numeric(number);
   }
 
   /** Rows without a time are skipped. */
@@ -239,7 +247,7 @@ record AggregateBinder(ExprBinder exprs) {
     boolean number = Typed.typeOf(value) == ColumnType.LONG || value.type() == ColumnType.DOUBLE;
     SortKey key =
         !order.isEmpty()
-            ? SelectBinder.sortKey(order.getFirst(), inside::bind)
+            ? SelectBinder.sortKey(order.getFirst(), inside::bind, exprs.coercion())
             : number ? SortKey.of(value, false) : null;
     if (aggregate.distinct() && key != null && !key.expr().equals(value)) {
       throw SqlErrors.invalid("STRING_AGG with DISTINCT can be ordered only by its own argument");

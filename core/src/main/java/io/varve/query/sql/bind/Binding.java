@@ -27,7 +27,8 @@ public record Binding(
 
   public static Binding of(Lexed statement, Coercion.Use use, Blanks blanks) {
     Literals literals = new Literals(statement, blanks);
-    Coercion coercion = new Coercion(statement.query.zone(), literals, use);
+    Coercion coercion =
+        new Coercion(statement.query.zone(), literals, use, statement.query.postgres());
     return new Binding(
         statement,
         literals,
@@ -35,6 +36,12 @@ public record Binding(
         new ExprSize(statement.limits().memory()),
         new Views(),
         new HiddenSlips(new Slips(coercion)));
+  }
+
+  /** For a view's text, which means what it did for its maker. */
+  Binding withPostgres(boolean meant) {
+    var own = new Coercion(coercion.zone(), literals, coercion.use(), meant);
+    return new Binding(statement, literals, own, size, views, slips);
   }
 
   /** Fails if the query is cancelled or out of time. */

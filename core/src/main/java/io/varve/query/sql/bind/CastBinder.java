@@ -79,6 +79,39 @@ record CastBinder(ExprBinder exprs, boolean trying, boolean lenient) {
         return Typed.decimal(given, Decimal.ofScale(0));
       }
     }
+    if (exprs.coercion().postgres() && !trying) {
+      return asInPostgres(given, spec);
+    }
+    return plainly(given, name, type);
+  }
+
+  private Expr asInPostgres(Expr given, SqlDataTypeSpec spec) {
+    Coercion coercion = exprs.coercion();
+    String name = OperatorBinder.nameOf(spec);
+    ColumnType type = SqlTypes.named(name);
+    long size =
+        spec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec sized && sized.getPrecision() >= 0
+            ? digits(sized.getPrecision())
+            : name.equals("CHAR") ? 1 : Long.MAX_VALUE;
+    if (type == ColumnType.LONG && Typed.isText(given) && !Exprs.isNull(given)) {
+      Expr whole = Exprs.call("$WHOLE", type, Typed.bare(given));
+      return coercion.numbers().castTo(name, coercion.unlessUnread(given, whole));
+    } else if (type == ColumnType.LONG) {
+      return coercion
+          .numbers()
+          .castTo(name, converted(coercion.numbers().nearestWhole(given), type));
+    } else if (name.equals("DECIMAL") && !Exprs.isNull(given) && !Decimals.isExact(given)) {
+      return coercion.unlessUnread(given, coercion.numbers().exact(given));
+    } else if (type == STRING && size < Long.MAX_VALUE) {
+      return Exprs.call("LEFT", STRING, converted(given, type), Exprs.of(size));
+    } else if (type == ColumnType.TIMESTAMP && size < 3) {
+      return new TimeBinder(exprs)
+          .rounded(plainly(given, name, type), Math.powExact(10, 3 - (int) size));
+    }
+    return plainly(given, name, type);
+  }
+
+  private Expr plainly(Expr given, String name, ColumnType type) {
     Expr value = trying ? tried(given, type) : converted(given, type);
     return switch (name) {
       case "DATE" -> new TimeBinder(exprs).day(Typed.isReading(given) ? given : value);

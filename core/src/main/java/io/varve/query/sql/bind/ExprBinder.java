@@ -91,7 +91,8 @@ record ExprBinder(
           case SqlIdentifier name -> identifier(name);
           case SqlLiteral literal -> literal(literal);
           case SqlCall call when call.isA(SqlKind.QUERY) -> new SubqueryBinder(this).scalar(call);
-          case SqlCall call -> asKey(call, new OperatorBinder(this).bind(call));
+          case SqlCall call ->
+              asKey(call, coercion().numbers().marked(new OperatorBinder(this).bind(call)));
           default -> throw SqlErrors.unsupported("This expression in " + clause);
         };
     binding().size().leave();
@@ -197,7 +198,11 @@ record ExprBinder(
   /** A function that is called without parentheses. */
   @Nullable Expr niladic(String name) {
     return switch (name) {
-      case "CURRENT_TIMESTAMP", "LOCALTIMESTAMP", "NOW" -> binding().literals().now();
+      case "CURRENT_TIMESTAMP", "NOW" -> binding().literals().now();
+      case "LOCALTIMESTAMP" ->
+          coercion().postgres()
+              ? Typed.clock(binding().literals().now())
+              : binding().literals().now();
       case "CURRENT_DATE" -> new TimeBinder(this).day(binding().literals().now());
       case "PI" -> new Expr.Literal(Value.ofDouble(Math.PI));
       default -> null;

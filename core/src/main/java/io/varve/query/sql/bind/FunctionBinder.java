@@ -65,13 +65,15 @@ record FunctionBinder(ExprBinder exprs) {
       return special;
     }
     Coercion coercion = exprs.coercion();
+    if (coercion.postgres() && name.equals("REGEXP_REPLACE")) {
+      return new PostgresFunctions(exprs).regexpReplace(operands);
+    }
     return switch (name) {
       case "COALESCE" -> coalesce(bindAll(name, operands, 1, Integer.MAX_VALUE), coercion);
       case "NVL", "IFNULL" -> coalesce(bindAll(name, operands, 2, 2), coercion);
       case "NULLIF" -> nullIf(exprs.blanks().alike(bindAll(name, operands, 2, 2)));
-      case "MOD", "%" -> arithmetic(Arithmetic.Op.MODULO, twoNumbers(name, operands));
-      case "DIV" ->
-          exprs.blanks().neverWholeInPostgres(coercion.wholeQuotient(twoNumbers(name, operands)));
+      case "MOD", "%" -> divide(Arithmetic.Op.MODULO, twoNumbers(name, operands));
+      case "DIV" -> coercion.numbers().numeric(coercion.wholeQuotient(twoNumbers(name, operands)));
       case "SAFE_DIVIDE" -> safeDivide(twoNumbers(name, operands));
       case "GREATEST", "LEAST" -> extreme(name, bindAll(name, operands, 1, Integer.MAX_VALUE));
       case "LOOKUP" -> new SubqueryBinder(exprs).lookup(operands);
@@ -91,11 +93,17 @@ record FunctionBinder(ExprBinder exprs) {
                 .anyMatch(type -> type != null && type.isArray())) {
           throw SqlErrors.unsupported("Concatenating an array");
         }
+        if (coercion.postgres() && name.equals("CONCAT")) {
+          yield new PostgresFunctions(exprs).concat(arguments);
+        }
         Expr exact = arguments.isEmpty() ? null : ofDecimal(function, arguments);
         Expr result = exact != null ? exact : call(function, arguments);
-        yield ROUNDINGS.containsKey(function) || function.equals("SIGN")
-            ? exprs.blanks().neverWholeInPostgres(result)
-            : result;
+        if (!coercion.postgres()) {
+          yield result;
+        }
+        yield PostgresFunctions.staysNumeric(function, arguments)
+            ? coercion.numbers().exact(result)
+            : new PostgresFunctions(exprs).adjusted(result);
       }
     };
   }
@@ -166,7 +174,14 @@ record FunctionBinder(ExprBinder exprs) {
       }
     }
     ColumnType type = first.type() == ColumnType.BOOLEAN ? LONG : first.type();
-    return Typed.like(first, new Expr.Call(name, Exprs.map(choices, Typed::bare), type));
+    Expr chosen = Typed.like(first, new Expr.Call(name, Exprs.map(choices, Typed::bare), type));
+    return exprs.coercion().postgres()
+        ? asBooleanIf(first.type() == ColumnType.BOOLEAN, chosen)
+        : chosen;
+  }
+
+  private static Expr asBooleanIf(boolean wanted, Expr number) {
+    return wanted ? new Compare(Compare.Op.NE, number, Exprs.of(0)) : number;
   }
 
   /** A function that keeps a decimal or a quotient exact, or null. Any other takes a double. */
@@ -232,14 +247,15 @@ record FunctionBinder(ExprBinder exprs) {
             value.type()));
   }
 
-  private Expr arithmetic(Arithmetic.Op op, List<Expr> sides) {
-    return exprs.coercion().arithmetic(op, sides.getFirst(), sides.getLast());
+  private Expr divide(Arithmetic.Op op, List<Expr> sides) {
+    Expr divisor = exprs.coercion().numbers().divisor(sides.getFirst(), sides.getLast());
+    return exprs.coercion().arithmetic(op, sides.getFirst(), divisor);
   }
 
   private Expr safeDivide(List<Expr> sides) {
     Expr divisor =
         nullIf(List.of(exprs.coercion().number(sides.getLast(), "SAFE_DIVIDE"), Exprs.of(0)));
-    return arithmetic(Arithmetic.Op.DIVIDE, List.of(sides.getFirst(), divisor));
+    return divide(Arithmetic.Op.DIVIDE, List.of(sides.getFirst(), divisor));
   }
 
   private Expr position(List<Expr> arguments) {

@@ -4,13 +4,13 @@ import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.TIMESTAMP;
 
 import io.varve.base.VarveException;
+import io.varve.query.function.Failures;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Arithmetic.Op;
 import io.varve.query.sql.expr.Clocks;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
-import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.Respelled;
 import io.varve.query.sql.parse.SqlErrors;
@@ -26,7 +26,8 @@ import org.apache.calcite.sql.SqlNode;
 /**
  * Binds arithmetic on times. As in Druid, months follow the zone's calendar, and a TIMESTAMP's day
  * is always 24 hours; TIME_SHIFT moves by calendar days. As in Postgres, a DATE moves by the
- * calendar and the clock, whatever the unit.
+ * calendar and the clock, whatever the unit. Over Postgres, so does any time without a zone, and an
+ * instant's days follow the calendar.
  */
 record IntervalBinder(ExprBinder exprs) {
 
@@ -68,18 +69,50 @@ record IntervalBinder(ExprBinder exprs) {
     List<Amount> amounts = amounts(interval);
     Expr moved = exprs.bind(time);
     for (Amount amount : amounts) {
-      moved = shift(moved, backwards ? times(amount, Exprs.of(-1)) : amount);
+      Amount signed = backwards ? times(amount, Exprs.of(-1)) : amount;
+      moved = exprs.coercion().postgres() ? shiftAsInPostgres(moved, signed) : shift(moved, signed);
     }
     return moved;
   }
 
+  private Expr shiftAsInPostgres(Expr time, Amount amount) {
+    Coercion coercion = exprs.coercion();
+    Clocks clocks = coercion.clocks();
+    if (Typed.isClock(time) && !Typed.isReading(time)) {
+      return Typed.timeOfDate(
+          clocks.instantOf(shiftTime(clocks.reading(time), amount, Clocks.UTC)));
+    }
+    if (Typed.isClock(time)
+        || amount.months()
+        || !isOfDays(amount.finest())
+        || coercion.zone().equals(Clocks.UTC)) {
+      return shift(time, amount);
+    }
+    Expr day = Exprs.of(TimeUnits.DAY.millis);
+    Expr days = coercion.arithmetic(Op.DIVIDE, whole(amount), day);
+    Expr later =
+        Exprs.call(
+            "TIME_SHIFT",
+            TIMESTAMP,
+            coercion.cast(time, TIMESTAMP),
+            Exprs.of("P1D"),
+            days,
+            Exprs.of(coercion.zone()));
+    return shift(
+        later,
+        new Amount(coercion.arithmetic(Op.MODULO, whole(amount), day), TimeUnits.MILLISECOND));
+  }
+
   /** An interval of a fixed length. */
   Expr millis(SqlNode interval) {
-    Amount amount = amounts(interval).getFirst();
-    if (amount.months()) {
+    List<Amount> amounts = amounts(interval);
+    if (amounts.getFirst().months()) {
       throw SqlErrors.unsupported("A window's offset in months or years");
     }
-    return whole(amount);
+    return amounts.stream()
+        .map(this::whole)
+        .reduce((one, other) -> exprs.coercion().arithmetic(Op.ADD, one, other))
+        .orElseThrow();
   }
 
   /** TIMESTAMPADD. */
@@ -119,7 +152,7 @@ record IntervalBinder(ExprBinder exprs) {
     }
     Expr moved = clocks.instantOf(shiftTime(clocks.reading(time), amount, Clocks.UTC));
     return Typed.isDate(time) && isOfDays(amount.finest())
-        ? exprs.blanks().inPostgres(ParameterType.CLOCK, Typed.date(moved))
+        ? Typed.date(moved)
         : Typed.timeOfDate(moved);
   }
 
@@ -129,10 +162,23 @@ record IntervalBinder(ExprBinder exprs) {
 
   private Expr shiftTime(Expr time, Amount amount, String zone) {
     Coercion coercion = exprs.coercion();
-    Expr length = whole(amount);
+    Expr length = amount.months() && coercion.postgres() ? wholeMonths(amount) : whole(amount);
     return amount.months()
         ? Exprs.call("TIME_SHIFT", TIMESTAMP, time, Exprs.of("P1M"), length, Exprs.of(zone))
         : coercion.timeOf(coercion.arithmetic(Op.ADD, coercion.cast(time, LONG), length));
+  }
+
+  /** Postgres would make days of a fraction. */
+  private Expr wholeMonths(Amount amount) {
+    Expr months = whole(amount);
+    if (Typed.bare(amount.length()).equals(months) && !Typed.isDecimal(amount.length())) {
+      return months;
+    }
+    return new Expr.Case(
+        List.of(exprs.coercion().compare(Expr.Compare.Op.NE, amount.length(), months)),
+        List.of(Failures.withMessage(Exprs.of("An INTERVAL has a fraction of a month"), LONG)),
+        months,
+        LONG);
   }
 
   /** As doubles, 1.15 hours are a hair short of their last millisecond. */
@@ -150,15 +196,16 @@ record IntervalBinder(ExprBinder exprs) {
   /** Its months, and then its milliseconds. It may lack either. */
   private List<Amount> amounts(SqlNode node) {
     if (node instanceof SqlIntervalLiteral literal) {
-      return List.of(literal(literal.getValueAs(SqlIntervalLiteral.IntervalValue.class)));
+      return literal(literal.getValueAs(SqlIntervalLiteral.IntervalValue.class));
     }
     SqlCall call = (SqlCall) node;
     if (Respelled.isCall(call, Respelled.INTERVAL)) {
       FunctionBinder.checkArity("INTERVAL", call.getOperandList(), 1, 1);
-      return IntervalText.parse(exprs.constantText(call.operand(0), "1 hour", "An INTERVAL"))
-          .stream()
-          .map(part -> new Amount(Exprs.of(part.length()), part.finest()))
-          .toList();
+      String text = exprs.constantText(call.operand(0), "1 hour", "An INTERVAL");
+      return (exprs.coercion().postgres()
+              ? IntervalText.parseWithDays(text)
+              : IntervalText.parse(text))
+          .stream().map(part -> new Amount(Exprs.of(part.length()), part.finest())).toList();
     }
     if (call.getKind() == SqlKind.MINUS_PREFIX) {
       return times(amounts(call.operand(0)), Exprs.of(-1));
@@ -175,7 +222,7 @@ record IntervalBinder(ExprBinder exprs) {
     return amounts.stream().map(amount -> times(amount, factor)).toList();
   }
 
-  private Amount literal(SqlIntervalLiteral.IntervalValue value) {
+  private List<Amount> literal(SqlIntervalLiteral.IntervalValue value) {
     SqlIntervalQualifier qualifier = value.getIntervalQualifier();
     TimeUnits first = TimeUnits.named(TimeUnits.nameOf(qualifier, exprs));
     List<TimeUnits> units =
@@ -188,7 +235,17 @@ record IntervalBinder(ExprBinder exprs) {
     String fields =
         String.valueOf(
             exprs.binding().literals().pin(exprs.coercion().cast(text, ColumnType.STRING)).text());
-    return new Amount(Exprs.of(value.getSign() * length(fields, units)), units.getLast());
+    long length = value.getSign() * length(fields, units);
+    TimeUnits last = units.getLast();
+    if (!exprs.coercion().postgres()) {
+      return List.of(new Amount(Exprs.of(length), last));
+    }
+    // Postgres drops the fraction of any last field but seconds.
+    long kept = last.compareTo(TimeUnits.SECOND) > 0 ? length - length % last.length() : length;
+    long rest = kept % TimeUnits.DAY.millis;
+    return first == TimeUnits.DAY && last != first
+        ? List.of(new Amount(Exprs.of(kept - rest), first), new Amount(Exprs.of(rest), last))
+        : List.of(new Amount(Exprs.of(kept), last));
   }
 
   /** Reads {@code 90}, {@code -1-6} or {@code 1 12:30}, with a field for each unit. */

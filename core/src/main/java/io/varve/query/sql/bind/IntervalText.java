@@ -54,6 +54,18 @@ final class IntervalText {
         .toList();
   }
 
+  /** The same with its days apart from the shorter units, as Postgres keeps them. */
+  static List<Part> parseWithDays(String text) {
+    NavigableMap<TimeUnits, BigDecimal> counts = countsIn(text);
+    return Stream.of(
+            counts.tailMap(TimeUnits.MONTH, true),
+            counts.subMap(TimeUnits.DAY, true, TimeUnits.MONTH, false),
+            counts.headMap(TimeUnits.DAY, false))
+        .filter(some -> !some.isEmpty())
+        .map(some -> new Part(sum(some, text).length(), some.firstKey()))
+        .toList();
+  }
+
   private static NavigableMap<TimeUnits, BigDecimal> countsIn(String text) {
     NavigableMap<TimeUnits, BigDecimal> counts = new TreeMap<>();
     String upper = text.strip().toUpperCase(Locale.ROOT);

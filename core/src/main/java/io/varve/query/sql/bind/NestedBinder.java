@@ -163,7 +163,7 @@ record NestedBinder(ExprBinder exprs) {
 
   /** {@code ARRAY[...]}. */
   Expr array(List<Expr> given) {
-    List<Expr> elements = exprs.blanks().alike(Exprs.map(given, exprs.blanks()::inVarve));
+    List<Expr> elements = exprs.blanks().alike(Exprs.map(given, exprs.coercion().numbers()::whole));
     List<Nested> types =
         elements.stream()
             .filter(each -> !Typed.isUntyped(each))

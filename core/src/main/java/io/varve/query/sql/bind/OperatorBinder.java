@@ -322,7 +322,11 @@ record OperatorBinder(ExprBinder exprs) {
 
   private Expr arithmetic(Arithmetic.Op op, SqlCall call) {
     List<Expr> sides = exprs.blanks().alikeNumbers(List.of(operand(call, 0), operand(call, 1)));
-    Expr result = exprs.coercion().arithmetic(op, sides.getFirst(), sides.getLast());
+    Expr right =
+        op == Arithmetic.Op.DIVIDE
+            ? exprs.coercion().numbers().divisor(sides.getFirst(), sides.getLast())
+            : sides.getLast();
+    Expr result = exprs.coercion().arithmetic(op, sides.getFirst(), right);
     if (call.operand(0) instanceof SqlCall start
         && start.getKind() == call.getKind()
         && Stream.concat(start.getOperandList().stream(), Stream.of(call.<SqlNode>operand(1)))

@@ -5,6 +5,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
@@ -181,7 +182,7 @@ final class SelectBinder {
         names.add(name instanceof SqlIdentifier id ? id.names.getLast() : "EXPR$" + names.size());
         Expr value =
             binder("SELECT", Scope.EMPTY).bind(aliased ? ((SqlCall) item).operand(0) : item);
-        exprs.add(Typed.markedIfQuoted(value));
+        exprs.add(binding.coercion().numbers().marked(Typed.markedIfQuoted(value)));
       }
       if (names.size() > MAX_COLUMNS) {
         throw SqlErrors.pastLimit("number of columns", MAX_COLUMNS);
@@ -219,11 +220,17 @@ final class SelectBinder {
         ending == null
             ? List.of()
             : ending.orderList.stream()
-                .map(
-                    key -> sortKey(key, node -> itemOrExpr(node, items, binder("ORDER BY", items))))
+                .map(key -> sortKey(key, node -> orderedBy(node, items), binding.coercion()))
                 .toList(),
         ending == null || ending.offset == null ? 0 : count(ending.offset, "OFFSET"),
         ending == null || ending.fetch == null ? Select.NO_LIMIT : count(ending.fetch, "LIMIT"));
+  }
+
+  /** In Postgres, a column hides an alias inside an expression. */
+  private Expr orderedBy(SqlNode node, Scope items) {
+    boolean hides = binding.coercion().postgres() && !(node instanceof SqlIdentifier);
+    return itemOrExpr(
+        node, items, binder("ORDER BY", hides ? without(items, input.names()) : items));
   }
 
   private long count(SqlNode node, String clause) {
@@ -235,14 +242,17 @@ final class SelectBinder {
     return count.bits();
   }
 
-  static SortKey sortKey(SqlNode node, Function<SqlNode, Expr> binder) {
+  static SortKey sortKey(SqlNode node, Function<SqlNode, Expr> binder, Coercion coercion) {
+    boolean nullsLowest = !coercion.postgres();
     return switch (node.getKind()) {
-      case DESCENDING -> SortKey.of(sortKey(((SqlCall) node).operand(0), binder).expr(), true);
+      case DESCENDING ->
+          new SortKey(
+              sortKey(((SqlCall) node).operand(0), binder, coercion).expr(), true, !nullsLowest);
       case NULLS_FIRST, NULLS_LAST -> {
-        SortKey key = sortKey(((SqlCall) node).operand(0), binder);
+        SortKey key = sortKey(((SqlCall) node).operand(0), binder, coercion);
         yield new SortKey(key.expr(), key.descending(), node.getKind() == SqlKind.NULLS_FIRST);
       }
-      default -> SortKey.of(Decimals.shown(binder.apply(node)), false);
+      default -> new SortKey(Decimals.shown(binder.apply(node)), false, nullsLowest);
     };
   }
 

@@ -4,6 +4,7 @@ import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
 
+import io.varve.query.function.Failures;
 import io.varve.query.function.Times;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare;
@@ -12,15 +13,17 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Clocks;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
+import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Literals;
-import io.varve.query.sql.expr.ParameterType;
 import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.expr.Typed;
 import io.varve.query.sql.parse.Respelled;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -75,15 +78,17 @@ record TimeBinder(ExprBinder exprs) {
       case "TIME_SHIFT" -> shift(in.count(3, 4));
       case "TIME_EXTRACT" -> extract(in.count(2, 3).given(0), in.text(1, Role.UNIT), in.zone(2));
       case "EXTRACT" ->
-          extract(in.count(2, 2).given(1), TimeUnits.nameOf(operands.getFirst(), exprs), zone());
+          field(in.count(2, 2).given(1), TimeUnits.nameOf(operands.getFirst(), exprs));
       case "TIME_PARSE" -> parse(in.count(1, 3));
       case "TIME_FORMAT" -> format(in.count(1, 3));
       case "TO_TIMESTAMP" ->
           operands.size() == 1 ? fromSeconds(in.given(0)) : parseAsPostgres(in.count(2, 2));
       case "TO_DATE" -> day(parseAsPostgres(in.count(2, 2)));
       case "TO_CHAR" -> formatAsPostgres(in.count(2, 2));
-      case "DATE_PART" ->
-          extract(in.count(2, 2).given(1), in.text(0, Role.UNIT).toUpperCase(Locale.ROOT), zone());
+      case "DATE_PART" -> {
+        Expr part = field(in.count(2, 2).given(1), in.text(0, Role.UNIT));
+        yield exprs.coercion().postgres() ? Decimals.toDouble(part) : part;
+      }
       case "TIME_IN_INTERVAL" ->
           inInterval(placed(in.count(2, 2).given(0), zone()), in.as(1, STRING));
       case "TIMESTAMPADD" ->
@@ -125,14 +130,28 @@ record TimeBinder(ExprBinder exprs) {
     return Typed.date(time.reading ? exprs.coercion().clocks().instantOf(midnight) : midnight);
   }
 
-  /** A DATE stays a DATE. */
+  /** To the nearest multiple of some milliseconds. */
+  Expr rounded(Expr time, long millis) {
+    Expr later =
+        new Expr.Arithmetic(
+            Expr.Arithmetic.Op.ADD,
+            new Expr.Cast(Typed.bare(time), LONG),
+            Exprs.of(millis / 2),
+            LONG);
+    String period = Duration.ofMillis(millis).toString();
+    return Typed.like(
+        time, new Expr.TimeFloor(new Expr.Cast(later, TIMESTAMP), period, null, Clocks.UTC));
+  }
+
+  /** A DATE stays a DATE, except in Postgres. */
   private Expr toUnit(Expr given, TimeUnits unit, boolean up) {
     Placed time = placed(given, zone());
     Expr.TimeFloor floor = floor(time, unit);
     Expr result = up ? ceil(floor) : floor;
-    return Typed.isDate(given)
-        ? exprs.blanks().inPostgres(ParameterType.INSTANT, Typed.date(result))
-        : timeFrom(time, result);
+    if (Typed.isDate(given)) {
+      return exprs.coercion().postgres() ? result : Typed.date(result);
+    }
+    return timeFrom(time, result);
   }
 
   /** An instant becomes what a zone's clock shows then, and the other way round. */
@@ -145,7 +164,23 @@ record TimeBinder(ExprBinder exprs) {
     }
     // The functions read a null as the query's zone, since theirs is optional.
     boolean noZone = Exprs.isConstant(in.given(1)) && in.optional(1, STRING, "zone").missing();
-    return exprs.coercion().clocks().at(given, noZone ? Exprs.nullOf(STRING) : in.zone(1));
+    Expr zone = noZone ? Exprs.nullOf(STRING) : in.zone(1);
+    return exprs.coercion().postgres()
+        ? exprs.coercion().clocks().at(Typed.isDate(given) ? Typed.bare(given) : given, named(zone))
+        : exprs.coercion().clocks().at(given, zone);
+  }
+
+  /** Postgres counts an offset west, and gives an abbreviation no summer time. */
+  private static Expr named(Expr zone) {
+    Expr isDoubtful =
+        Exprs.call(
+            "REGEXP_LIKE", ColumnType.BOOLEAN, zone, Exprs.of("(?i)^((UTC?|GMT)?[+-]|[CEMW]ET$)"));
+    Expr message =
+        Exprs.of("Over Postgres, a zone from a column must have a name such as Europe/Berlin");
+    return Exprs.isConstant(zone)
+        ? zone
+        : new Expr.Case(
+            List.of(isDoubtful), List.of(Failures.withMessage(message, STRING)), zone, STRING);
   }
 
   private Expr zone() {
@@ -201,10 +236,11 @@ record TimeBinder(ExprBinder exprs) {
         && time.zone.equals(zone());
   }
 
-  private static Expr.TimeFloor floor(Placed time, TimeUnits unit) {
-    // Decades and longer count from the year 2000, not from 1970.
+  private Expr.TimeFloor floor(Placed time, TimeUnits unit) {
+    // Decades and longer count from the year 2000, not from 1970. Postgres's centuries have no 0.
     String zone = nameOf(time.zone);
-    Long origin = unit.months > 12 ? Times.parseOrFail("2000", Times.zone(zone)) : null;
+    String year = exprs.coercion().postgres() && unit != TimeUnits.DECADE ? "2001" : "2000";
+    Long origin = unit.months > 12 ? Times.parseOrFail(year, Times.zone(zone)) : null;
     return new Expr.TimeFloor(time.time, unit.period, origin, zone);
   }
 
@@ -215,8 +251,44 @@ record TimeBinder(ExprBinder exprs) {
   private Expr extract(Expr given, String unit, Expr zone) {
     // Another zone's clock counts from when it showed 1970.
     Placed time = placed(given, unit.equalsIgnoreCase("EPOCH") ? zone() : zone);
-    Expr field = checked("TIME_EXTRACT", LONG, time.time, Exprs.of(unit), time.zone);
-    return exprs.blanks().inPostgres(ParameterType.DECIMAL, field);
+    return checked("TIME_EXTRACT", LONG, time.time, Exprs.of(unit), time.zone);
+  }
+
+  /** EXTRACT and DATE_PART. In Postgres they give a {@code numeric}, with a second's fraction. */
+  private Expr field(Expr given, String name) {
+    Coercion coercion = exprs.coercion();
+    String unit = name.toUpperCase(Locale.ROOT);
+    if (!coercion.postgres()) {
+      return extract(given, unit, zone());
+    }
+    return switch (unit) {
+      case "EPOCH" -> {
+        Expr time =
+            Typed.isClock(given)
+                ? coercion.clocks().reading(given)
+                : coercion.cast(given, TIMESTAMP);
+        yield Typed.isDate(given)
+            ? coercion.numbers().numeric(extract(time, unit, zone()))
+            : Typed.decimal(coercion.cast(time, LONG), Decimal.ofScale(3));
+      }
+      case "SECOND" -> Typed.decimal(millisOfMinute(given), Decimal.ofScale(3));
+      case "MILLISECOND", "MILLISECONDS" -> coercion.numbers().numeric(millisOfMinute(given));
+      case "DOW" ->
+          coercion
+              .numbers()
+              .numeric(
+                  coercion.arithmetic(
+                      Expr.Arithmetic.Op.MODULO, extract(given, unit, zone()), Exprs.of(7)));
+      default -> coercion.numbers().numeric(extract(given, unit, zone()));
+    };
+  }
+
+  private Expr millisOfMinute(Expr time) {
+    Coercion math = exprs.coercion();
+    Expr whole =
+        math.arithmetic(
+            Expr.Arithmetic.Op.MULTIPLY, extract(time, "SECOND", zone()), Exprs.of(1_000));
+    return math.arithmetic(Expr.Arithmetic.Op.ADD, whole, extract(time, "MILLISECOND", zone()));
   }
 
   private Expr parse(Operands in) {
@@ -258,7 +330,16 @@ record TimeBinder(ExprBinder exprs) {
       throw SqlErrors.invalid(
           "'%s' does not fit the pattern '%s'".formatted(literals.pin(text).text(), pattern));
     }
-    return time;
+    return exprs.coercion().postgres() && PostgresPatterns.toJoda(pattern).matches("[^y]*yy[^y]*")
+        ? inThisCentury(time)
+        : time;
+  }
+
+  /** A year of two digits is from 1970 to 2069 in Postgres. */
+  private Expr inThisCentury(Expr time) {
+    Expr later = Exprs.call("TIME_SHIFT", TIMESTAMP, time, Exprs.of("P100Y"), Exprs.of(1), zone());
+    Expr isEarly = new Compare(Compare.Op.LT, extract(time, "YEAR", zone()), Exprs.of(1970));
+    return new Expr.Case(List.of(isEarly), List.of(later), time, TIMESTAMP);
   }
 
   private Expr formatAsPostgres(Operands in) {

@@ -45,7 +45,10 @@ public record ViewBinder(Schemas schemas, Limits limits) {
     boolean readsZone =
         plan.operators().stream().anyMatch(ViewBinder::convertsLater)
             || ZONES.stream()
-                    .map(zone -> bindingOf(new SqlQuery(query.sql(), List.of(), zone, query.now())))
+                    .map(zone ->
+                        bindingOf(
+                            new SqlQuery(query.sql(), List.of(), zone, query.now())
+                                .withPostgres(query.postgres())))
                     .map(other -> planOf(other).root())
                     .distinct()
                     .count()
@@ -56,7 +59,8 @@ public record ViewBinder(Schemas schemas, Limits limits) {
         named(plan.columns(), names),
         binding.views().named().stream().map(source -> inputOf(source, plan)).toList(),
         readsZone ? query.zone() : null,
-        binding.literals().readsNow());
+        binding.literals().readsNow(),
+        query.postgres());
   }
 
   /** Text that comes of another part is read as a time only once that part has run. */

@@ -199,7 +199,9 @@ public final class Views {
     try {
       var text = (Statement.Query) Parser.parse(binding.literals().ofView(view.sql()));
       BoundQuery query =
-          new QueryBinder(binding, schemas, Map.of(), true, List.of(), false).bind(text.query());
+          new QueryBinder(
+                  binding.withPostgres(view.postgres()), schemas, Map.of(), true, List.of(), false)
+              .bind(text.query());
       return new BoundQuery(query.last(), view.columnNames());
     } catch (VarveException failure) {
       if (failure.code().httpStatus() != ErrorCode.SQL_INVALID.httpStatus()) {

@@ -54,7 +54,9 @@ final class WindowBinder {
     SqlWindow framed = own.getLowerBound() == null ? base : own;
     List<SortKey> keys =
         (own.getOrderList().isEmpty() ? base : own)
-            .getOrderList().stream().map(key -> SelectBinder.sortKey(key, exprs::bind)).toList();
+            .getOrderList().stream()
+                .map(key -> SelectBinder.sortKey(key, exprs::bind, exprs.coercion()))
+                .toList();
     order = framed.isRows() ? keys : Exprs.mapOrder(keys, key -> suitedToOffsets(key, framed));
     ordering =
         new Window.Ordering(
@@ -161,7 +163,7 @@ final class WindowBinder {
             : exprs.bind(operand);
     Expr value =
         kind == Aggregate.Kind.SUM || kind == Aggregate.Kind.AVG
-            ? exprs.coercion().number(given, name)
+            ? AggregateBinder.term(kind, given, exprs.coercion())
             : given;
     Expr absent = exprs.coercion().cast(Exprs.NULL, value.type());
     Expr taken =
@@ -178,7 +180,9 @@ final class WindowBinder {
             sum -> sumOfDecimals(Objects.requireNonNull(sum.argument())),
             aggregate ->
                 place(aggregate, windowing.input(Objects.requireNonNull(aggregate.argument()))));
-    return kind == Aggregate.Kind.SUM ? exprs.blanks().neverWholeInPostgres(result) : result;
+    return Typed.isQuotient(taken) && kind != Aggregate.Kind.COUNT
+        ? exprs.coercion().numbers().exact(result)
+        : result;
   }
 
   private Expr sumOfDecimals(Expr value) {

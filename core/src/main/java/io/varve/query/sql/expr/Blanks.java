@@ -143,26 +143,6 @@ public final class Blanks {
         values, value -> common == null ? byDefaultAs(otherwise, value) : as(common, value));
   }
 
-  /**
-   * For a result to which Postgres gives a finer type than Varve does. A parameter beside it takes
-   * that one, or else it would lose a fraction or its time of day.
-   */
-  public Expr inPostgres(ParameterType type, Expr result) {
-    return inferring ? Typed.like(type.blank(), Typed.bare(result)) : result;
-  }
-
-  /** The same for a number that can have a fraction there, even if it is a BIGINT here. */
-  public Expr neverWholeInPostgres(Expr number) {
-    return ParameterType.of(number) == ParameterType.BIGINT
-        ? inPostgres(ParameterType.DECIMAL, number)
-        : number;
-  }
-
-  /** Undoes that for a place which takes no decimal. A true one is refused by the next binding. */
-  public Expr inVarve(Expr value) {
-    return inferring && Typed.isDecimal(value) ? Typed.bare(value) : value;
-  }
-
   /** By parameter. An open one that nothing has given a type is left out. */
   public Map<Integer, ParameterType> inferred() {
     return firstUses.entrySet().stream()

@@ -18,8 +18,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Adds the casts that SQL leaves implicit. Text and times convert in the query's zone. */
-public record Coercion(String zone, Literals literals, Use use) {
+/**
+ * Adds the casts that SQL leaves implicit. Text and times convert in the query's zone.
+ *
+ * @param postgres whether the text that is being bound means what it does in Postgres
+ */
+public record Coercion(String zone, Literals literals, Use use, boolean postgres) {
+  public Coercion(String zone, Literals literals, Use use) {
+    this(zone, literals, use, false);
+  }
+
   /** What the SQL is for, which decides how much is refused. */
   public enum Use {
     QUERY,
@@ -38,6 +46,10 @@ public record Coercion(String zone, Literals literals, Use use) {
 
   public Clocks clocks() {
     return new Clocks(this);
+  }
+
+  public PostgresNumbers numbers() {
+    return new PostgresNumbers(this);
   }
 
   public Blanks blanks() {
@@ -93,6 +105,12 @@ public record Coercion(String zone, Literals literals, Use use) {
     if (from == STRING) {
       Expr text = type == LONG || type == DOUBLE ? readAsNumber(operand) : operand;
       return unlessUnread(text, fromText(text, type));
+    }
+    if (postgres && type == STRING && from == DOUBLE) {
+      return new PostgresTexts(this).ofDouble(operand);
+    }
+    if (postgres && type == STRING && from == TIMESTAMP && !Typed.isDate(given)) {
+      return new PostgresTexts(this).ofTime(given);
     }
     if (from == TIMESTAMP && type == STRING) {
       String pattern = Typed.isDate(given) ? DATE_PATTERN : "yyyy-MM-dd HH:mm:ss";
@@ -192,9 +210,12 @@ public record Coercion(String zone, Literals literals, Use use) {
 
   /** Brings the values that one expression may yield to one type. */
   public List<Expr> alternatives(List<Expr> values) {
-    List<Expr> given = blanks().alike(values);
+    List<Expr> given = new PostgresTexts(this).besideClocks(blanks().alike(values));
     if (given.stream().allMatch(Typed::isUntyped)) {
       return given;
+    }
+    if (postgres && all(given, PostgresNumbers::isSmall)) {
+      return Exprs.map(given, value -> PostgresNumbers.small(cast(value, LONG)));
     }
     if (given.stream().anyMatch(Typed::isSketch)) {
       Expr model =
@@ -297,7 +318,7 @@ public record Coercion(String zone, Literals literals, Use use) {
 
   /** Prepares values that are compared with each other. */
   public List<Expr> comparable(List<Expr> values) {
-    return clocks().alike(blanks().alike(values));
+    return clocks().alike(new PostgresTexts(this).besideClocks(blanks().alike(values)));
   }
 
   public Expr compare(Expr.Compare.Op op, Expr left, Expr right) {

@@ -29,7 +29,7 @@ public enum ParameterType {
       case SqlType.Day _ -> DATE;
       case SqlType.Clock _ -> CLOCK;
       case SqlType.Document(Nested kind) -> of(kind);
-      case SqlType.Plain _, SqlType.Quoted _, SqlType.Sketch _ -> of(value.type());
+      case SqlType.Plain _, SqlType.Small _, SqlType.Quoted _, SqlType.Sketch _ -> of(value.type());
     };
   }
 

@@ -11,6 +11,9 @@ public sealed interface SqlType {
   /** BIGINT, DOUBLE, VARCHAR, BOOLEAN or TIMESTAMP. */
   record Plain(ColumnType type) implements SqlType {}
 
+  /** A BIGINT that is an {@code integer} in Postgres, where its SUM is no {@code numeric}. */
+  record Small() implements SqlType {}
+
   /** DECIMAL, held as {@link Decimals a long or a string}. */
   record Exact(Decimal digits) implements SqlType {}
 

@@ -34,7 +34,7 @@ public record Typed(Expr value, SqlType sqlType) implements Expr.Planned {
     return expr instanceof Typed typed ? typed.sqlType : new SqlType.Plain(expr.type());
   }
 
-  private static Expr as(SqlType type, Expr value) {
+  static Expr as(SqlType type, Expr value) {
     return new Typed(bare(value), type);
   }
 

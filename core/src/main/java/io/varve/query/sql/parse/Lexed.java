@@ -26,13 +26,15 @@ public final class Lexed {
    * @param filters for a tenant, the text of its filter on each of its tables
    * @param wide whether its decimals may outgrow a long, which makes them slower
    * @param strictCasts as in its {@link SqlQuery}
+   * @param postgres likewise
    */
   public record Shape(
       String text,
       String kinds,
       @Nullable Map<String, String> filters,
       boolean wide,
-      boolean strictCasts) {
+      boolean strictCasts,
+      boolean postgres) {
     public int length() {
       return text.length()
           + (filters == null ? 0 : filters.values().stream().mapToInt(String::length).sum());
@@ -119,7 +121,8 @@ public final class Lexed {
     all.add(now);
     return new Lexed(
         query,
-        new Shape(shape.text, kinds.toString(), texts, shape.wide, shape.strictCasts),
+        new Shape(
+            shape.text, kinds.toString(), texts, shape.wide, shape.strictCasts, shape.postgres),
         all,
         tokens,
         caller,
@@ -149,7 +152,8 @@ public final class Lexed {
 
   /** The same statement with the same answers, in which no decimal overflows. */
   public Lexed widened() {
-    Shape wide = new Shape(shape.text, shape.kinds, shape.filters, true, shape.strictCasts);
+    Shape wide =
+        new Shape(shape.text, shape.kinds, shape.filters, true, shape.strictCasts, shape.postgres);
     return new Lexed(query, wide, slots, tokens, tenant, filters, snapshots, limits);
   }
 

@@ -127,7 +127,8 @@ public final class Lexer {
     slots.add(Value.ofTimestamp(query.now()));
     return new Lexed(
         query,
-        new Lexed.Shape(text.toString(), kinds.toString(), null, false, query.strictCasts()),
+        new Lexed.Shape(
+            text.toString(), kinds.toString(), null, false, query.strictCasts(), query.postgres()),
         slots,
         words + items,
         null,

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param setsClock whether the caller chose {@code now}. Only its router needs to know
  * @param strictCasts whether a query's CAST fails for text that does not parse, as a write's does.
  *     Only its router needs to know
+ * @param postgres whether what both know means what it does in Postgres, and not in Druid
  */
 public record SqlQuery(
     String sql,
@@ -26,7 +27,8 @@ public record SqlQuery(
     long now,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long outerLimit,
     @Since(6) @JsonIgnore boolean setsClock,
-    @Since(7) @JsonIgnore boolean strictCasts) {
+    @Since(7) @JsonIgnore boolean strictCasts,
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean postgres) {
   public static final String DEFAULT_ZONE = "UTC";
 
   public SqlQuery(String sql, List<Value> parameters, String zone, long now) {
@@ -35,16 +37,20 @@ public record SqlQuery(
 
   public SqlQuery(
       String sql, List<Value> parameters, String zone, long now, @Nullable Long outerLimit) {
-    this(sql, parameters, zone, now, outerLimit, false, false);
+    this(sql, parameters, zone, now, outerLimit, false, false, false);
   }
 
   /** Another statement with the same parameters and settings. */
   public SqlQuery withSql(String other) {
-    return new SqlQuery(other, parameters, zone, now, outerLimit, setsClock, strictCasts);
+    return new SqlQuery(other, parameters, zone, now, outerLimit, setsClock, strictCasts, postgres);
   }
 
   public SqlQuery withStrictCasts() {
-    return new SqlQuery(sql, parameters, zone, now, outerLimit, setsClock, true);
+    return new SqlQuery(sql, parameters, zone, now, outerLimit, setsClock, true, postgres);
+  }
+
+  public SqlQuery withPostgres(boolean meant) {
+    return new SqlQuery(sql, parameters, zone, now, outerLimit, setsClock, strictCasts, meant);
   }
 
   public static SqlQuery fromJson(String json) {

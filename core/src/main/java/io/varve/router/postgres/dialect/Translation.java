@@ -110,7 +110,7 @@ public record Translation(String text, List<Slot> slots, String marked) {
   /** A cast of text follows Postgres's rules for that type. */
   private static Object read(String text, Slot slot, ZoneId zone) {
     return switch (slot.use) {
-      case ZONE -> Constants.zone(text);
+      case ZONE -> Constants.zoneOfAClock(text);
       case LIST ->
           TextValues.parse(text, Objects.requireNonNullElse(slot.cast, PgType._TEXT), zone);
       case VALUE -> slot.cast == null ? text : TextValues.parse(text, slot.cast, zone);

@@ -122,7 +122,11 @@ public final class Translator {
     TokenReader in = tokens.readerAt(at);
     in.take("pg_catalog", ".");
     int start = tokens.get(in.position()).start();
-    var _ = in.typeName();
+    TokenReader.TypeName type = in.typeName();
+    if (type.resolved() == PgType.TIMESTAMPTZ && type.modifiers().size() == 1) {
+      return put(
+          "TIMESTAMP(%s) WITH TIME ZONE".formatted(type.modifiers().getFirst()), in.position());
+    }
     return put(tokens.source().substring(start, in.peek(-1).end()), in.position());
   }
 
@@ -131,8 +135,11 @@ public final class Translator {
     Token token = tokens.get(at);
     Token before = tokens.get(at - 1);
     TokenReader in = tokens.readerAt(at + 1);
-    PgType cast = in.take("::") ? in.typeName().resolved() : null;
-    boolean time = cast == PgType.TIMESTAMP || cast == PgType.TIMESTAMPTZ;
+    TokenReader.TypeName named = in.take("::") ? in.typeName() : null;
+    PgType cast = named == null ? null : named.resolved();
+    boolean rounds =
+        named != null && named.modifiers().stream().anyMatch(it -> it.matches("[0-2]"));
+    boolean time = !rounds && (cast == PgType.TIMESTAMP || cast == PgType.TIMESTAMPTZ);
     boolean isZone = before.is("zone") && tokens.get(at - 3).is("at");
     boolean inCast = before.is("(") && callerOf(at).is("cast") && cast == null && in.take("as");
     cast = inCast ? in.typeName().resolved() : cast;
@@ -144,11 +151,12 @@ public final class Translator {
       // Varve takes no cast in a limit.
       return cast != null && before.isAny(COUNTS) ? in.position() : at + 1;
     }
+    Constants.refuseOffsetFromGmt(token.text());
     if (time) {
       return put(Constants.time(token.text(), cast == PgType.TIMESTAMPTZ), in.position());
     }
     if (isZone) {
-      return put(Constants.quoted(Constants.zone(token.text())), at + 1);
+      return put(Constants.quoted(Constants.zoneOfAClock(token.text())), at + 1);
     }
     if (callerOf(at).is("substring") && (before.is("from") || before.is(",")) && in.take(")")) {
       throw SqlErrors.unsupported("A pattern in SUBSTRING, in place of REGEXP_EXTRACT,");
@@ -209,9 +217,13 @@ public final class Translator {
 
     boolean zoned = in.take("timestamptz") || in.take("timestamp", "with", "time", "zone");
     if (zoned || in.take("timestamp", "without", "time", "zone")) {
-      return zoned && in.peek().kind() == Token.Kind.STRING
-          ? put(Constants.time(in.next().text(), true), in.position())
+      return in.peek().kind() == Token.Kind.STRING
+          ? put(Constants.time(in.next().text(), zoned), in.position())
           : put("TIMESTAMP", in.position());
+    }
+    if ((token.is("timestamp") || token.is("date")) && next.kind() == Token.Kind.STRING) {
+      PgType type = token.is("date") ? PgType.DATE : PgType.TIMESTAMP;
+      return put(Constants.ofType(next.text(), type), at + 2);
     }
     if (token.is("like") || token.is("ilike")) {
       int end = patternEnd(at + 1);
