@@ -212,7 +212,10 @@ final class BenchCommand implements Callable<Integer> {
           "Be the sender with this number, from 0, for the run on the same --broker and --table.")
   @Nullable Integer sender;
 
-  @Option(names = "--window", description = "Also print latency for each so many seconds.")
+  @Option(
+      names = "--window",
+      description =
+          "Also print latency, failures, marks and the delay until visible for each so many seconds.")
   int windowSeconds;
 
   @Option(names = "--json", description = "Also write the report to this file as JSON.")

@@ -8,6 +8,7 @@ import io.varve.bench.load.Retries;
 import io.varve.bench.load.RunClock;
 import io.varve.bench.load.SmallTables;
 import io.varve.bench.load.Span;
+import io.varve.bench.load.VarveTarget;
 import io.varve.bench.month.RolledUpDays;
 import io.varve.bench.report.DiskWatch;
 import io.varve.bench.report.Latency;
@@ -74,7 +75,7 @@ final class Benchmark {
       }
     }
 
-    /** Roughly how many answers the run keeps. */
+    /** Roughly how many queries the run asks. */
     long queries() {
       long climbed = ladder.stream().mapToLong(Integer::longValue).sum();
       return rate * steady().toSeconds()
@@ -128,7 +129,7 @@ final class Benchmark {
       seen.smallPushes = small.waits();
       seen.disk = disk.finish(storage());
       if (window.isPositive()) {
-        Windows.print(loads, window, out);
+        Windows.print(loads, checkers, window, out);
       }
       // A unique table has no pending segments for a replace to upgrade.
       int tasks =
@@ -169,6 +170,11 @@ final class Benchmark {
       if (schedule.variant().outgrowsStores()) {
         loads.forEach(Load::probeOnlyRecentHours);
       }
+      if (rig.cluster().isEmpty()
+          && plans.getFirst().target().routers().size() > 1
+          && plans.getFirst().target() instanceof VarveTarget) {
+        loads.forEach(Load::watchRouters);
+      }
       small.start(loads.getFirst());
       setRate(schedule.rate());
       if (schedule.variant() == Variant.RETRIES) {
@@ -197,7 +203,7 @@ final class Benchmark {
                 load.finish(() -> {
                   if (answered.compareAndSet(0, System.nanoTime())) {
                     out.printf(
-                        "the load has ended after %.1f s more; checking its answers%n",
+                        "the load has ended after %.1f s more; checking its last answers%n",
                         (answered.get() - ended) / 1e9);
                   }
                 }))
@@ -275,7 +281,6 @@ final class Benchmark {
 
   private void climb() {
     for (int rate : schedule.ladder()) {
-      loads.forEach(load -> load.ledger().readAnswers());
       setRate(rate);
       runFor(LEAD_IN);
       Observations.Stretch step = measure(rate, schedule.step());

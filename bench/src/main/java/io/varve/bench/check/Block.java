@@ -2,27 +2,32 @@ package io.varve.bench.check;
 
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntUnaryOperator;
 
-/** A run of events made again, column by column, so that all query shapes share that work. */
+/**
+ * A run of events made again, column by column, so that all query shapes share that work. They are
+ * all history or all live.
+ */
 final class Block {
+  final int[] indexes;
   final long[] times;
   final int[] measures;
+  final boolean live;
 
   private final Events events;
-  private final int[] indexes;
   private final Map<Dimension, int[]> codes = new ConcurrentHashMap<>();
 
   Block(Events events, int[] indexes) {
     this.events = events;
     this.indexes = indexes;
+    live = indexes[0] >= events.layout().historyRows();
     times = new long[indexes.length];
     measures = new int[indexes.length];
-    Arrays.parallelSetAll(times, row -> events.time(indexes[row]));
-    Arrays.parallelSetAll(measures, row -> events.measure(indexes[row]));
+    for (int row = 0; row < indexes.length; row++) {
+      times[row] = events.time(indexes[row]);
+      measures[row] = events.measure(indexes[row]);
+    }
   }
 
   int size() {
@@ -38,11 +43,8 @@ final class Block {
   }
 
   private int[] draw(Dimension dimension) {
-    IntUnaryOperator code = events.codes(dimension);
     int[] column = new int[indexes.length];
-    for (int row = 0; row < column.length; row++) {
-      column[row] = code.applyAsInt(indexes[row]);
-    }
+    events.draw(dimension, indexes, indexes.length, column);
     return column;
   }
 }

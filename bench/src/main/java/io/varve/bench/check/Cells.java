@@ -63,6 +63,10 @@ public final class Cells {
     return size;
   }
 
+  long bytes() {
+    return (long) Long.BYTES * values.length;
+  }
+
   /** The highest sum that a group can have and be left out by a limit, or -1 if none is. */
   long cutoff() {
     return cutoff;

@@ -1,10 +1,6 @@
 package io.varve.bench.check;
 
 import java.time.Duration;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** For each answer, the index below which it must hold every event. */
 final class Floors {
@@ -15,19 +11,18 @@ final class Floors {
 
   private final Ledger ledger;
 
-  /** The latest query that got an unmarked answer from each commit or an earlier one. */
-  private final NavigableMap<Long, Long> lastUnmarkedAt = new TreeMap<>();
-
   Floors(Ledger ledger) {
     this.ledger = ledger;
-    Stream.concat(ledger.answers().stream().map(Answer::receipt), ledger.probeReceipts().stream())
-        .filter(receipt -> !receipt.stale() && !receipt.failed())
-        .forEach(receipt -> lastUnmarkedAt.merge(receipt.commit(), receipt.sent(), Math::max));
-    long latest = 0;
-    for (Map.Entry<Long, Long> entry : lastUnmarkedAt.entrySet()) {
-      latest = Math.max(latest, entry.getValue());
-      entry.setValue(latest);
-    }
+  }
+
+  /** A stale answer's floor can rise for as long as routers may still serve its commit unmarked. */
+  boolean isFinal(Receipt receipt) {
+    return !receipt.stale() || ledger.unmarked().anyAfter(receipt.commit());
+  }
+
+  /** The lowest floor of an answer that is asked from this time on, and is not stale. */
+  int usualFrom(long time) {
+    return ledger.committed().at(time - GRACE);
   }
 
   /** Below this an answer is late. */
@@ -58,8 +53,7 @@ final class Floors {
     if (!receipt.stale()) {
       return ledger.committed().at(receipt.sent() - GRACE);
     }
-    Map.Entry<Long, Long> unmarked = lastUnmarkedAt.floorEntry(receipt.commit());
-    long asked = unmarked == null ? 0 : Math.min(unmarked.getValue(), receipt.sent());
+    long asked = Math.min(ledger.unmarked().lastAskedUpTo(receipt.commit()), receipt.sent());
     return ledger.committed().at(asked - STALE_AFTER);
   }
 }

@@ -1,107 +1,166 @@
 package io.varve.bench.check;
 
-import static java.util.Objects.requireNonNull;
-
-import io.varve.bench.workload.Grain;
-import io.varve.bench.workload.Query;
 import io.varve.bench.workload.QueryShape;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.time.ZoneId;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /**
- * A shard's history, added up as far as the answers of one shape allow. Every answer holds all of
- * history, so rows of one series that no window, bucket or backfill parts can count as one
- * <i>fold</i>. The memory that this takes follows the answers, not the rows.
+ * A shard's events, added up as far as the answers of one shape allow. Rows of one series that no
+ * window, bucket or backfill parts count as one <i>fold</i>. A fold starts with the rows that every
+ * answer holds, and grows by a <i>step</i> for those between two marks. The memory that this takes
+ * follows the answers, not the rows.
  */
 final class Folds {
   /** Every row looks up its filter, and a collision costs a mispredicted branch. */
   private static final float SPARSE = 0.1f;
 
+  private static final float HALF_FULL = 0.5f;
+
+  /** A live row whose measure a backfill may have set to 0. */
+  record Flagged(int fold, int index, long time, int measure) {}
+
   /** For each fold: its series, as in {@link SeriesTable}. */
   final LongArrayList codes = new LongArrayList();
 
-  /** A time that is on the same side of every cut as its rows are. */
+  /** A time that is on the same side of every cut as its rows are, for answers that hold them. */
   final LongArrayList times = new LongArrayList();
 
   final LongArrayList counts = new LongArrayList();
   final LongArrayList sums = new LongArrayList();
 
-  /** The part of the sum that a backfill sets to 0. */
+  /** The part of the sum that is history, and that a backfill sets to 0. */
   final LongArrayList flagged = new LongArrayList();
 
-  private final QueryShape shape;
+  /** For each step, in ascending order: the index of its first row. */
+  final IntArrayList stepIndexes = new IntArrayList();
+
+  final IntArrayList stepFolds = new IntArrayList();
+  final IntArrayList stepCounts = new IntArrayList();
+  final LongArrayList stepSums = new LongArrayList();
+  final List<Flagged> flaggedLive = new ArrayList<>();
+  final QueryShape shape;
   final long groupSpace;
-  private final Long2ObjectOpenHashMap<Cuts> cutsOfFilter;
+
+  private final Round round;
+  private final Long2ObjectOpenHashMap<Filter> filters;
+  private final IntArrayList lastSteps = new IntArrayList();
 
   /** The fold of each stretch and group. */
-  private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
+  private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap(16, HALF_FULL);
 
-  /** The times that part the rows of one filter. A <i>stretch</i> runs from one to the next. */
-  private static final class Cuts {
-    final long[] times;
+  /** Where the rows of one filter have got to. They come in order of index, and mostly of time. */
+  private static final class Filter {
+    final Cuts cuts;
 
     /** The number of its first stretch among those of all filters. */
     final long first;
 
-    private int last;
+    /** The bulk below this index is in the folds already. */
+    int carriedBelow;
 
-    Cuts(long[] times, long first) {
-      this.times = times;
+    /** The first mark above the latest row, and the marks on either side of that row. */
+    int mark;
+
+    int lowMark = -1;
+    int highMark;
+    long earliestEnd;
+
+    /** The latest row's stretch, and the times that go there. */
+    int stretch;
+
+    long from;
+    long to;
+
+    /** The fold that was looked up last. */
+    long key = -1;
+
+    int fold;
+
+    Filter(Cuts cuts, long first) {
+      this.cuts = cuts;
       this.first = first;
+      highMark = cuts.marks[0];
+      earliestEnd = cuts.earliestEnds[0];
     }
 
-    /** The stretch with this time, or -1 if no query covers it. Rows mostly come in order. */
-    int stretchOf(long time) {
-      if (time < times[0] || time >= times[times.length - 1]) {
-        return -1;
-      } else if (time < times[last] || time >= times[last + 1]) {
-        int found = Arrays.binarySearch(times, time);
-        last = found >= 0 ? found : -found - 2;
+    /** Returns false if the index is past every mark. */
+    boolean moveTo(int index) {
+      while (index >= highMark) {
+        if (mark + 1 == cuts.marks.length) {
+          return false;
+        }
+        lowMark = highMark;
+        highMark = cuts.marks[++mark];
+        earliestEnd = cuts.earliestEnds[mark];
       }
-      return last;
+      return true;
+    }
+
+    /** The stretch for a row with this time, or -1 if nothing covers it. */
+    int stretchOf(long time) {
+      if (time >= earliestEnd) {
+        int exact = Cuts.floor(cuts.times, time);
+        return exact == cuts.times.length - 1 ? -1 : exact;
+      } else if (time < from || time >= to) {
+        long[] coarse = cuts.coarse;
+        if (time < coarse[0] || time >= coarse[coarse.length - 1]) {
+          return -1;
+        }
+        int found = Cuts.floor(coarse, time);
+        from = coarse[found];
+        to = coarse[found + 1];
+        stretch = cuts.stretchOfCoarse[found];
+      }
+      return stretch;
     }
   }
 
-  private Folds(QueryShape shape, Set<Long> filters, LongFunction<long[]> cutTimes) {
+  /** Starts empty, for these filters. */
+  Folds(QueryShape shape, Map<Long, Cuts> cutsOfFilter, Round round) {
     this.shape = shape;
+    this.round = round;
     groupSpace = SeriesCodes.groupSpace(shape);
-    cutsOfFilter = new Long2ObjectOpenHashMap<>(filters.size(), SPARSE);
+    filters = new Long2ObjectOpenHashMap<>(cutsOfFilter.size(), SPARSE);
     long stretches = 0;
-    for (long filter : filters) {
-      long[] cuts = cutTimes.apply(filter);
-      cutsOfFilter.put(filter, new Cuts(cuts, stretches));
-      stretches += cuts.length;
+    for (Map.Entry<Long, Cuts> entry : cutsOfFilter.entrySet()) {
+      filters.put(entry.getKey().longValue(), new Filter(entry.getValue(), stretches));
+      stretches += entry.getValue().times.length;
     }
     numbers.defaultReturnValue(-1);
   }
 
-  /** Starts empty, for these answers of one shape. */
-  static Folds of(List<Answer> answers, List<Backfill> backfills) {
-    Map<Long, List<Query>> byFilter =
-        answers.stream().map(Answer::query).collect(Collectors.groupingBy(SeriesCodes::filter));
-    return new Folds(
-        answers.getFirst().query().shape(),
-        byFilter.keySet(),
-        filter -> cutTimes(requireNonNull(byFilter.get(filter)), backfills));
-  }
-
   /** Empty ones for the same filters, each with other cuts. */
   Folds withCuts(UnaryOperator<long[]> change) {
-    return new Folds(shape, cutsOfFilter.keySet(), filter -> change.apply(cutsOf(filter)));
+    Map<Long, Cuts> changed = new HashMap<>();
+    filters.keySet().forEach(code -> changed.put(code, new Cuts(change.apply(cutsOf(code)))));
+    return new Folds(shape, changed, round);
+  }
+
+  LongSet filters() {
+    return filters.keySet();
   }
 
   long[] cutsOf(long filter) {
-    return cutsOfFilter.get(filter).times;
+    return filters.get(filter).cuts.times;
+  }
+
+  /** Adds a filter's bulk, whose rows are passed over from now on. */
+  void resume(long code, Carried carried) {
+    Filter filter = filters.get(code);
+    filter.carriedBelow = round.bulk().limit();
+    for (int nth = 0; nth < carried.size(); nth++) {
+      int fold = foldOf(filter, code, filter.stretchOf(carried.slot(nth)), carried.group(nth));
+      counts.elements()[fold] += carried.count(nth);
+      sums.elements()[fold] += carried.sum(nth);
+    }
   }
 
   /** Adds a fold of its own, whose rows have been added up elsewhere. */
@@ -112,24 +171,41 @@ final class Folds {
     flagged.set(fold, flaggedSum);
   }
 
+  /** Adds rows that come after all the earlier ones. */
   void add(Block block) {
-    long[] filters = SeriesCodes.filters(shape, block);
+    long[] filterCodes = SeriesCodes.filters(shape, block);
     long[] groups = SeriesCodes.groups(shape, block);
     int[] flags = block.flags();
-    for (int row = 0; row < filters.length; row++) {
-      Cuts cuts = cutsOfFilter.get(filters[row]);
-      int stretch = cuts == null ? -1 : cuts.stretchOf(block.times[row]);
-      if (cuts == null || stretch < 0) {
+    long since = round.bulk().since;
+    for (int row = 0; row < filterCodes.length; row++) {
+      Filter filter = filters.get(filterCodes[row]);
+      int index = block.indexes[row];
+      long time = block.times[row];
+      if (filter == null
+          || (index < filter.carriedBelow && time >= since)
+          || (block.live && !filter.moveTo(index))) {
         continue;
       }
-      int fold = numbers.putIfAbsent((cuts.first + stretch) * groupSpace + groups[row], size());
-      if (fold < 0) {
-        fold = open(filters[row] * groupSpace + groups[row], cuts.times[stretch]);
+      int stretch = filter.stretchOf(time);
+      if (stretch < 0) {
+        continue;
       }
-      counts.elements()[fold]++;
-      sums.elements()[fold] += block.measures[row];
+      int fold = foldOf(filter, filterCodes[row], stretch, groups[row]);
+      int measure = block.measures[row];
+      if (filter.mark == 0) {
+        counts.elements()[fold]++;
+        sums.elements()[fold] += measure;
+      } else {
+        int step = stepOf(fold, filter.lowMark, index);
+        stepCounts.elements()[step]++;
+        stepSums.elements()[step] += measure;
+      }
       if (flags[row] == 1) {
-        flagged.elements()[fold] += block.measures[row];
+        if (!block.live) {
+          flagged.elements()[fold] += measure;
+        } else if (time < since && round.isBackfilled(time)) {
+          flaggedLive.add(new Flagged(fold, index, time, measure));
+        }
       }
     }
   }
@@ -138,35 +214,36 @@ final class Folds {
     return codes.size();
   }
 
+  private int foldOf(Filter filter, long code, int stretch, long group) {
+    long key = (filter.first + stretch) * groupSpace + group;
+    if (groupSpace > 1 || key != filter.key) {
+      int fold = numbers.putIfAbsent(key, size());
+      filter.key = key;
+      filter.fold = fold >= 0 ? fold : open(code * groupSpace + group, filter.cuts.times[stretch]);
+    }
+    return filter.fold;
+  }
+
+  private int stepOf(int fold, int lowMark, int index) {
+    int step = lastSteps.elements()[fold];
+    if (step < 0 || stepIndexes.elements()[step] < lowMark) {
+      step = stepIndexes.size();
+      lastSteps.elements()[fold] = step;
+      stepIndexes.add(index);
+      stepFolds.add(fold);
+      stepCounts.add(0);
+      stepSums.add(0);
+    }
+    return step;
+  }
+
   private int open(long code, long time) {
     codes.add(code);
     times.add(time);
     counts.add(0);
     sums.add(0);
     flagged.add(0);
+    lastSteps.add(-1);
     return size() - 1;
-  }
-
-  private static long[] cutTimes(List<Query> queries, List<Backfill> backfills) {
-    long from = queries.stream().mapToLong(Query::from).min().orElseThrow();
-    long to = queries.stream().mapToLong(Query::to).max().orElseThrow();
-    LongOpenHashSet times = new LongOpenHashSet();
-    for (Query query : queries) {
-      times.add(query.from());
-      times.add(query.to());
-    }
-    for (Backfill backfill : backfills) {
-      times.add(Math.clamp(backfill.hours().start(), from, to));
-      times.add(Math.clamp(backfill.hours().end(), from, to));
-    }
-    Grain grain = queries.getFirst().shape().bucket();
-    if (grain != null) {
-      for (ZoneId zone : queries.stream().map(Query::zone).distinct().toList()) {
-        for (long time = grain.next(from, zone); time < to; time = grain.next(time, zone)) {
-          times.add(time);
-        }
-      }
-    }
-    return times.longStream().sorted().toArray();
   }
 }

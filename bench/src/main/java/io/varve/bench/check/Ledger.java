@@ -1,5 +1,7 @@
 package io.varve.bench.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.base.Interval;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Query;
@@ -9,32 +11,52 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The record of a run: how far events had got at each time, the backfills, and every answer. Times
- * are nanoseconds since the first live event. It is thread-safe.
+ * The record of a run: how far events had got at each time, the backfills, how every query went,
+ * and the answers that wait for their check. Times are nanoseconds since the first live event. It
+ * is thread-safe.
  */
 public final class Ledger {
   /** How soon an acknowledged event must be visible. */
   public static final Duration VISIBLE_WITHIN = Duration.ofSeconds(5);
 
-  /** One heap holds the ledgers of all tables. */
-  private static final AtomicLong ROOM_FOR_UNREAD =
-      new AtomicLong(Runtime.getRuntime().maxMemory() / 4);
+  /** What the unchecked answers of all tables take, since one heap holds them. */
+  private static final AtomicLong WAITING_BYTES = new AtomicLong();
 
   /** A probe query, of one probe key over some hours, and its answer. */
   record Probed(int key, Interval hours, Receipt receipt, List<Fingerprint> rows) {}
 
-  private record Unread(Query query, Receipt receipt, byte[] body) {}
+  /** A dashboard's answer that waits for its check, with its body or, once read, its cells. */
+  static final class Unchecked {
+    final Query query;
+    final Receipt receipt;
+    private byte @Nullable [] body;
+    private @Nullable Cells cells;
+
+    private Unchecked(Query query, Receipt receipt, byte[] body) {
+      this.query = query;
+      this.receipt = receipt;
+      this.body = body;
+    }
+
+    private long bytes() {
+      return body != null ? body.length : cells != null ? cells.bytes() : 0;
+    }
+  }
 
   private final Events events;
   private final AtomicInteger sent;
@@ -45,7 +67,12 @@ public final class Ledger {
   private final Watermark committed;
   private final Queue<Backfill> backfills = new ConcurrentLinkedQueue<>();
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
-  private final Queue<Unread> unread = new ConcurrentLinkedQueue<>();
+  private final Queue<Unchecked> unchecked = new ConcurrentLinkedQueue<>();
+  private final LongAdder uncheckedAnswers = new LongAdder();
+  private final Queue<Receipt> probeReceipts = new ConcurrentLinkedQueue<>();
+  private final Queue<Visibility.Sighting> sightings = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, Long> openBackfills = new ConcurrentHashMap<>();
+  private final Unmarked unmarked = new Unmarked();
   private final Queue<Probed> probed = new ConcurrentLinkedQueue<>();
   private final Findings findings = new Findings();
   private final Filler filler = new Filler();
@@ -117,73 +144,119 @@ public final class Ledger {
     return committed;
   }
 
+  /** Call before asking for a backfill. Later answers then wait until its outcome is known. */
+  public void backfillStarts(int generation, long time) {
+    openBackfills.put(generation, time);
+  }
+
+  public void backfillFailed(int generation) {
+    openBackfills.remove(generation);
+  }
+
   public void add(Backfill backfill) {
     backfills.add(backfill);
+    openBackfills.remove(backfill.generation());
   }
 
   /**
    * Records a dashboard's answer without reading it, which would take CPU from the target. Returns
-   * false, and records nothing, once such answers have filled a quarter of the heap.
+   * false, and records nothing, once waiting answers have filled an eighth of the heap.
    */
   public boolean addUnread(Query query, Receipt receipt, byte[] body) {
-    if (ROOM_FOR_UNREAD.get() < body.length) {
+    if (WAITING_BYTES.get() > Runtime.getRuntime().maxMemory() / 8) {
       return false;
     }
-    ROOM_FOR_UNREAD.addAndGet(-body.length);
-    return unread.add(new Unread(query, receipt, body));
+    record(new Unchecked(query, receipt, body));
+    return true;
   }
 
   /** Records a dashboard's answer. The body of a failed query is not looked at. */
   public void add(Query query, Receipt receipt, byte[] body) {
-    Cells cells = null;
-    try {
-      cells = receipt.failed() ? null : Cells.parse(query, body);
-    } catch (WrongAnswer e) {
-      findings.wrong(receipt, e.flaw(), () -> describe(e, query.sql(events.workload()), body));
-    }
-    answers.add(new Answer(query, receipt, cells));
+    Unchecked answer = new Unchecked(query, receipt, body);
+    read(answer);
+    record(answer);
+  }
+
+  /** Forgets the answers that wait for their check. */
+  public void dropUnchecked() {
+    takeUnchecked(_ -> true).forEach(answer -> WAITING_BYTES.addAndGet(-answer.bytes()));
+    probed.clear();
   }
 
   /** Records the answer to {@code Sql.probes}. */
   public void addProbes(int key, Interval hours, Receipt receipt, byte[] body) {
     try {
-      probed.add(
-          new Probed(key, hours, receipt, receipt.failed() ? List.of() : Fingerprint.parse(body)));
+      if (!receipt.failed()) {
+        probed.add(new Probed(key, hours, receipt, Fingerprint.parse(body)));
+      }
+      unmarked.add(receipt);
+      probeReceipts.add(receipt);
     } catch (WrongAnswer e) {
       findings.wrong(receipt, e.flaw(), () -> describe(e, "probes", body));
     }
   }
 
-  /** Every dashboard answer. Those still unread are read first. */
-  public synchronized List<Answer> answers() {
-    readAnswers();
+  /** Every dashboard query, checked or not. */
+  public List<Answer> answers() {
     return new ArrayList<>(answers);
   }
 
-  /** Reads the unread answers on all cores, which makes room for more. */
-  public synchronized void readAnswers() {
-    IntStream.range(0, Runtime.getRuntime().availableProcessors())
-        .parallel()
-        .forEach(_ -> readAll());
-  }
-
-  /** How every dashboard query went. This reads no answer. */
-  public synchronized List<Receipt> receipts() {
-    return Stream.concat(
-            answers.stream().map(Answer::receipt), unread.stream().map(Unread::receipt))
-        .toList();
+  /** How every dashboard query went. */
+  public List<Receipt> receipts() {
+    return answers.stream().map(Answer::receipt).toList();
   }
 
   public List<Receipt> probeReceipts() {
-    return probed.stream().map(Probed::receipt).toList();
+    return List.copyOf(probeReceipts);
   }
 
   public Optional<Backfill> backfill(int generation) {
     return backfills.stream().filter(backfill -> backfill.generation() == generation).findAny();
   }
 
-  List<Probed> probed() {
-    return new ArrayList<>(probed);
+  /** Whether waiting answers have filled a quarter of the heap. */
+  static boolean isFull() {
+    return WAITING_BYTES.get() > Runtime.getRuntime().maxMemory() / 4;
+  }
+
+  long uncheckedAnswers() {
+    return uncheckedAnswers.sum();
+  }
+
+  /** When the earliest of them was due, or {@code Long.MAX_VALUE}. */
+  long earliestUnchecked() {
+    return unchecked.stream().mapToLong(it -> it.receipt.due()).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** When the earliest backfill with an unknown outcome started, or {@code Long.MAX_VALUE}. */
+  long earliestOpenBackfill() {
+    return openBackfills.values().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** Hands over these answers, which the caller must pass to {@link #takeCells}. */
+  List<Unchecked> takeUnchecked(Predicate<Receipt> wanted) {
+    List<Unchecked> taken = take(unchecked, answer -> wanted.test(answer.receipt));
+    uncheckedAnswers.add(-taken.size());
+    return taken;
+  }
+
+  List<Probed> takeProbed(Predicate<Receipt> wanted) {
+    return take(probed, answer -> wanted.test(answer.receipt()));
+  }
+
+  /** Its rows, or null if they are unreadable. */
+  @Nullable Cells takeCells(Unchecked answer) {
+    WAITING_BYTES.addAndGet(-answer.bytes());
+    read(answer);
+    return answer.cells;
+  }
+
+  Unmarked unmarked() {
+    return unmarked;
+  }
+
+  Queue<Visibility.Sighting> sightings() {
+    return sightings;
   }
 
   /** In order of generation, which for any one hour is the order of their commits. */
@@ -201,11 +274,33 @@ public final class Ledger {
     }
   }
 
-  private void readAll() {
-    for (Unread next; (next = unread.poll()) != null; ) {
-      add(next.query(), next.receipt(), next.body());
-      ROOM_FOR_UNREAD.addAndGet(next.body().length);
+  private void record(Unchecked answer) {
+    unmarked.add(answer.receipt);
+    answers.add(new Answer(answer.query, answer.receipt));
+    if (!answer.receipt.failed()) {
+      WAITING_BYTES.addAndGet(answer.bytes());
+      uncheckedAnswers.increment();
+      unchecked.add(answer);
     }
+  }
+
+  private void read(Unchecked answer) {
+    byte[] body = answer.body;
+    answer.body = null;
+    try {
+      if (body != null && !answer.receipt.failed()) {
+        answer.cells = Cells.parse(answer.query, body);
+      }
+    } catch (WrongAnswer e) {
+      String why = describe(e, answer.query.sql(events.workload()), requireNonNull(body));
+      findings.wrong(answer.receipt, e.flaw(), () -> why);
+    }
+  }
+
+  private static <T> List<T> take(Queue<T> queue, Predicate<T> wanted) {
+    List<T> taken = new ArrayList<>();
+    queue.removeIf(next -> wanted.test(next) && taken.add(next));
+    return taken;
   }
 
   private static String describe(WrongAnswer wrong, String query, byte[] body) {

@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,14 +47,14 @@ final class ProbeCheck {
   private final Ledger ledger;
   private final Events events;
   private final Floors floors;
-  private final List<Backfill> backfills;
   private final Map<Integer, Map<Place, Strand>> strandsByKey = new HashMap<>();
+  private List<Backfill> backfills = List.of();
+  private int liveProbes;
 
   ProbeCheck(Ledger ledger, Floors floors) {
     this.ledger = ledger;
     this.events = ledger.events();
     this.floors = floors;
-    this.backfills = ledger.backfills();
     Layout layout = events.layout();
     for (int hour = 0; hour < layout.historyHours(); hour++) {
       for (int row = 0; row < Dimension.PROBE_KEYS; row++) {
@@ -66,32 +65,15 @@ final class ProbeCheck {
         }
       }
     }
-    for (int n = 0; events.probeIndex(n) < ledger.sent(); n++) {
-      add((int) events.probeIndex(n), 0);
-    }
   }
 
-  void run() {
-    ledger.probed().parallelStream()
-        .filter(probed -> !probed.receipt().failed())
-        .forEach(this::check);
-  }
-
-  /** The delays seen by the probe queries that were due at the accepted times. */
-  Visibility visibility(LongPredicate times, Visibility visibility) {
-    for (Probed probed : ledger.probed()) {
-      if (!probed.receipt().failed() && times.test(probed.receipt().due())) {
-        Map<Place, Long> counts = new HashMap<>();
-        probed.rows().forEach(row -> counts.put(new Place(row.hour(), row.lane()), row.count()));
-        strands(probed)
-            .forEach((place, strand) -> {
-              if (probed.hours().contains(place.hour()) && isLive(place)) {
-                observe(probed.receipt(), strand, counts.getOrDefault(place, 0L), visibility);
-              }
-            });
-      }
+  /** Checks these answers, and leaves the delays that they show in the ledger. */
+  void run(List<Probed> answers) {
+    backfills = ledger.backfills();
+    for (int sent = ledger.sent(); events.probeIndex(liveProbes) < sent; liveProbes++) {
+      add((int) events.probeIndex(liveProbes), 0);
     }
-    return visibility;
+    answers.parallelStream().forEach(this::check);
   }
 
   private void observe(Receipt receipt, Strand strand, long visible, Visibility visibility) {
@@ -117,6 +99,7 @@ final class ProbeCheck {
     Receipt receipt = probed.receipt();
     int fresh = floors.fresh(receipt);
     int firm = floors.firm(receipt);
+    Visibility visibility = new Visibility();
     strands.forEach((place, strand) -> {
       if (probed.hours().contains(place.hour())) {
         Fingerprint row =
@@ -127,8 +110,12 @@ final class ProbeCheck {
         } else if (row.count() < strand.countBelow(fresh)) {
           ledger.findings().late(receipt);
         }
+        if (isLive(place)) {
+          observe(receipt, strand, row.count(), visibility);
+        }
       }
     });
+    ledger.sightings().add(visibility.asSighting(receipt.due()));
   }
 
   private @Nullable Fault fault(Receipt receipt, Strand strand, Fingerprint row, int firm) {

@@ -1,7 +1,5 @@
 package io.varve.bench.check;
 
-import static java.util.Objects.requireNonNull;
-
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Grain;
 import io.varve.bench.workload.Query;
@@ -20,27 +18,26 @@ final class ShapeCheck {
    */
   record Edges(Edge fresh, Edge firm, Edge upper) {}
 
-  private record Breach(Answer answer, String why) {}
+  private record Breach(Pending answer, String why) {}
 
   private final Ledger ledger;
-  private final Shard shard;
   private final int shardNumber;
-  private final List<Answer> answers;
   private final QueryShape shape;
   private final SeriesTable table;
 
-  ShapeCheck(Ledger ledger, Shard shard, int shardNumber, Folds folds, List<Answer> answers) {
+  ShapeCheck(Ledger ledger, int shardNumber, SeriesTable table) {
     this.ledger = ledger;
-    this.shard = shard;
     this.shardNumber = shardNumber;
-    this.answers = answers;
-    this.shape = answers.getFirst().query().shape();
-    this.table = new SeriesTable(shard, folds, shape, answers);
+    this.shape = table.folds.shape;
+    this.table = table;
   }
 
-  void run(Edges edges) {
+  void run(List<Pending> answers, Edges edges) {
+    if (answers.isEmpty()) {
+      return;
+    }
     sweep(answers, edges.upper(), this::excess).forEach(it -> report(it, Flaw.DOUBLED));
-    List<Answer> behind =
+    List<Pending> behind =
         sweep(answers, edges.fresh(), this::shortfall).stream().map(Breach::answer).toList();
     behind.forEach(answer -> ledger.findings().late(answer.receipt()));
     if (!behind.isEmpty()) {
@@ -49,15 +46,15 @@ final class ShapeCheck {
   }
 
   private List<Breach> sweep(
-      List<Answer> some, Edge edge, BiFunction<Answer, Sweep, @Nullable String> test) {
+      List<Pending> some, Edge edge, BiFunction<Pending, Sweep, @Nullable String> test) {
     long[] order = new long[some.size()];
     Arrays.setAll(order, i -> (long) edge.mark(some.get(i)) << 32 | i);
     Arrays.sort(order);
-    Sweep sweep = new Sweep(shard, table, edge);
+    Sweep sweep = new Sweep(table, edge);
     List<Breach> breaches = new ArrayList<>();
     for (long next : order) {
       sweep.advanceTo((int) (next >>> 32));
-      Answer answer = some.get((int) next);
+      Pending answer = some.get((int) next);
       String why = test.apply(answer, sweep);
       if (why != null) {
         breaches.add(new Breach(answer, why));
@@ -67,14 +64,17 @@ final class ShapeCheck {
   }
 
   /** Describes a row of the answer that holds more than was sent. */
-  private @Nullable String excess(Answer answer, Sweep sent) {
+  private @Nullable String excess(Pending answer, Sweep sent) {
     Query query = answer.query();
-    Cells cells = requireNonNull(answer.cells());
+    Cells cells = answer.cells();
+    long filter = SeriesCodes.filter(query);
+    int first = table.first(filter);
+    int end = table.first(filter + 1);
     for (int row = 0; row < cells.size(); row++) {
       if (!isInShard(cells.group(row))) {
         continue;
       }
-      int series = table.find(query, cells.group(row));
+      int series = table.find(first, end, filter, cells.group(row));
       long bucket = cells.bucket(row);
       int from = series < 0 ? 0 : table.place(series, Math.max(query.from(), bucket));
       int to = series < 0 ? 0 : Math.max(from, table.place(series, endOf(query, bucket)));
@@ -88,10 +88,11 @@ final class ShapeCheck {
   }
 
   /** Describes a cell that holds less than it must, or that is missing. */
-  private @Nullable String shortfall(Answer answer, Sweep due) {
+  private @Nullable String shortfall(Pending answer, Sweep due) {
     Query query = answer.query();
-    Cells cells = requireNonNull(answer.cells());
-    for (int series = table.first(query), end = table.end(query); series < end; series++) {
+    Cells cells = answer.cells();
+    long filter = SeriesCodes.filter(query);
+    for (int series = table.first(filter), end = table.first(filter + 1); series < end; series++) {
       // Below the cutoff a series may be left out, and if it is listed, it is in excess.
       if (table.total(series) >= cells.cutoff()) {
         String why = shortfall(query, cells, series, due);
@@ -163,7 +164,7 @@ final class ShapeCheck {
   }
 
   private void report(Breach breach, Flaw flaw) {
-    Answer answer = breach.answer();
+    Pending answer = breach.answer();
     ledger
         .findings()
         .wrong(

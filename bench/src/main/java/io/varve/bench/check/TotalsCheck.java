@@ -26,6 +26,12 @@ final class TotalsCheck {
       Arrays.setAll(generations, i -> generations[i] + other.generations[i]);
     }
 
+    void add(Bulk.Hour hour) {
+      count += hour.count();
+      ids += hour.ids();
+      Arrays.setAll(measure, i -> measure[i] + hour.measure());
+    }
+
     boolean allows(Fingerprint row) {
       return row.count() == count
           && row.ids() == ids
@@ -55,11 +61,13 @@ final class TotalsCheck {
 
   private final Ledger ledger;
   private final Events events;
+  private final Bulk bulk;
   private final Interval span;
   private final IntUnaryOperator flags;
   private final List<List<Backfill>> backfillsOfHour;
 
-  TotalsCheck(Ledger ledger) {
+  TotalsCheck(Ledger ledger, Bulk bulk) {
+    this.bulk = bulk;
     this.ledger = ledger;
     this.events = ledger.events();
     this.span = events.span(events.layout().dueAt(ledger.sent()));
@@ -98,12 +106,22 @@ final class TotalsCheck {
 
   private Totals[] expected() {
     Layout layout = events.layout();
+    Totals[] all =
+        ofEvents(IntStream.range(layout.repeats() ? layout.thinRows() : 0, layout.historyRows()));
+    add(all, ofEvents(IntStream.range(bulk.limit(), ledger.sent())));
+    add(
+        all,
+        ofEvents(
+            bulk.pieces().stream()
+                .flatMapToInt(piece -> piece.loose().stream().map(bit -> piece.from() + bit))));
+    bulk.pieces().stream()
+        .flatMap(piece -> piece.hours().stream())
+        .forEach(hour -> all[slot(hour.start())].add(hour));
     if (!layout.repeats()) {
-      return ofEvents(0, ledger.sent());
+      return all;
     }
-    Totals[] all = ofEvents(layout.thinRows(), ledger.sent());
     int first = slot(layout.historyStart());
-    Totals repeated = ofEvents(0, layout.thinRows())[first];
+    Totals repeated = ofEvents(IntStream.range(0, layout.thinRows()))[first];
     Arrays.stream(all, first, first + layout.historyHours()).forEach(hour -> hour.add(repeated));
     for (Totals hour : all) {
       hour.ids = 0;
@@ -112,8 +130,8 @@ final class TotalsCheck {
     return all;
   }
 
-  private Totals[] ofEvents(int from, int to) {
-    return IntStream.range(from, to)
+  private Totals[] ofEvents(IntStream indexes) {
+    return indexes
         .parallel()
         .collect(
             () ->
@@ -121,7 +139,11 @@ final class TotalsCheck {
                     .mapToObj(_ -> new Totals())
                     .toArray(Totals[]::new),
             this::count,
-            (all, more) -> IntStream.range(0, all.length).forEach(i -> all[i].add(more[i])));
+            TotalsCheck::add);
+  }
+
+  private static void add(Totals[] all, Totals[] more) {
+    IntStream.range(0, all.length).forEach(i -> all[i].add(more[i]));
   }
 
   private void count(Totals[] all, int index) {

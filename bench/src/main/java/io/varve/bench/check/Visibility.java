@@ -1,5 +1,6 @@
 package io.varve.bench.check;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,6 +18,15 @@ public final class Visibility {
   private final long[] missing = new long[seen.length];
   private long longest;
 
+  /**
+   * What one probe answer showed, in little memory.
+   *
+   * @param tallies for each age that has rows, their number, the age's step and whether they were
+   *     missing, as the digits of one number
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Sighting(long due, long longest, int[] tallies) {}
+
   /** Tallies a row that an answer could have held, acknowledged at {@code acknowledged}. */
   void observe(Receipt receipt, long acknowledged, boolean visible) {
     long age = receipt.done() - acknowledged;
@@ -27,6 +37,30 @@ public final class Visibility {
     if (!visible && acknowledged < receipt.sent()) {
       longest = Math.max(longest, receipt.sent() - acknowledged);
     }
+  }
+
+  /** All that it has observed, which must be of one answer. */
+  Sighting asSighting(long due) {
+    IntArrayList tallies = new IntArrayList();
+    for (int step = 0; step < seen.length; step++) {
+      if (seen[step] > missing[step]) {
+        tallies.add(Math.toIntExact(((seen[step] - missing[step]) * seen.length + step) * 2));
+      }
+      if (missing[step] > 0) {
+        tallies.add(Math.toIntExact((missing[step] * seen.length + step) * 2 + 1));
+      }
+    }
+    return new Sighting(due, longest, tallies.toIntArray());
+  }
+
+  void add(Sighting sighting) {
+    for (int tally : sighting.tallies()) {
+      int step = tally / 2 % seen.length;
+      int rows = tally / 2 / seen.length;
+      seen[step] += rows;
+      missing[step] += tally % 2 == 1 ? rows : 0;
+    }
+    longest = Math.max(longest, sighting.longest());
   }
 
   /** The age, rounded up to 10 ms, from which at least this share of rows was always visible. */

@@ -9,6 +9,9 @@ final class Call<T> {
   long sent;
   int attempts;
 
+  /** The position of the router that has it. */
+  int router;
+
   /** The router's latest commit when this was sent, which its answer must not fall behind. */
   Router.Seen seen = Router.Seen.NOTHING;
 

@@ -7,6 +7,7 @@ import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.QueryMix;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +90,8 @@ public final class Load implements AutoCloseable {
   private final QueryDriver queries;
   private final Prober prober;
   private final ReplaceDriver replaces;
+  private final Checks checks;
+  private final List<HealthChecks> health = new ArrayList<>();
   private final Crew crew = new Crew();
   private final Crew sampler = new Crew();
 
@@ -109,6 +112,7 @@ public final class Load implements AutoCloseable {
     queries = new QueryDriver(ledger, clock, target, random.split());
     prober = new Prober(ledger, clock, target.routers());
     replaces = new ReplaceDriver(ledger, clock, plan, feed, random.split());
+    checks = new Checks(ledger, clock);
     sampler.repeat("acknowledged", SAMPLE_GAP, () -> sample(broker == null));
     crew.start("probes", () -> prober.run(crew, random));
     crew.start("replaces", () -> replaces.run(crew));
@@ -180,6 +184,27 @@ public final class Load implements AutoCloseable {
     prober.keepToRecentHours();
   }
 
+  /** From now on a router that fails its health checks is sent nothing, until it passes them. */
+  public void watchRouters() {
+    for (URI router : target.routers()) {
+      HealthChecks its = new HealthChecks(router, clock, this::setInService);
+      health.add(its);
+      sampler.repeat("health", HealthChecks.GAP, its::check);
+    }
+  }
+
+  /** Each time that a watched router was out. */
+  public List<LostRouter> lostRouters() {
+    return health.stream()
+        .flatMap(its -> its.outages().stream().map(out -> queries.lossAt(its.router(), out)))
+        .toList();
+  }
+
+  /** For a run in which answers have commits that are given up. Call it at the start. */
+  public void leaveAnswersUnchecked() {
+    var _ = checks.finish();
+  }
+
   /** Pushes so many rows of filler a second during the span. */
   public EventFlood flood(long rowsPerSecond, Span span) {
     return new EventFlood(ledger, clock, target, prober, rowsPerSecond, span);
@@ -210,6 +235,7 @@ public final class Load implements AutoCloseable {
   public void check() {
     crew.check();
     pump.check();
+    checks.check();
   }
 
   /** Starts no more replaces or probes, and does not wait for those that are running. */
@@ -219,7 +245,7 @@ public final class Load implements AutoCloseable {
 
   /**
    * Stops the load, waits for running replaces and for the last events to be committed, and checks
-   * every answer and the final totals. What is wrong is in the ledger's findings afterwards.
+   * the last answers and the final totals. What is wrong is in the ledger's findings afterwards.
    */
   public Checker finish() {
     return finish(() -> {});
@@ -232,13 +258,14 @@ public final class Load implements AutoCloseable {
     return checker;
   }
 
-  /** Checks only the final totals, for a run in which answers had commits that were given up. */
+  /** Checks only the final totals, after {@link #leaveAnswersUnchecked}. */
   public void finishWithTotals() {
     var _ = finishWithTotals(() -> {});
   }
 
   private Checker finishWithTotals(Runnable onLastAnswer) {
     queries.drain();
+    checks.hurry();
     crew.finish();
     pump.finish(ledger::sent);
     IntStream.range(0, ledger.events().layout().lanes())
@@ -251,7 +278,7 @@ public final class Load implements AutoCloseable {
     Prober.Asked totals = prober.totals();
     sampler.finish();
     onLastAnswer.run();
-    Checker checker = new Checker(ledger);
+    Checker checker = checks.finish();
     checker.checkTotals(totals.receipt(), totals.body());
     return checker;
   }
@@ -260,6 +287,7 @@ public final class Load implements AutoCloseable {
   public void close() {
     crew.close();
     sampler.close();
+    checks.close();
     pump.close();
     queries.close();
     feed.close();
@@ -279,6 +307,12 @@ public final class Load implements AutoCloseable {
             events.workload().table(),
             new Sender.Order(topic, events.layout(), plan.seed(), plan.senders()),
             acknowledged);
+  }
+
+  private void setInService(URI router, boolean inService) {
+    queries.setInService(router, inService);
+    prober.setInService(router, inService);
+    target.setInService(router, inService);
   }
 
   private int due() {

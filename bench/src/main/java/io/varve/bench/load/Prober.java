@@ -58,6 +58,11 @@ final class Prober {
     }
   }
 
+  void setInService(URI router, boolean inService) {
+    quick.setInService(router, inService);
+    patient.setInService(router, inService);
+  }
+
   void keepToRecentHours() {
     onlyRecent = true;
   }

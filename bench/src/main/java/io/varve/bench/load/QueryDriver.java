@@ -24,6 +24,9 @@ public final class QueryDriver implements AutoCloseable {
 
   static final String TIMED_OUT = Receipt.NO_ANSWER + " in " + TIMEOUT.toSeconds() + " s";
 
+  /** A query that had waited longer than this for a healthy router was not lost with it. */
+  private static final Duration OUT_WHEN_LOST = Duration.ofSeconds(1);
+
   /** Each is full at about 27,000 queries a second, and its lag counts as latency. */
   private static final int MAX_THREADS = 8;
 
@@ -72,6 +75,20 @@ public final class QueryDriver implements AutoCloseable {
     routers.stream()
         .filter(router -> router.address().equals(address))
         .forEach(router -> router.inService = inService);
+  }
+
+  /** What became of the queries that a router had while it was out. */
+  LostRouter lossAt(URI address, Span out) {
+    Router router =
+        routers.stream().filter(it -> it.address().equals(address)).findAny().orElseThrow();
+    return new LostRouter(
+        address,
+        out,
+        router.unanswered.stream()
+            .filter(receipt -> receipt.done() > out.start() && receipt.due() < out.end())
+            .filter(receipt -> receipt.sent() > out.start() - OUT_WHEN_LOST.toNanos())
+            .toList(),
+        router.resent.stream().filter(out::contains).count());
   }
 
   /** From now on a query that finds no connection free always opens one. */

@@ -115,6 +115,7 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
       best = loadOf(other) < loadOf(best) ? other : best;
     }
     call.attempts++;
+    call.router = best;
     pools.get(best).send(call);
   }
 
@@ -179,15 +180,22 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
   @Override
   public void broke(Call<Query> call, String why) {
     if (call.attempts < pools.size()) {
+      shared.routers().get(call.router).resent.add(clock.now());
       dispatch(call);
     } else {
-      fail(call, why);
+      giveUp(call, why);
     }
   }
 
   @Override
   public void timedOut(Call<Query> call) {
-    fail(call, QueryDriver.TIMED_OUT);
+    giveUp(call, QueryDriver.TIMED_OUT);
+  }
+
+  private void giveUp(Call<Query> call, String why) {
+    Receipt receipt = call.failed(why, clock.now());
+    shared.routers().get(call.router).unanswered.add(receipt);
+    record(call, receipt, NO_BODY);
   }
 
   private void fail(Call<Query> call, String why) {

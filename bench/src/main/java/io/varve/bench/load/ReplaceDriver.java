@@ -94,11 +94,16 @@ final class ReplaceDriver {
     boolean backfill = kind == Turn.Kind.BACKFILL;
     double cpu = plan.workerCpuSeconds().getAsDouble();
     long start = clock.now();
+    if (backfill) {
+      ledger.backfillStarts(generation, start);
+    }
     Rewritten result =
         backfill ? plan.target().backfill(hours, generation) : plan.target().compact(hours);
     Span span = new Span(start, clock.now());
     if (backfill && result.error() == null) {
       ledger.add(describe(hours, generation, span, result));
+    } else if (backfill) {
+      ledger.backfillFailed(generation);
     }
     turns.add(new Turn(kind, hours, span, result, plan.workerCpuSeconds().getAsDouble() - cpu));
     running.remove(hours);

@@ -2,7 +2,10 @@ package io.varve.bench.load;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.bench.check.Receipt;
 import java.net.URI;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** One address that answers SQL, and the highest commit that its present process has named. */
@@ -17,6 +20,12 @@ final class Router {
 
   /** Whether a load balancer would send it queries. */
   volatile boolean inService = true;
+
+  /** The queries that it gave no response to, and that no other router was asked. */
+  final Queue<Receipt> unanswered = new ConcurrentLinkedQueue<>();
+
+  /** When each query that broke here was sent on to another. */
+  final Queue<Long> resent = new ConcurrentLinkedQueue<>();
 
   Router(URI address) {
     this.address = address;

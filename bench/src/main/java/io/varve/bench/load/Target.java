@@ -65,4 +65,7 @@ public interface Target {
 
   /** The visible committed segments, each with {@code rows} and, if known, {@code bytes}. */
   List<JsonNode> segments(Interval hours);
+
+  /** Says that a router has failed its health checks, or passes them again. */
+  default void setInService(URI router, boolean inService) {}
 }

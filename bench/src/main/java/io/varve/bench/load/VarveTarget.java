@@ -129,6 +129,12 @@ public final class VarveTarget implements Target {
   }
 
   @Override
+  public void setInService(URI router, boolean inService) {
+    control.setInService(router, inService);
+    watcher.setInService(router, inService);
+  }
+
+  @Override
   public void stopReading() {
     control.once(client -> client.send("DELETE", tablePath + "/streams/" + STREAM, ""));
   }

@@ -32,6 +32,7 @@ public record Report(
     Storage storage,
     List<Moment> trend,
     List<Fault> faults,
+    @Nullable RouterLosses routerLosses,
     History history,
     Disk disk,
     Balance balance,
@@ -42,6 +43,24 @@ public record Report(
     Map<String, Latency> secondMixByQuery,
     List<Phase> ladder,
     int capacity) {
+  /**
+   * The routers that failed their health checks. Every other figure includes their lost queries.
+   *
+   * @param others the timed queries without those that were lost with a router
+   * @param othersFailed how many of those failed
+   */
+  public record RouterLosses(List<RouterLoss> each, Latency others, long othersFailed) {}
+
+  /**
+   * One time that a router was out.
+   *
+   * @param seconds how long, or -1 if it did not return
+   * @param lost the queries that it had and never answered
+   * @param resent those whose connection broke, and that another router was then asked
+   */
+  public record RouterLoss(
+      String router, double atSeconds, double seconds, int lost, long resent) {}
+
   /** The load of history, until all of it could be queried. */
   public record History(long rows, double seconds) {}
 

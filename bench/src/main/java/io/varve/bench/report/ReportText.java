@@ -131,6 +131,7 @@ public final class ReportText {
     cluster(timed);
     line("%s", ActivityText.rates(timed.activity()));
     line("%s", ActivityText.working(timed.activity()));
+    routerLosses();
     catchUp();
     secondMix();
     surges();
@@ -141,6 +142,25 @@ public final class ReportText {
         report.counts() ? "yes" : "no: " + String.join("; ", report.faultsOfRun()));
     line("capacity_qps %d%s", report.capacity(), report.ladder().isEmpty() ? " (no ladder)" : "");
     line("p99_ms %.3f at %d queries/s", timed.latency().p99(), timed.rate());
+  }
+
+  private void routerLosses() {
+    Report.RouterLosses losses = report.routerLosses();
+    if (losses == null) {
+      return;
+    }
+    for (Report.RouterLoss loss : losses.each()) {
+      line(
+          "router %s was out from %.1f s, %s: %d queries lost with it, %d sent on to another",
+          loss.router(),
+          loss.atSeconds(),
+          loss.seconds() < 0 ? "to the end" : format("for %.1f s", loss.seconds()),
+          loss.lost(),
+          loss.resent());
+    }
+    line(
+        "without those lost: p50 %.2f ms, p99 %.2f ms, failed %d",
+        losses.others().p50(), losses.others().p99(), losses.othersFailed());
   }
 
   private void sizes() {

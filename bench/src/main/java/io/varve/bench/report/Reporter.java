@@ -16,11 +16,14 @@ import io.varve.bench.report.Observations.Stretch;
 import io.varve.bench.workload.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -28,6 +31,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Works out a {@link Report} from a finished and checked load. */
 public final class Reporter {
@@ -112,6 +116,7 @@ public final class Reporter {
         seen.sizes.getLast().storage(),
         trend(),
         seen.faults.stream().map(this::fault).toList(),
+        routerLosses(),
         seen.history,
         seen.disk,
         seen.stretches
@@ -125,6 +130,35 @@ public final class Reporter {
         second == null ? Map.of() : byQuery(second.span(), _ -> true),
         phases.subList(1, phases.size()),
         wrong > 0 || !backlog.didClear() ? 0 : verdict.capacity(phases));
+  }
+
+  /** The queries that a router had when it failed its health checks, and never answered. */
+  static Set<Receipt> lostWithRouters(List<Load> loads) {
+    Set<Receipt> lost = Collections.newSetFromMap(new IdentityHashMap<>());
+    loads.forEach(load -> load.lostRouters().forEach(router -> lost.addAll(router.lost())));
+    return lost;
+  }
+
+  private Report.@Nullable RouterLosses routerLosses() {
+    List<Report.RouterLoss> each =
+        loads.stream()
+            .flatMap(load -> load.lostRouters().stream())
+            .map(it ->
+                new Report.RouterLoss(
+                    it.router().toString(),
+                    it.out().start() / 1e9,
+                    it.out().end() == Long.MAX_VALUE ? -1 : it.out().seconds(),
+                    it.lost().size(),
+                    it.resent()))
+            .toList();
+    if (each.isEmpty()) {
+      return null;
+    }
+    Set<Receipt> lost = lostWithRouters(loads);
+    List<Receipt> others =
+        receipts(timed).filter(receipt -> !receipt.failed() || !lost.contains(receipt)).toList();
+    return new Report.RouterLosses(
+        each, Latency.of(others.stream()), others.stream().filter(Receipt::failed).count());
   }
 
   private Report.Phase phase(Stretch stretch) {
@@ -358,7 +392,7 @@ public final class Reporter {
   }
 
   private Stream<Receipt> receipts(Span span) {
-    return receipts.stream().filter(receipt -> span.contains(receipt.due()));
+    return receipts.parallelStream().filter(receipt -> span.contains(receipt.due()));
   }
 
   private Stream<Receipt> allReceipts() {

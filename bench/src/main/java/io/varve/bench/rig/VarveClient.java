@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -223,7 +224,7 @@ public final class VarveClient {
     authorization.ifPresent(value -> builder.header("Authorization", value));
     HttpRequest request = builder.build();
     try {
-      HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+      HttpResponse<String> response = HTTP.send(request, this::bodyInTime);
       return new Reply(response.statusCode(), response.headers(), response.body());
     } catch (IOException e) {
       throw new UncheckedIOException(verb + " " + request.uri() + ": " + e, e);
@@ -231,6 +232,13 @@ public final class VarveClient {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted during " + verb + " " + path, e);
     }
+  }
+
+  /** The request's own timeout ends with the headers, and a node can be cut off after those. */
+  private HttpResponse.BodySubscriber<String> bodyInTime(HttpResponse.ResponseInfo info) {
+    var body = HttpResponse.BodyHandlers.ofString().apply(info);
+    var _ = body.getBody().toCompletableFuture().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    return body;
   }
 
   /**

@@ -98,6 +98,7 @@ public final class Drill implements AutoCloseable {
         Load.start(
             plan.events(),
             new Load.Plan(target, broker, tasks, replaces, plan.seed(), () -> 0, 0))) {
+      load.leaveAnswersUnchecked();
       List<Failover> failovers = new ArrayList<>();
       for (int kill = 0; kill < plan.kills(); kill++) {
         failovers.add(failOver(load, replaces, router));

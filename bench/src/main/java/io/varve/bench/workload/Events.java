@@ -118,6 +118,33 @@ public final class Events {
     return index -> dimension.draw(bits(stream, index), 0);
   }
 
+  /** Fills in what {@link #codes} gives for the first {@code count} indexes, much faster. */
+  public void draw(Dimension dimension, int[] indexes, int count, int[] codes) {
+    int stream = DIMENSIONS + workload.dimensions().indexOf(dimension);
+    Dimension listed = dimension.listed();
+    if (listed != null) {
+      draw(listed, indexes, count, codes);
+      for (int row = 0; row < count; row++) {
+        codes[row] = dimension.listOf(codes[row]);
+      }
+    } else if (dimension.equals(key)) {
+      for (int row = 0; row < count; row++) {
+        codes[row] = key(indexes[row]);
+      }
+    } else if (dimension.equals(workload.columns().flag())) {
+      for (int row = 0; row < count; row++) {
+        codes[row] = isProbe(indexes[row]) ? 1 : dimension.draw(bits(stream, indexes[row]), 0);
+      }
+    } else {
+      if (dimension.isPerKey()) {
+        draw(key, indexes, count, codes);
+      }
+      for (int row = 0; row < count; row++) {
+        codes[row] = dimension.draw(bits(stream, indexes[row]), codes[row]);
+      }
+    }
+  }
+
   public int key(int index) {
     if (!isProbe(index)) {
       return key.draw(bits(DIMENSIONS, index), 0);

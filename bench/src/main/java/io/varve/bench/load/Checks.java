@@ -1,0 +1,58 @@
+package io.varve.bench.load;
+
+import io.varve.bench.check.Checker;
+import io.varve.bench.check.Ledger;
+import java.time.Duration;
+import java.util.concurrent.ForkJoinPool;
+
+/** Checks a load's answers while it runs, so that they need not all be kept. */
+final class Checks implements AutoCloseable {
+  private static final Duration LOOK_GAP = Duration.ofSeconds(1);
+
+  /** While queries are being asked, three cores in eight are left to them and to the collector. */
+  private final ForkJoinPool pool = new ForkJoinPool(Math.max(1, cores() * 5 / 8));
+
+  private final Crew crew = new Crew();
+  private final Ledger ledger;
+  private final Checker checker;
+
+  Checks(Ledger ledger, RunClock clock) {
+    this.ledger = ledger;
+    this.checker = new Checker(ledger);
+    crew.repeat(
+        "checks",
+        LOOK_GAP,
+        () -> {
+          if (checker.isRoundDue()) {
+            pool.submit(() -> checker.checkSettled(clock.now())).join();
+          }
+        });
+  }
+
+  /** Throws if a round could not be made. */
+  void check() {
+    crew.check();
+  }
+
+  /** Lets the rounds take every core, since no query is being timed any more. */
+  void hurry() {
+    pool.setParallelism(cores());
+  }
+
+  /** Waits for the round that is running, and hands over the checker. */
+  Checker finish() {
+    crew.finish();
+    return checker;
+  }
+
+  @Override
+  public void close() {
+    crew.close();
+    pool.shutdownNow();
+    ledger.dropUnchecked();
+  }
+
+  private static int cores() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+}
