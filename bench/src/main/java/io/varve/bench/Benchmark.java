@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -209,6 +210,14 @@ final class Benchmark {
                 }))
             .toList();
     out.printf("checked in %.1f s%n", (System.nanoTime() - answered.get()) / 1e9);
+    for (Load load : loads) {
+      if (!load.rounds().isEmpty()) {
+        out.println(
+            load.rounds().stream()
+                .map(round -> "%.0f-%.0f".formatted(round.start() / 1e9, round.end() / 1e9))
+                .collect(Collectors.joining(" ", "earlier rounds of checks, in s: ", "")));
+      }
+    }
     return checkers;
   }
 

@@ -12,7 +12,7 @@ import java.util.Arrays;
  * waits for the kernel to supply it, and on a query thread that wait would count as latency.
  */
 final class HeapReserve implements AutoCloseable {
-  /** What the ledger keeps of a standard query, with room for the collector. */
+  /** What a standard query takes until it is checked, with room for the collector. */
   private static final long BYTES_PER_QUERY = 4 << 10;
 
   /** About ten seconds of the garbage that sending events makes. */
@@ -24,14 +24,18 @@ final class HeapReserve implements AutoCloseable {
 
   private final Crew crew = new Crew();
 
-  /** Touches as much heap as a run needs, up to half the limit, and asks to stay within that. */
+  /**
+   * Touches as much heap as a run needs, up to half the limit, and asks to stay within that, or
+   * within {@code -Xms}.
+   */
   HeapReserve(long queries, int eventsPerSecond) {
     long wanted =
         MIN_BYTES + queries * BYTES_PER_QUERY + eventsPerSecond * BYTES_PER_EVENT_A_SECOND;
     long bytes = Math.min(wanted, Runtime.getRuntime().maxMemory() / 2);
     touch(bytes);
     System.gc();
-    crew.repeat("heap", REVIEW_GAP, () -> aimFor(Math.max(bytes, survivors() * 5 / 4)));
+    long least = Math.max(bytes, Long.parseLong(options().getVMOption("MinHeapSize").getValue()));
+    crew.repeat("heap", REVIEW_GAP, () -> aimFor(Math.max(least, survivors() * 5 / 4)));
   }
 
   /** Lets the heap grow again, for the checks. */
@@ -56,7 +60,10 @@ final class HeapReserve implements AutoCloseable {
 
   private static void aimFor(long bytes) {
     long allowed = Math.min(bytes, Runtime.getRuntime().maxMemory());
-    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-        .setVMOption("SoftMaxHeapSize", Long.toString(allowed));
+    options().setVMOption("SoftMaxHeapSize", Long.toString(allowed));
+  }
+
+  private static HotSpotDiagnosticMXBean options() {
+    return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   }
 }

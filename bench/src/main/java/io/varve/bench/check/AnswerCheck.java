@@ -34,8 +34,7 @@ final class AnswerCheck {
   /** Some answers of one shape, and the cuts of their filters. */
   private record Asked(Map<Long, List<Pending>> byFilter, Map<Long, Cuts> cuts, List<Pending> all) {
     static Asked of(QueryShape shape, List<Pending> answers, Round round) {
-      Map<Long, List<Pending>> byFilter =
-          answers.stream().collect(groupingBy(answer -> SeriesCodes.filter(answer.query())));
+      Map<Long, List<Pending>> byFilter = answers.stream().collect(groupingBy(Pending::filter));
       Map<Long, Cuts> cuts = new HashMap<>();
       byFilter.forEach((filter, its) -> cuts.put(filter, new Cuts(shape, its, round)));
       // Each sweep sorts them by a mark, which is quick from here.

@@ -2,6 +2,7 @@ package io.varve.bench.check;
 
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -17,6 +18,7 @@ final class Block {
 
   private final Events events;
   private final Map<Dimension, int[]> codes = new ConcurrentHashMap<>();
+  private final Map<List<Dimension>, long[]> numbers = new ConcurrentHashMap<>();
 
   Block(Events events, int[] indexes) {
     this.events = events;
@@ -38,8 +40,25 @@ final class Block {
     return codes.computeIfAbsent(dimension, this::draw);
   }
 
+  /** Each event's codes as the digits of one number. */
+  long[] numbers(List<Dimension> digits) {
+    return numbers.computeIfAbsent(digits, this::combine);
+  }
+
   int[] flags() {
     return codes(events.workload().columns().flag());
+  }
+
+  private long[] combine(List<Dimension> digits) {
+    long[] combined = new long[size()];
+    for (Dimension dimension : digits) {
+      int[] digit = codes(dimension);
+      int base = dimension.size();
+      for (int row = 0; row < combined.length; row++) {
+        combined[row] = combined[row] * base + digit[row];
+      }
+    }
+    return combined;
   }
 
   private int[] draw(Dimension dimension) {

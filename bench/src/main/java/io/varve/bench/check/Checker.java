@@ -115,6 +115,7 @@ public final class Checker {
             cells,
             floors.firm(receipt),
             floors.fresh(receipt),
-            receipt.rowsSent());
+            receipt.rowsSent(),
+            SeriesCodes.filter(answer.query));
   }
 }

@@ -15,8 +15,8 @@ record Round(Bulk bulk, int nextLimit, List<Backfill> backfills) {
   }
 
   boolean isBackfilled(long time) {
-    for (Backfill backfill : backfills) {
-      if (backfill.hours().contains(time)) {
+    for (int nth = 0; nth < backfills.size(); nth++) {
+      if (backfills.get(nth).hours().contains(time)) {
         return true;
       }
     }

@@ -3,8 +3,6 @@ package io.varve.bench.check;
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Query;
 import io.varve.bench.workload.QueryShape;
-import java.util.Arrays;
-import java.util.List;
 
 /** Numbers the values that a shape filters and groups by: their codes are the digits. */
 final class SeriesCodes {
@@ -25,28 +23,20 @@ final class SeriesCodes {
 
   /** The filter that each event matches, or -1 if it fails the shape's fixed condition. */
   static long[] filters(QueryShape shape, Block block) {
-    long[] filters = numbers(shape.drawn(), block);
+    long[] all = block.numbers(shape.drawn());
     QueryShape.Condition fixed = shape.fixed();
-    if (fixed != null) {
-      int[] codes = block.codes(fixed.dimension());
-      Arrays.setAll(filters, row -> fixed.accepts().test(codes[row]) ? filters[row] : -1);
+    if (fixed == null) {
+      return all;
+    }
+    int[] codes = block.codes(fixed.dimension());
+    long[] filters = new long[all.length];
+    for (int row = 0; row < filters.length; row++) {
+      filters[row] = fixed.accepts().test(codes[row]) ? all[row] : -1;
     }
     return filters;
   }
 
   static long[] groups(QueryShape shape, Block block) {
-    return numbers(shape.groups(), block);
-  }
-
-  private static long[] numbers(List<Dimension> digits, Block block) {
-    long[] numbers = new long[block.size()];
-    for (Dimension dimension : digits) {
-      int[] codes = block.codes(dimension);
-      int base = dimension.size();
-      for (int row = 0; row < numbers.length; row++) {
-        numbers[row] = numbers[row] * base + codes[row];
-      }
-    }
-    return numbers;
+    return block.numbers(shape.groups());
   }
 }

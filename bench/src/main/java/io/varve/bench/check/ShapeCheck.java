@@ -67,7 +67,7 @@ final class ShapeCheck {
   private @Nullable String excess(Pending answer, Sweep sent) {
     Query query = answer.query();
     Cells cells = answer.cells();
-    long filter = SeriesCodes.filter(query);
+    long filter = answer.filter();
     int first = table.first(filter);
     int end = table.first(filter + 1);
     for (int row = 0; row < cells.size(); row++) {
@@ -91,7 +91,7 @@ final class ShapeCheck {
   private @Nullable String shortfall(Pending answer, Sweep due) {
     Query query = answer.query();
     Cells cells = answer.cells();
-    long filter = SeriesCodes.filter(query);
+    long filter = answer.filter();
     for (int series = table.first(filter), end = table.first(filter + 1); series < end; series++) {
       // Below the cutoff a series may be left out, and if it is listed, it is in excess.
       if (table.total(series) >= cells.cutoff()) {

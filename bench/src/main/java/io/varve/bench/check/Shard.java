@@ -15,7 +15,8 @@ import java.util.function.IntPredicate;
 record Shard(Events events, List<IntArrayList> parts) {
   static final int COUNT = 251;
 
-  private static final int EVENTS_PER_BLOCK = 1 << 16;
+  /** So few that the columns of a block stay in the processor's cache. */
+  private static final int EVENTS_PER_BLOCK = 1 << 14;
 
   static int of(int code) {
     return code % COUNT;
@@ -39,9 +40,12 @@ record Shard(Events events, List<IntArrayList> parts) {
     IntArrayList next = new IntArrayList();
     for (IntArrayList part : parts) {
       if (firstIndexes.test(part.getInt(0))) {
-        next.addAll(part);
-        if (next.size() >= EVENTS_PER_BLOCK) {
-          flush(next, folds);
+        for (int from = 0; from < part.size(); from += EVENTS_PER_BLOCK) {
+          next.addElements(
+              next.size(), part.elements(), from, Math.min(EVENTS_PER_BLOCK, part.size() - from));
+          if (next.size() >= EVENTS_PER_BLOCK) {
+            flush(next, folds);
+          }
         }
       }
     }

@@ -3,6 +3,9 @@ package io.varve.bench.load;
 import io.varve.bench.check.Checker;
 import io.varve.bench.check.Ledger;
 import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
 
 /** Checks a load's answers while it runs, so that they need not all be kept. */
@@ -12,6 +15,7 @@ final class Checks implements AutoCloseable {
   /** While queries are being asked, three cores in eight are left to them and to the collector. */
   private final ForkJoinPool pool = new ForkJoinPool(Math.max(1, cores() * 5 / 8));
 
+  private final Queue<Span> rounds = new ConcurrentLinkedQueue<>();
   private final Crew crew = new Crew();
   private final Ledger ledger;
   private final Checker checker;
@@ -24,9 +28,15 @@ final class Checks implements AutoCloseable {
         LOOK_GAP,
         () -> {
           if (checker.isRoundDue()) {
-            pool.submit(() -> checker.checkSettled(clock.now())).join();
+            long start = clock.now();
+            pool.submit(() -> checker.checkSettled(start)).join();
+            rounds.add(new Span(start, clock.now()));
           }
         });
+  }
+
+  List<Span> rounds() {
+    return List.copyOf(rounds);
   }
 
   /** Throws if a round could not be made. */

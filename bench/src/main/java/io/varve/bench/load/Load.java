@@ -214,6 +214,11 @@ public final class Load implements AutoCloseable {
     return replaces.turns();
   }
 
+  /** When answers were checked while it ran. */
+  public List<Span> rounds() {
+    return checks.rounds();
+  }
+
   /** Each pushed batch, from its first sending to its acknowledgement. */
   public List<Span> pushWaits() {
     return List.copyOf(pushWaits);
