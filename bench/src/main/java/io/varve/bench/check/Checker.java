@@ -49,7 +49,7 @@ public final class Checker {
    * the target.
    */
   public boolean isRoundDue() {
-    long events = ledger.sent() - sentAtLastRound;
+    int events = ledger.sent() - sentAtLastRound;
     return Ledger.isFull()
         || (events >= ledger.events().layout().historyRows()
             && events + EVENTS_PER_ANSWER * ledger.uncheckedAnswers() >= ROUND);
