@@ -9,7 +9,7 @@
 | New functions in the engine | Older stores would refuse such plans during an upgrade. |
 | A flag in the binder, which builds Postgres's meaning from the engine's own functions | Chosen. Stores know nothing of it, and plans over HTTP are unchanged. |
 
-The flag is part of a statement's shape, so the two meanings never share a cached plan. A view and a job store it, once the upgrade is finalized. A tenant's filter is always bound without it.
+The flag is part of a statement's shape, so the two meanings never share a cached plan. The cache of lexed texts went by the text alone, and would have undone that. A view and a job store it, once the upgrade is finalized. A tenant's filter is always bound without it.
 
 **A wrong guess.** The first plan made every `SUM` a `numeric`. But `SUM(CASE WHEN ... THEN 1 ELSE 0 END) * 100 / COUNT(*)` truncates in Postgres, because a sum of `integer`s is a `bigint`. That would have made a right answer wrong, so the binder now tracks which whole numbers are `integer`s there. It takes any written whole number for one, even above 2^31.
 Likewise, rounding a double's halves to even was wrong for results that are doubles only here, such as a sum of quotients. Those are now typed as exact.

@@ -152,6 +152,10 @@ public record TableView(
         || (cuts.size() < tasks.size() && mayHaveLiveRows());
   }
 
+  public boolean holdsAStream() {
+    return streams().stream().anyMatch(StreamView::held);
+  }
+
   public TableView named(String other) {
     return other.equals(name)
         ? this

@@ -177,7 +177,14 @@ public record Timeline(
     return lockOver(spec.table(), spec.locked()) == null
         && jobInTheWay(job) == null
         && !waitsForACut(job, own)
+        && !waitsForAHeldStream(spec)
         && tables.stream().noneMatch(table -> table.flushing(job.id()));
+  }
+
+  /** Its worker would take that stream for stalled, and fail the job. */
+  private boolean waitsForAHeldStream(JobSpec spec) {
+    return spec.awaitsStreams()
+        && tables.stream().anyMatch(table -> table.holdsAStream() && spec.mayRead(table.name()));
   }
 
   /**

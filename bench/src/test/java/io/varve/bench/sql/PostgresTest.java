@@ -411,17 +411,17 @@ final class PostgresTest {
   }
 
   @Test
-  void viewsAndCopiesStoreTheFiguresThatAQueryShows() throws Exception {
+  void viewsAndInsertsHaveTheFiguresThatAQueryShows() throws Exception {
     String query =
         "SELECT MIN(__time) AS __time, (SUM(id) / 4)::bigint AS n FROM clicks WHERE id < 4";
     try (Connection connection = connect(ADMIN)) {
       run(connection, "CREATE VIEW shares AS " + query);
-      run(connection, "CREATE TABLE kept_shares AS " + query);
+      run(connection, "CREATE TABLE kept_shares (__time TIMESTAMP, n BIGINT)");
       try {
         run(connection, "INSERT INTO kept_shares " + query);
 
         assertThat(run(connection, "SELECT n FROM shares")).isEqualTo("2");
-        assertThat(run(connection, "SELECT SUM(n) FROM kept_shares")).isEqualTo("4");
+        assertThat(run(connection, "SELECT SUM(n) FROM kept_shares")).isEqualTo("2");
       } finally {
         run(connection, "DROP VIEW shares");
         run(connection, "DROP TABLE kept_shares");

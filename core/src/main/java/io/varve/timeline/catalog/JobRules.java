@@ -95,7 +95,9 @@ final class JobRules {
         stranding.queue(table, spec.interval(), command.arrival(), locks);
       }
     }
-    queue(spec);
+    // A unique table owes no rows, so nothing else has an edit wait for those that come again.
+    boolean wouldMiss = spec.kind().edits() && table.schema().hasIdentity() && table.holdsAStream();
+    queue(wouldMiss ? spec.awaitingStreams(true) : spec);
     if (spec.locksHours()) {
       // A compaction changes no row, so it may leave some out.
       flushes.request(spec.table(), spec.compaction() ? null : spec.interval());

@@ -72,4 +72,15 @@ final class LexedTextsTest {
       return refusal.getMessage();
     }
   }
+
+  @Test
+  void aTextKeepsTheMeaningOfEachProtocol() {
+    var cache = new LexedTexts();
+    var plain = new SqlQuery("SELECT SUM(n) / ? FROM t", List.of(Value.ofLong(100)), "UTC", 0);
+
+    for (SqlQuery query :
+        List.of(plain, plain.withStrictCasts(), plain.withPostgres(true), plain)) {
+      assertThat(cache.of(query).shape).isEqualTo(Lexed.of(query).shape);
+    }
+  }
 }

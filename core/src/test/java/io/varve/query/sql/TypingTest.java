@@ -40,7 +40,8 @@ final class TypingTest {
   private static Lexed lexed(String sql, Value value) {
     List<Value> values = Collections.nCopies(marksOf(sql).size(), value);
     return Lexed.of(
-        new SqlQuery(PARAMETER.matcher(sql).replaceAll("?"), values, "Europe/Berlin", 0));
+        new SqlQuery(PARAMETER.matcher(sql).replaceAll("?"), values, "Europe/Berlin", 0)
+            .withPostgres(true));
   }
 
   private static String spelled(Map<Integer, ParameterType> types) {
@@ -65,9 +66,9 @@ final class TypingTest {
           SELECT ROUND(n, 2) / $1, FLOOR(n) / $2, CEIL(n) / $3, TRUNC(n) / $4 FROM t => DECIMAL DECIMAL DECIMAL DECIMAL
           SELECT SIGN(n) * $1, DIV(n, 2) / $2, ABS(n) / $3, MOD(n, 2) / $4 FROM t => DECIMAL DECIMAL BIGINT BIGINT
           SELECT FLOOR(n / $1) * $1, SUBSTRING(s, ROUND(n)), MILLIS_TO_TIMESTAMP(DIV(n, 2)) FROM t => BIGINT
-          SELECT AVG(n) > $1 FROM t => DOUBLE
+          SELECT AVG(n) > $1 FROM t => DECIMAL
           SELECT n::float / 2 > $1 FROM t => DOUBLE
-          SELECT * FROM (SELECT AVG(n) AS n FROM t) WHERE n > $1 => DOUBLE
+          SELECT * FROM (SELECT AVG(n) AS n FROM t) WHERE n > $1 => DECIMAL
           WITH m(n) AS (SELECT SUM(n) FROM t GROUP BY s) SELECT n FROM m WHERE n > $1 => DECIMAL
           SELECT n FROM t WHERE n >= $1 * price => DECIMAL
           SELECT n FROM t WHERE n IN ($1, 1.5) AND $2 IN (SELECT price FROM t) => DECIMAL DECIMAL

@@ -5,12 +5,18 @@ import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.THE_HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
+import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** The history that a restore gives up may have shown any of a stream's records. */
@@ -21,6 +27,66 @@ final class ShownBeforeARestoreTest {
     assertThat(claimAfterGoingBack(/* quiet= */ true))
         .as("the claim after a backup without pending rows")
         .isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  void anEditOfAUniqueTableWaitsForAHeldStream() {
+    World world = uniqueTableAfter(CatalogImage::holdingStreams);
+    long job = submitADelete(world);
+    Job queued = world.follower.job(job);
+    assertThat(queued.spec().awaitsStreams()).isTrue();
+    assertThat(world.follower.claimable(queued)).isFalse();
+
+    world.done(new Command.ResetStream(world.request(), TABLE, World.STREAM, Map.of(), false));
+
+    assertThat(world.follower.claimable(queued)).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "N4755", failsWith = "waits for the stream")
+  void soDoesOneForAStreamThatIsReadingAgain() {
+    World world = uniqueTableAfter(backup -> backup);
+    long id = submitADelete(world);
+    Job job = world.follower.job(id);
+
+    assertThat(job.spec().awaitsStreams() || !world.follower.claimable(job))
+        .as("waits for the stream")
+        .isTrue();
+  }
+
+  private static World uniqueTableAfter(UnaryOperator<CatalogImage> recovery) {
+    World world = new World();
+    TableSchema plain = World.SCHEMA;
+    TableSchema schema =
+        new TableSchema(
+                plain.time(), plain.columns(), Granularity.HOUR, List.of("id"), List.of(), null)
+            .uniqueBy(List.of("id"));
+    world.done(new Command.DropTable(world.request(), TABLE));
+    world.done(new Command.PutTable(world.request(), TABLE, schema));
+    world.join("writer", Node.WRITER);
+    world.startStream(1);
+    CatalogImage state = recovery.apply(world.catalog.image());
+    world.catalog = new Catalog(state.restored(world.follower.commit(), List.of()));
+    world.follower = world.catalog.timeline();
+    return world;
+  }
+
+  private static long submitADelete(World world) {
+    var spec =
+        new JobSpec(
+            TABLE,
+            THE_HOUR,
+            "sql",
+            null,
+            JobSpec.Kind.DELETE,
+            JobSpec.Mode.COMMIT,
+            null,
+            "DELETE",
+            null,
+            null);
+    long job = world.done(new Command.SubmitJob(world.request(), spec));
+    world.pass(Duration.ofSeconds(10));
+    return job;
   }
 
   private static Outcome claimAfterGoingBack(boolean quiet) {

@@ -17,12 +17,15 @@ public final class LexedTexts {
   private static final int BYTES_A_CHARACTER = 32;
   private static final Value UNUSED = Value.ofLong(0);
 
-  private final Cache<String, Form> forms =
+  private final Cache<Text, Form> forms =
       Caffeine.newBuilder()
           .maximumWeight(MAX_BYTES / BYTES_A_CHARACTER)
-          .<String, Form>weigher((sql, _) -> sql.length())
+          .<Text, Form>weigher((text, _) -> text.sql.length())
           .executor(Runnable::run)
           .build();
+
+  /** All of a query that decides its shape, except for its parameters. */
+  private record Text(String sql, boolean strictCasts, boolean postgres) {}
 
   /**
    * @param slots without the time
@@ -53,7 +56,8 @@ public final class LexedTexts {
     if (query.parameters().isEmpty() || !areSlots(query.parameters())) {
       return Lexed.of(query);
     }
-    Form known = forms.getIfPresent(query.sql());
+    var text = new Text(query.sql(), query.strictCasts(), query.postgres());
+    Form known = forms.getIfPresent(text);
     Lexed filled = known == null ? null : known.filled(query);
     if (filled != null) {
       return filled;
@@ -68,7 +72,7 @@ public final class LexedTexts {
               .mapToObj(slot -> lexer.sources.getInt(slot) < 0 ? fresh.slots.get(slot) : UNUSED)
               .toList();
       forms.put(
-          query.sql(),
+          text,
           new Form(fresh.shape, written, lexer.sources, query.parameters().size(), fresh.tokens));
     }
     return fresh;
