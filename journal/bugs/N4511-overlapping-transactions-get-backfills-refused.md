@@ -8,6 +8,8 @@ With one producer all were granted, and were exact. So were those with `"caughtU
 **Cause.** One producer's next transaction begins before another's last record of the previous one. So from one checkpoint to the next, an open transaction lies before a committed record, and no offset parts early from late.
 The large transaction took the cut over a second to read.
 
-**Open.** An exact cut would have to name transactions as well as offsets, in the catalog and in a lock's `positions`. That was not tried. The refusal stays, since the old bug was worse: release 0.6.0 granted all 8 locks, and the last replace dropped 2,715 later events.
+**Fix.** The cut names the offsets of those transactions, and keeps them. It takes Kafka's offsets first, and tasks wait while it reads the transactions, from all leaders at once. See [the options](../cuts-that-name-transactions.md).
 
-**Test.** `OpenTransactionCutTest.aReplaceGoesAheadBesideTransactionsThatOverlap` is expected to fail.
+**Cost.** A program that ends its files at `positions` must leave out those under `except`. Live rows of the interval wait while the cut is found, and for 6 s if its router dies just then. [N4720](N4720-cut-that-takes-too-long.md) is what is left.
+
+**Tests.** `OpenTransactionCutTest.aReplaceGoesAheadBesideTransactionsThatOverlap` failed before. `WatershedsTest` has the tasks' part, and `WovenCutsTest` the simulation's.

@@ -17,8 +17,8 @@ import io.varve.base.Since;
  * @param lock the lock from outside that cuts there, or 0
  * @param late whether it was found so long after its request that early rows may be younger
  * @param gained whether streams have given it early rows
- * @param heardLate whether a task has been slow to hear of its ends, and may have read far past
- *     them
+ * @param heardLate whether a task may have read far past its ends without knowing them
+ * @param heard whether every task has heard of it in time, and so waits for its ends
  */
 @Since(6)
 public record BackfillCut(
@@ -30,47 +30,113 @@ public record BackfillCut(
     long lock,
     @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean late,
     @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gained,
-    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean heardLate) {
-  /** It is late if it takes longer than this to log its arrival, or then Kafka's ends. */
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean heardLate,
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean heard) {
+  /** It is late if it takes longer than this to log its arrival, or then to see Kafka's ends. */
   public static final long STEP_MILLIS = 1_000;
+
+  /**
+   * How long a task that has heard of it leaves the rows of its hours unread, to learn its ends.
+   */
+  public static final long PAUSE_MILLIS = 6_000;
 
   public static BackfillCut begun(
       long commit, boolean awaitsStreams, long millis, long holdsUntil) {
-    return new BackfillCut(commit, awaitsStreams, millis, holdsUntil, 0, 0, false, false, false);
+    return new BackfillCut(
+        commit, awaitsStreams, millis, holdsUntil, 0, 0, false, false, false, false);
   }
 
   public BackfillCut movedTo(long commit) {
     return new BackfillCut(
-        commit, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, gained, heardLate);
+        commit,
+        awaitsStreams,
+        beganMillis,
+        holdsUntil,
+        filledAt,
+        lock,
+        late,
+        gained,
+        heardLate,
+        heard);
   }
 
   public BackfillCut holdingUntil(long time) {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, time, filledAt, lock, late, gained, heardLate);
+        position, awaitsStreams, beganMillis, time, filledAt, lock, late, gained, heardLate, heard);
   }
 
   public BackfillCut filledIn(long commit) {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, 0, commit, lock, late, gained, heardLate);
+        position, awaitsStreams, beganMillis, 0, commit, lock, late, gained, heardLate, heard);
   }
 
   public BackfillCut lockedBy(long id) {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, holdsUntil, filledAt, id, late, gained, heardLate);
+        position,
+        awaitsStreams,
+        beganMillis,
+        holdsUntil,
+        filledAt,
+        id,
+        late,
+        gained,
+        heardLate,
+        heard);
   }
 
   public BackfillCut foundLate() {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, true, gained, heardLate);
+        position,
+        awaitsStreams,
+        beganMillis,
+        holdsUntil,
+        filledAt,
+        lock,
+        true,
+        gained,
+        heardLate,
+        heard);
   }
 
   public BackfillCut withEarlyRows() {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, true, heardLate);
+        position,
+        awaitsStreams,
+        beganMillis,
+        holdsUntil,
+        filledAt,
+        lock,
+        late,
+        true,
+        heardLate,
+        heard);
   }
 
   public BackfillCut withSlowTask() {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, holdsUntil, filledAt, lock, late, gained, true);
+        position,
+        awaitsStreams,
+        beganMillis,
+        holdsUntil,
+        filledAt,
+        lock,
+        late,
+        gained,
+        true,
+        heard);
+  }
+
+  public BackfillCut heardByAll() {
+    return new BackfillCut(
+        position,
+        awaitsStreams,
+        beganMillis,
+        holdsUntil,
+        filledAt,
+        lock,
+        late,
+        gained,
+        heardLate,
+        true);
   }
 }

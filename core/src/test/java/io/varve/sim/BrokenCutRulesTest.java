@@ -19,8 +19,8 @@ final class BrokenCutRulesTest {
           """
           early rows keep their own commit; false; NO_ROW_COUNTS_TWICE; timeline/catalog/BucketEditor; side < bucket.undoCut(); side > 0
           a merge crosses the cut; false; NO_ROW_COUNTS_TWICE; timeline/Cuts; .forEach(positions::add); .forEach(_ -> {})
-          a commit has both sides; false; BACKFILLS_CUT_AT_THEIR_REQUEST; writer/stream/Watersheds; record.offset() >= arrival.endOf(topicId, record.partition()); false
-          a task that has not heard moves no end; false; ACKNOWLEDGED_ROWS_ARE_KEPT; timeline/catalog/BackfillRules; arrival.reaching(topicId, passed); arrival
+          a commit has both sides; false; BACKFILLS_CUT_AT_THEIR_REQUEST; writer/stream/Watersheds; arrival.hasLate(topicId, record.partition(), record.offset(), record.offset() + 1); false
+          a task that has not heard moves no end; false; ACKNOWLEDGED_ROWS_ARE_KEPT; timeline/catalog/BackfillRules; put(name, passed); put(name, arrival)
           no task need hear of the ends; false; BACKFILLS_CUT_AT_THEIR_REQUEST; timeline/catalog/TaskRules; put(table, task.withNotice(notice)); put(table, task)
           shown rows are late; false; BACKFILLS_CUT_AT_THEIR_REQUEST; timeline/catalog/BackfillRules; each.owedBelow(); 0L
           a lock is granted while a cut fills; false; ACKNOWLEDGED_ROWS_ARE_KEPT; timeline/catalog/LockRules; interval::overlaps; _ -> false

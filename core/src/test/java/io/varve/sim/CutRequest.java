@@ -6,6 +6,7 @@ import io.varve.base.Interval;
 import io.varve.timeline.Arrival;
 import io.varve.timeline.BackfillCut;
 import io.varve.timeline.BackfillCuts;
+import io.varve.timeline.KeptOffsets;
 import io.varve.timeline.Positions;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ final class CutRequest {
   private boolean awaitsStreams = true;
   private Map<Integer, Long> endsBefore = Map.of();
   private @Nullable Map<Integer, Long> endsAfterFirstStep;
+  private Map<Integer, Long> endsAtArrival = Map.of();
   private long filledAt;
 
   /** The arrival of a first try that came to nothing, and where Kafka ended well after that. */
@@ -106,6 +109,7 @@ final class CutRequest {
             return;
           }
           arrival = outcome.expect(Outcome.Done.class).commit();
+          endsAtArrival = kafkasEnds();
           if (awaitsStreams) {
             world.afterMillis(world.between(0, 300), () -> catchUp(() -> flush(then)));
           } else {
@@ -192,9 +196,27 @@ final class CutRequest {
 
   Command.NoteEnds noteEnds() {
     notedEnds = kafkasEnds();
-    var note = new Command.NoteEnds(Table.NAME, arrival, "topic", notedEnds);
+    var note =
+        new Command.NoteEnds(
+            Table.NAME, arrival, "topic", notedEnds, openBefore(notedEnds), null, 0);
     cluster.notesOfEnds.add(note);
     return note;
+  }
+
+  /** Any record that has come since the arrival may stand for one that is not committed yet. */
+  private @Nullable KeptOffsets openBefore(Map<Integer, Long> ends) {
+    if ((Math.abs(world.seed) & Simulation.WEAVING) == 0) {
+      return null;
+    }
+    Map<Integer, List<KeptOffsets.Span>> open = new TreeMap<>();
+    endsAtArrival.forEach((partition, from) ->
+        open.put(
+            partition,
+            LongStream.range(from, ends.getOrDefault(partition, 0L) - 1)
+                .filter(_ -> world.chance(0.5))
+                .mapToObj(offset -> new KeptOffsets.Span(offset, offset + 1))
+                .toList()));
+    return new KeptOffsets(open);
   }
 
   private Map<Integer, Long> kafkasEnds() {
@@ -227,7 +249,7 @@ final class CutRequest {
   boolean isLate(int source, long position, long committedAt) {
     return committedAt > filledAt
         || (committedAt > arrival
-            && (source >= Row.FIRST_PRODUCER || position >= positionOf(source)));
+            && (source >= Row.FIRST_PRODUCER || isPastThePositions(source, position)));
   }
 
   boolean isLate(Row row) {
@@ -243,7 +265,9 @@ final class CutRequest {
         ? !awaitsStreams
         : cluster.notesOfEnds.stream()
             .filter(note -> note.arrival() >= arrival)
-            .anyMatch(note -> position >= note.offsets().getOrDefault(source, 0L));
+            .anyMatch(note ->
+                position >= note.offsets().getOrDefault(source, 0L)
+                    || (note.kept() != null && note.kept().hasAny(source, position, position + 1)));
   }
 
   private boolean cameAfterFirstTry(int source, long position, long committedAt) {
@@ -252,8 +276,14 @@ final class CutRequest {
         : endsAfterFirstTry != null && position >= endsAfterFirstTry.getOrDefault(source, 0L);
   }
 
-  private long positionOf(int source) {
-    return Backfill.nextPosition(positions, source);
+  private boolean isPastThePositions(int source, long position) {
+    return position >= Backfill.nextPosition(positions, source) || isExcepted(source, position);
+  }
+
+  private boolean isExcepted(int source, long position) {
+    return positions.except() != null
+        && new KeptOffsets(positions.except().getOrDefault(Table.STREAM, Map.of()))
+            .hasAny(source, position, position + 1);
   }
 
   /**
@@ -267,8 +297,11 @@ final class CutRequest {
     if (streamed && committedAt != Row.NEVER && committedAt > arrival && committedAt < filledAt) {
       world.count(late ? "late records that an overwrite keeps" : "early records after a cut");
     }
+    if (isExcepted(source, position)) {
+      world.count("records that are kept before a cut's ends");
+    }
     String broken = null;
-    if (placed && source < Row.REPLAYED && late == position < positionOf(source)) {
+    if (placed && source < Row.REPLAYED && late != isPastThePositions(source, position)) {
       broken = "has positions that misplace ";
     } else if (late && position < endsBefore.getOrDefault(source, 0L)) {
       broken = "keeps what Kafka had before its request: ";

@@ -50,6 +50,9 @@ final class Simulation {
   /** And with this, a request's first try comes to nothing, and it is repeated with its id. */
   static final long REPEATING = 1L << 27;
 
+  /** With {@link #CUTTING}: some records before a cut's ends are those of open transactions. */
+  static final long WEAVING = 1L << 26;
+
   /** With this added to any seed, the run is long, and has {@link Delays}. */
   static final long DELAYING = 1L << 37;
 

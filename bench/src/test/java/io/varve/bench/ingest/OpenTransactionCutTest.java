@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.VarveClient.Reply;
-import io.varve.known.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,19 +46,17 @@ class OpenTransactionCutTest extends OnStreams {
       lock = lock("08");
       producer.commitTransaction();
     }
-    long id = lock.orThrow().json().path("id").asLong();
-    varve.send("POST", "/v1/replaces/" + id + "/commit", "{\"parts\": 0}").orThrow();
-    await("the marker", status -> status.at("/partitions/0/committed").asLong() == 6);
+    empty(lock, 6);
 
     assertThat(ids()).as("the transaction's rows").isEqualTo(sent);
   }
 
   /** All rows are of hour 8. The second transaction stands for any lag that began after the cut. */
   @Test
-  void aRepeatWaitsOnlyForItsCutAndIsRefusedIfThatHasALaterTransactionBeforeIt() {
+  void aRepeatWaitsOnlyForItsCutAndKeepsALaterTransactionBeforeIt() {
     startReading();
     try (Producer<String, String> producer = inTransaction()) {
-      send(producer, 0, 5);
+      List<Long> later = new ArrayList<>(send(producer, 0, 5));
       produce(0, 1);
       var ofTheRows = CompletableFuture.supplyAsync(() -> lock("08"), Thread::startVirtualThread);
       assertThat(lock("09").status()).isEqualTo(503);
@@ -66,15 +64,15 @@ class OpenTransactionCutTest extends OnStreams {
       producer.commitTransaction();
       producer.beginTransaction();
       send(producer, 0, 5);
-      produce(0, 1);
+      later.addAll(produce(0, 1));
 
       Reply repeat = lock("09");
       assertThat(repeat.status()).as("the repeated request").isEqualTo(200);
       varve.send("DELETE", "/v1/replaces/" + repeat.json().path("id").asLong(), "").orThrow();
-      Reply refusal = lock("08");
-      assertThat(refusal.status()).isEqualTo(409);
-      assertThat(refusal.json().toString()).contains("open transaction lay before");
+      Reply lock = lock("08");
       producer.abortTransaction();
+      empty(lock, 14);
+      assertThat(ids()).isEqualTo(later);
     }
   }
 
@@ -85,18 +83,19 @@ class OpenTransactionCutTest extends OnStreams {
     try (Producer<String, String> producer = inTransaction()) {
       assertThat(producer.send(new ProducerRecord<>(name, 0, "key", null)))
           .succeedsWithin(PATIENCE);
-      send(producer, 0, 5);
+      List<Long> later = send(producer, 0, 5);
       produce(0, 1);
 
-      assertThat(lockBeforeTheCommitOf(producer).status()).isEqualTo(409);
+      empty(lockBeforeTheCommitOf(producer), 8);
+      assertThat(ids()).isEqualTo(later);
     }
   }
 
   /**
-   * As among a Flink sink's subtasks, one begins its next transaction before another's last ends.
+   * N4511. As among a Flink sink's subtasks, one begins its next transaction before another's last
+   * ends.
    */
   @Test
-  @KnownBug(id = "N4511", failsWith = "open transaction lay before")
   void aReplaceGoesAheadBesideTransactionsThatOverlap() throws InterruptedException {
     startReading();
     try (Producer<String, String> quick = inTransaction();
@@ -105,11 +104,18 @@ class OpenTransactionCutTest extends OnStreams {
       send(slow, 0, 1);
       slow.commitTransaction();
 
-      long id = lockBeforeTheCommitOf(quick).orThrow().json().path("id").asLong();
-      varve.send("POST", "/v1/replaces/" + id + "/commit", "{\"parts\": 0}").orThrow();
-      await("the markers", status -> status.at("/partitions/0/committed").asLong() == 8);
+      Reply lock = lockBeforeTheCommitOf(quick);
+      empty(lock, 8);
+      assertThat(lock.json().at("/positions/except").findValue("0")).hasToString("[[0,5]]");
       assertThat(ids()).isEqualTo(later);
     }
+  }
+
+  /** Commits a lock without rows, and waits for the stream to reach an offset. */
+  private void empty(Reply lock, long end) {
+    long id = lock.orThrow().json().path("id").asLong();
+    varve.send("POST", "/v1/replaces/" + id + "/commit", "{\"parts\": 0}").orThrow();
+    await("the markers", status -> status.at("/partitions/0/committed").asLong() == end);
   }
 
   private Reply lockBeforeTheCommitOf(Producer<String, String> producer)

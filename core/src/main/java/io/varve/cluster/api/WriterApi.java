@@ -13,6 +13,7 @@ import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
 import io.varve.timeline.CutDoubts;
+import io.varve.timeline.KeptOffsets;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command;
@@ -259,9 +260,18 @@ public final class WriterApi {
     }
   }
 
-  /** For each partition that holds records, an offset from which none is committed in Kafka. */
+  /**
+   * For each partition that holds records, an offset from which none is committed in Kafka.
+   *
+   * @param ageMillis how long ago that was so, at least
+   */
   @Since(7)
-  public record TopicCut(String topicId, Map<Integer, Long> offsets, CutDoubts doubts) {}
+  public record TopicCut(
+      String topicId,
+      Map<Integer, Long> offsets,
+      KeptOffsets kept,
+      CutDoubts doubts,
+      long ageMillis) {}
 
   /** The acknowledgement, exactly as the client gets it. */
   public record Appended(

@@ -16,19 +16,25 @@ import io.varve.timeline.Node;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
 import io.varve.transport.Protocols;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +130,10 @@ public final class UnreadRecords {
     private final Duration limit;
     private final long arrival;
     private StreamName name;
+
+    /** One of them gets the first question, since it has loaded Kafka's client and is quicker. */
+    private List<Node> readers;
+
     private @Nullable TopicEnds ends;
     private String whyNoEnds = "No writer is running.";
     private long leastUnread = Long.MAX_VALUE;
@@ -135,6 +145,13 @@ public final class UnreadRecords {
       this.limit = limit;
       tableId = table.id();
       name = new StreamName(table.name(), stream.name());
+      Timeline now = Objects.requireNonNullElse(meta.feed().current(), Timeline.EMPTY);
+      readers =
+          table.tasksOf(stream.name()).stream()
+              .filter(task -> arrival != 0 && task.session() != 0)
+              .flatMap(task -> Stream.ofNullable(now.node(task.session())))
+              .collect(Collectors.toCollection(ArrayList::new));
+      Collections.shuffle(readers);
       this.startNanos = startNanos;
       flushedNanos = startNanos - FLUSH_EVERY.toNanos();
     }
@@ -287,7 +304,13 @@ public final class UnreadRecords {
               ? ask(WriterApi.CUT)
                   .map(cut ->
                       new Command.NoteEnds(
-                          name.table(), arrival, cut.topicId(), cut.offsets(), cut.doubts()))
+                          name.table(),
+                          arrival,
+                          cut.topicId(),
+                          cut.offsets(),
+                          cut.kept(),
+                          cut.doubts(),
+                          cut.ageMillis()))
                   .orElse(null)
               : ask(WriterApi.ENDS)
                   .map(all ->
@@ -299,7 +322,9 @@ public final class UnreadRecords {
     }
 
     private <T> Optional<T> ask(Method<StreamName, T> question) {
-      return writers.candidates().stream()
+      Stream<Node> first = readers.stream();
+      readers = List.of();
+      return Stream.concat(first, writers.candidates().stream())
           .findFirst()
           .flatMap(writer -> attempt(writers.call(writer, question, name, STANDSTILL)));
     }

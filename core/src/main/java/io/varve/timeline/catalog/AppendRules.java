@@ -13,7 +13,7 @@ import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 
 /**
  * A stream task's allocations and commits. Neither looks at locks: a replace carries what it did
@@ -44,8 +44,9 @@ final class AppendRules {
       return book.allocate().repeat(command.seq());
     }
     Outcome outcome =
-        state.attempt(
-            () -> new Edit(book, null).apply(command.buckets(), List.of(), List.of(), List.of()));
+        state.attempt(() ->
+            new Edit(book, List.of(), _ -> List.of())
+                .apply(command.buckets(), List.of(), List.of(), List.of()));
     put(tasks.book(book.id()).withAllocate(new Answer(command.seq(), outcome)));
     return outcome;
   }
@@ -80,7 +81,7 @@ final class AppendRules {
     command.advances().forEach(advance -> advance(book.table(), task, advance));
     List<StoredSegment> backlog = Objects.requireNonNullElse(command.backlog(), List.of());
     Outcome outcome =
-        new Edit(book, command.lateFor())
+        new Edit(book, command.sealedLateFor(), command::backlogLateFor)
             .apply(command.successors(), command.segments(), backlog, command.unused());
     if (state.table(book.table()).schema().hasIdentity()) {
       new InboxRules(state, files).addRead(book.table(), task, command);
@@ -127,16 +128,18 @@ final class AppendRules {
   private final class Edit {
     private final TaskBook book;
     private final BucketEditor buckets;
-    private final List<Long> lateFor;
+    private final List<Long> sealedLateFor;
+    private final IntFunction<List<Long>> backlogLateFor;
 
     /** Such a table has no live rows, and so no pending entries. */
     private final boolean unique;
 
     private Index<Long, Allocation> allocations;
 
-    Edit(TaskBook book, @Nullable List<Long> lateFor) {
+    Edit(TaskBook book, List<Long> sealedLateFor, IntFunction<List<Long>> backlogLateFor) {
       this.book = book;
-      this.lateFor = Objects.requireNonNullElse(lateFor, List.of());
+      this.sealedLateFor = sealedLateFor;
+      this.backlogLateFor = backlogLateFor;
       buckets = new BucketEditor(state, book.table());
       unique = state.table(book.table()).schema().hasIdentity();
       allocations = book.allocationIndex();
@@ -155,7 +158,9 @@ final class AppendRules {
       // Minting goes first, so that a bucket is not emptied only to be opened again.
       newBuckets.forEach(this::mint);
       segments.forEach(this::seal);
-      backlog.forEach(this::addBacklog);
+      for (int i = 0; i < backlog.size(); i++) {
+        addBacklog(backlog.get(i), backlogLateFor.apply(i));
+      }
       unused.forEach(origin -> buckets.dropPending(take(origin)));
       buckets.save();
       put(book.withAllocations(allocations));
@@ -191,10 +196,10 @@ final class AppendRules {
               sealed.data(),
               state.commit,
               state.commit);
-      buckets.put(bucket.without(pending.key()).with(onItsSide(bucket, committed)));
+      buckets.put(bucket.without(pending.key()).with(onItsSide(bucket, committed, sealedLateFor)));
     }
 
-    private void addBacklog(StoredSegment segment) {
+    private void addBacklog(StoredSegment segment, List<Long> lateFor) {
       if (unique) {
         throw Refusal.invalid("A unique table takes a backlog through its inbox");
       }
@@ -209,10 +214,10 @@ final class AppendRules {
               segment,
               state.commit,
               state.commit);
-      buckets.put(bucket.with(onItsSide(bucket, entry)));
+      buckets.put(bucket.with(onItsSide(bucket, entry, lateFor)));
     }
 
-    private Entry onItsSide(Bucket bucket, Entry entry) {
+    private Entry onItsSide(Bucket bucket, Entry entry, List<Long> lateFor) {
       long side = new BackfillCuts(state.table(book.table())).sideOf(bucket.start(), lateFor);
       return buckets.onSide(side, bucket, entry);
     }

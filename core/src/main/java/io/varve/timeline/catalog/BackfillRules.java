@@ -7,6 +7,7 @@ import io.varve.timeline.Arrival;
 import io.varve.timeline.BackfillCut;
 import io.varve.timeline.BackfillCuts;
 import io.varve.timeline.Job;
+import io.varve.timeline.KeptOffsets;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -143,9 +144,11 @@ record BackfillRules(State state) {
       for (StreamView stream : table.streams()) {
         String topicId = stream.topicId();
         if (topicId != null) {
-          begun = ending(begun, name, topicId, shownOffsets(table, stream));
+          begun = ending(begun, name, topicId, shownOffsets(table, stream), KeptOffsets.NONE);
         }
       }
+    }
+    if (!awaitsStreams || state.rules.since(Rules.V7)) {
       new TaskRules(state).giveNotice(name);
     }
     return begun;
@@ -177,8 +180,9 @@ record BackfillRules(State state) {
     if (named == null || named.job() != 0 || named.divides(topicId)) {
       return state.done();
     }
+    KeptOffsets kept = Objects.requireNonNullElse(command.kept(), KeptOffsets.NONE);
     if (named.cut() == null) {
-      put(name, ending(named, name, topicId, command.offsets()));
+      put(name, ending(named, name, topicId, command.offsets(), kept));
     } else if (named.fills()) {
       Predicate<Arrival> lacksThem = each -> each.id() <= named.id() && !each.divides(topicId);
       if (!state.rules.since(Rules.V7)) {
@@ -186,11 +190,16 @@ record BackfillRules(State state) {
       }
       for (Arrival each : state.table(name).arrivals()) {
         if (each.fills() && lacksThem.test(each)) {
-          boolean late = state.rules.since(Rules.V7) && took(each) > BackfillCut.STEP_MILLIS;
-          Arrival judged = late ? each.with(requireNonNull(each.cut()).foundLate()) : each;
+          Arrival judged =
+              state.rules.since(Rules.V7) ? new LateCutRules(state).judge(each, command) : each;
           put(
               name,
-              ending(judged.doubting(topicId, command.doubts()), name, topicId, command.offsets()));
+              ending(
+                  judged.doubting(topicId, command.doubts()),
+                  name,
+                  topicId,
+                  command.offsets(),
+                  kept));
         }
       }
       // A task that does not hear of them is replaced.
@@ -203,16 +212,20 @@ record BackfillRules(State state) {
     return state.wallMillis - requireNonNull(arrival.cut()).beganMillis();
   }
 
-  /** No end lies before what is committed, or before that of an earlier cut of the same hours. */
-  private Arrival ending(Arrival arrival, String name, String topicId, Map<Integer, Long> offsets) {
+  /** Nothing is late that is committed, or is early for an earlier cut of the same hours. */
+  private Arrival ending(
+      Arrival arrival, String name, String topicId, Map<Integer, Long> offsets, KeptOffsets kept) {
     Map<Integer, Long> committed = new TreeMap<>();
     state.book(name).offsets().stream()
         .filter(each -> each.partition().topicId().equals(topicId))
         .forEach(each -> committed.put(each.partition().number(), each.committed()));
-    Arrival ended = arrival.reaching(topicId, offsets).reaching(topicId, committed);
+    Arrival ended =
+        arrival.reaching(topicId, offsets, kept).reaching(topicId, committed, KeptOffsets.NONE);
     for (Arrival other : new BackfillCuts(state.table(name)).overlapping(arrival.interval())) {
       if (other.id() < arrival.id() && other.divides(topicId)) {
-        ended = ended.reaching(topicId, requireNonNull(other.ends().get(topicId)));
+        ended =
+            ended.reaching(
+                topicId, requireNonNull(other.ends().get(topicId)), other.keptOf(topicId));
       }
     }
     return ended;
@@ -230,12 +243,14 @@ record BackfillRules(State state) {
       if (topicId == null || !arrival.divides(topicId)) {
         continue;
       }
-      if (command.lateFor() == null || !command.lateFor().contains(arrival.id())) {
-        Map<Integer, Long> passed = new TreeMap<>();
-        command.advances().stream()
-            .filter(each -> each.from() <= arrival.endOf(topicId, each.partition()))
-            .forEach(each -> passed.put(each.partition(), each.to().offset()));
-        put(name, arrival.reaching(topicId, passed));
+      if (!command.sealedLateFor().contains(arrival.id())) {
+        Arrival passed = arrival;
+        for (Command.Advance each : command.advances()) {
+          passed = passed.passing(topicId, each.partition(), each.from(), each.to().offset());
+        }
+        if (!passed.equals(arrival)) {
+          put(name, passed);
+        }
       } else if (arrival.cut() == null || table.schema().hasIdentity()) {
         put(name, arrival.withLateCommit(state.commit));
       }

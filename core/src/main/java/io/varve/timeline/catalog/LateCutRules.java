@@ -14,7 +14,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ record LateCutRules(State state) {
       "The interval has got rows or changed since the request was first sent, and its cut of then is not known. To replace those rows too, start anew with another id";
 
   static final String EVENTS_SINCE =
-      "Where Kafka ended was not known in time, or an open transaction lay before that end, so events that came after the request might have been replaced. To replace those too, start anew with another id";
+      "Where Kafka ended was not known in time, or its open transactions were too large to read, so events that came after the request might have been replaced. To replace those too, start anew with another id";
 
   /** For an arrival that this commit has made. */
   void requireNoneSince(String name, long id, long since) {
@@ -66,12 +66,16 @@ record LateCutRules(State state) {
     return state.done();
   }
 
-  Outcome noteTransaction(Command.NoteLateTransaction command) {
-    String name = new TaskRules(state).book(command.task()).table();
-    state.table(name).arrivals().stream()
-        .filter(arrival -> command.arrivals().contains(arrival.id()))
-        .forEach(arrival -> markLate(name, arrival));
-    return state.done();
+  /** Ends may take long to be logged, as long as they were seen in time and tasks have waited. */
+  Arrival judge(Arrival arrival, Command.NoteEnds ends) {
+    BackfillCut cut = requireNonNull(arrival.cut());
+    long took = state.wallMillis - cut.beganMillis();
+    boolean late =
+        took - ends.ageMillis() > BackfillCut.STEP_MILLIS
+            || took > BackfillCut.PAUSE_MILLIS
+            || cut.heardLate()
+            || (ends.doubts() != null && ends.doubts().mixed());
+    return late ? arrival.with(cut.foundLate()) : arrival;
   }
 
   private boolean hasRowsSince(TableView table, Arrival arrival, long since) {
@@ -95,13 +99,17 @@ record LateCutRules(State state) {
 
   /** Call it when a task confirms a notice, or commits without having done so. */
   void noteUnheard(String name) {
-    for (Arrival arrival : state.table(name).arrivals()) {
+    TableView table = state.table(name);
+    for (Arrival arrival : table.arrivals()) {
       BackfillCut cut = arrival.cut();
-      if (cut != null
-          && arrival.fills()
-          && state.rules.since(Rules.V7)
-          && state.wallMillis - cut.beganMillis() > 2 * BackfillCut.STEP_MILLIS) {
+      if (cut == null || !arrival.fills() || !state.rules.since(Rules.V7) || cut.heardLate()) {
+        continue;
+      }
+      long due = cut.heard() ? BackfillCut.PAUSE_MILLIS : 2 * BackfillCut.STEP_MILLIS;
+      if (state.wallMillis - cut.beganMillis() > due) {
         new BackfillRules(state).put(name, arrival.with(cut.withSlowTask()));
+      } else if (!cut.heard() && table.tasks().stream().allMatch(task -> task.notice() == null)) {
+        new BackfillRules(state).put(name, arrival.with(cut.heardByAll()));
       }
     }
   }
@@ -111,12 +119,8 @@ record LateCutRules(State state) {
     if (task.notice() != null) {
       noteUnheard(name);
     }
-    List<Long> lateFor = Objects.requireNonNullElse(command.lateFor(), List.of());
     for (Arrival arrival : state.table(name).arrivals()) {
-      if (arrival.fills()
-          && !lateFor.contains(arrival.id())
-          && segmentsOf(command)
-              .anyMatch(segment -> arrival.interval().contains(segment.summary().minTime()))) {
+      if (arrival.fills() && hasEarlyRows(command, arrival)) {
         BackfillCut cut = requireNonNull(arrival.cut()).withEarlyRows();
         boolean late = cut.heardLate() && topicId != null && passes(command, arrival, topicId);
         new BackfillRules(state).put(name, arrival.with(late ? cut.foundLate() : cut));
@@ -124,15 +128,24 @@ record LateCutRules(State state) {
     }
   }
 
-  private static boolean passes(Command.CommitAppend command, Arrival arrival, String topicId) {
-    return arrival.divides(topicId)
-        && command.advances().stream()
-            .anyMatch(each -> each.to().offset() > arrival.endOf(topicId, each.partition()));
+  private static boolean hasEarlyRows(Command.CommitAppend command, Arrival arrival) {
+    List<StoredSegment> backlog = Objects.requireNonNullElse(command.backlog(), List.of());
+    return command.segments().stream()
+            .anyMatch(sealed -> isEarly(sealed.data(), command.sealedLateFor(), arrival))
+        || IntStream.range(0, backlog.size())
+            .anyMatch(i -> isEarly(backlog.get(i), command.backlogLateFor(i), arrival));
   }
 
-  private static Stream<StoredSegment> segmentsOf(Command.CommitAppend command) {
-    return Stream.concat(
-        command.segments().stream().map(Command.Sealed::data),
-        Stream.ofNullable(command.backlog()).flatMap(List::stream));
+  private static boolean isEarly(StoredSegment segment, List<Long> lateFor, Arrival arrival) {
+    return !lateFor.contains(arrival.id())
+        && arrival.interval().contains(segment.summary().minTime());
+  }
+
+  private static boolean passes(Command.CommitAppend command, Arrival arrival, String topicId) {
+    return arrival.divides(topicId)
+        && !command.sealedLateFor().contains(arrival.id())
+        && command.advances().stream()
+            .anyMatch(each ->
+                arrival.hasLate(topicId, each.partition(), each.from(), each.to().offset()));
   }
 }

@@ -18,6 +18,7 @@ import io.varve.timeline.Entry;
 import io.varve.timeline.FilePrints;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.KeptOffsets;
 import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StoredRollup;
@@ -324,9 +325,11 @@ public sealed interface Command {
    * @param lastChunk the segments hold exactly the chunks up to this one that were not committed
    * @param filtered the number of records that the table's filter dropped within the advances
    * @param spans what has been read of the partitions that advance
-   * @param lateFor the arrivals in whose hours it has rows, all of records past their ends
+   * @param lateFor the arrivals in whose hours it has rows, all of late records but for {@code
+   *     earlyFor}
    * @param latest the greatest event time that each partition has within its advance
    * @param backlog the rows that were in no chunk. They get their origins with this commit.
+   * @param earlyFor for each segment of the backlog, those of {@code lateFor} that it is early for
    */
   record CommitAppend(
       long task,
@@ -343,7 +346,8 @@ public sealed interface Command {
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, ReadSpan> spans,
       @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> lateFor,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> latest,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<StoredSegment> backlog)
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<StoredSegment> backlog,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<List<Long>> earlyFor)
       implements Command {
 
     public CommitAppend(
@@ -373,7 +377,20 @@ public sealed interface Command {
           null,
           null,
           null,
+          null,
           null);
+    }
+
+    /** The arrivals that its live rows, and its commit as a whole, are late for. */
+    public List<Long> sealedLateFor() {
+      return lateFor == null ? List.of() : lateFor;
+    }
+
+    /** The same for the backlog's segment at some index. */
+    public List<Long> backlogLateFor(int index) {
+      return sealedLateFor().stream()
+          .filter(arrival -> earlyFor == null || !earlyFor.get(index).contains(arrival))
+          .toList();
     }
 
     public CommitAppend withLatest(@Nullable Map<Integer, Long> times) {
@@ -392,7 +409,8 @@ public sealed interface Command {
           spans,
           lateFor,
           times,
-          backlog);
+          backlog,
+          earlyFor);
     }
 
     @Override
@@ -1023,17 +1041,23 @@ public sealed interface Command {
   @Since(5)
   record WithdrawBackfill(String table, long arrival, long contents) implements Command {}
 
-  /** Tells an arrival where a topic ends, unless it knows or is filled. {@link Outcome.Done}. */
+  /**
+   * Tells an arrival where a topic ends, unless it knows or is filled. {@link Outcome.Done}.
+   *
+   * @param ageMillis how long ago Kafka ended there, at least
+   */
   @Since(5)
   record NoteEnds(
       String table,
       long arrival,
       String topicId,
       Map<Integer, Long> offsets,
-      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CutDoubts doubts)
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable KeptOffsets kept,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CutDoubts doubts,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageMillis)
       implements Command {
     public NoteEnds(String table, long arrival, String topicId, Map<Integer, Long> offsets) {
-      this(table, arrival, topicId, offsets, null);
+      this(table, arrival, topicId, offsets, null, null, 0);
     }
   }
 
@@ -1171,11 +1195,4 @@ public sealed interface Command {
   record TakeFiles(
       long request, String table, FilePrints files, TakenFiles.Upload upload, boolean exclusive)
       implements Identified {}
-
-  /**
-   * Says that a task has met a transaction which was open before some arrivals' ends, and has been
-   * committed since. {@link Outcome.Done}.
-   */
-  @Since(7)
-  record NoteLateTransaction(long task, List<Long> arrivals) implements Command {}
 }

@@ -50,6 +50,11 @@ public final class BoundedUpload {
     }
   }
 
+  /** How many segments it has made so far. */
+  public int count() {
+    return stored.size() + waiting.size();
+  }
+
   /** Blocks until all are stored, and gives them in the order in which they came. */
   public List<StoredSegment> finish() {
     flush();

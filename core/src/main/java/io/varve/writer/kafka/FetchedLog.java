@@ -270,9 +270,6 @@ final class FetchedLog implements AutoCloseable {
     batchEpochStart = batchEpoch == epoch && epochStart != NOTHING ? epochStart : next;
     skipping = !isCommittedData(opened);
     if (!skipping && opened.lastOffset() >= next) {
-      if (opened.isTransactional()) {
-        harvest.noteTransactional(partition, opened.baseOffset());
-      }
       WholeBlocks.Largest block = WholeBlocks.measure(opened, own);
       if (block.refusal() != null) {
         passUnreadable(opened, block.refusal(), harvest);

@@ -5,10 +5,7 @@ import io.varve.writer.kafka.ReadMemory.Stage;
 import io.varve.writer.source.PackedRecords;
 import io.varve.writer.source.RecordSource;
 import io.varve.writer.source.RecordSource.SourceRecord;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The records of one chunk. It fills by their inflated size, which a fetch's size does not bound.
@@ -26,7 +23,6 @@ final class Harvest {
   private final ReadMemory.Account memory;
   private final int breadth;
   private final PackedRecords.Builder records = new PackedRecords.Builder();
-  private final Map<Integer, List<Long>> transactional = new HashMap<>();
   private long bytes;
   private long admitted;
   private int ofEarlierPartitions;
@@ -76,15 +72,6 @@ final class Harvest {
   /** It includes what was passed over, so that a chunk's time is bounded too. */
   void count(int inflatedBytes) {
     bytes += inflatedBytes;
-  }
-
-  /** Notes where a committed transaction's batch begins. */
-  void noteTransactional(int partition, long offset) {
-    transactional.computeIfAbsent(partition, _ -> new ArrayList<>()).add(offset);
-  }
-
-  Map<Integer, List<Long>> transactional() {
-    return transactional;
   }
 
   void startPartition() {

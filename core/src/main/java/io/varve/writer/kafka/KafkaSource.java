@@ -322,7 +322,7 @@ public final class KafkaSource implements RecordSource {
         ends.put(cursor.partition(), Math.max(cursor.end(), cursor.position().offset()));
       }
     }
-    return new Records(harvest.records(), next, ends, harvest.transactional());
+    return new Records(harvest.records(), next, ends);
   }
 
   /** Epochs and ranges are asked for by the topic's name, so its id is confirmed afterwards. */

@@ -76,7 +76,7 @@ record TopicWatch(KafkaLink link) {
   }
 
   /** Asks the leaders that the link knows. */
-  Topic look(boolean withEpochs) {
+  private Topic look(boolean withEpochs) {
     Uuid id = link.topicId();
     List<Integer> partitions = IntStream.range(0, link.partitionCount()).boxed().toList();
     Map<Integer, OffsetRange> found = ranges(partitions);
@@ -139,7 +139,7 @@ record TopicWatch(KafkaLink link) {
     return found;
   }
 
-  private Collection<List<Integer>> byLeader(List<Integer> partitions) {
+  Collection<List<Integer>> byLeader(List<Integer> partitions) {
     return partitions.stream()
         .collect(Collectors.groupingBy(each -> link.leaderOf(each).leader))
         .values();
@@ -166,7 +166,7 @@ record TopicWatch(KafkaLink link) {
     return ranges;
   }
 
-  private int epochOf(int partition, LogPosition end) {
+  int epochOf(int partition, LogPosition end) {
     return end.epoch() == LogPosition.NO_EPOCH
         ? LogPosition.NO_EPOCH
         : Math.max(end.epoch(), link.leaderOf(partition).epoch.orElse(LogPosition.NO_EPOCH));
@@ -243,26 +243,38 @@ record TopicWatch(KafkaLink link) {
 
   /** Asks a partition's leader. It is null if that does not answer. */
   @Nullable AbstractResponse call(int partition, AbstractRequest.Builder<?> request) {
+    return callAll(Map.of(partition, request)).get(partition);
+  }
+
+  /** Asks some partitions' leaders at once, and leaves out those that do not answer. */
+  Map<Integer, AbstractResponse> callAll(Map<Integer, AbstractRequest.Builder<?>> requests) {
     long since = System.nanoTime();
-    CompletableFuture<ClientResponse> answer = null;
-    while (!areLate(List.of(partition), since)) {
-      Node leader = link.leaderOf(partition).leader.orElse(null);
-      if (answer == null && leader != null && link.isReady(leader)) {
-        answer = link.send(leader, request, 0);
-      }
+    Map<Integer, CompletableFuture<ClientResponse>> sent = new HashMap<>();
+    Map<Integer, AbstractResponse> answers = new HashMap<>();
+    List<Integer> awaited = new ArrayList<>(requests.keySet());
+    while (!areLate(awaited, since)) {
+      requests.forEach((partition, request) -> {
+        Node leader = link.leaderOf(partition).leader.orElse(null);
+        if (!sent.containsKey(partition) && leader != null && link.isReady(leader)) {
+          sent.put(partition, link.send(leader, request, 0));
+        }
+      });
       link.poll(KafkaLink.RETRY);
-      if (answer != null && answer.isDone()) {
-        return answer.join().responseBody();
-      }
+      sent.forEach((partition, answer) -> {
+        if (answer.isDone() && awaited.remove(partition) && answer.join().hasResponse()) {
+          answers.put(partition, answer.join().responseBody());
+        }
+      });
     }
-    return null;
+    return answers;
   }
 
   private Map<Integer, LogPosition> offsets(Collection<Integer> partitions, long which) {
     return offsets(partitions, which, IsolationLevel.READ_UNCOMMITTED);
   }
 
-  private Map<Integer, LogPosition> offsets(
+  /** Of those partitions whose leaders answer. */
+  Map<Integer, LogPosition> offsets(
       Collection<Integer> partitions, long which, IsolationLevel level) {
     long since = System.nanoTime();
     Map<Integer, LogPosition> found = new TreeMap<>();

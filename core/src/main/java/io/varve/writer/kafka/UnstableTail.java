@@ -1,5 +1,8 @@
 package io.varve.writer.kafka;
 
+import io.varve.timeline.KeptOffsets.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +15,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * records end that no producer can take back.
  */
 final class UnstableTail {
-  private record Transaction(long from, long to) {}
-
   private final long highWatermark;
-  private final Map<Long, Transaction> openByProducer = new HashMap<>();
+  private final Map<Long, List<Span>> openByProducer = new HashMap<>();
   private long next;
   private long settled;
 
@@ -40,15 +41,14 @@ final class UnstableTail {
     }
     next = batch.nextOffset();
     if (batch.isControlBatch()) {
-      Transaction ended = openByProducer.remove(batch.producerId());
+      List<Span> ended = openByProducer.remove(batch.producerId());
       if (ended != null && commits(batch)) {
-        settled = Math.max(settled, ended.to());
+        settled = Math.max(settled, ended.getLast().to());
       }
     } else if (batch.isTransactional()) {
-      openByProducer.merge(
-          batch.producerId(),
-          new Transaction(batch.baseOffset(), next),
-          (begun, more) -> new Transaction(begun.from(), more.to()));
+      append(
+          openByProducer.computeIfAbsent(batch.producerId(), _ -> new ArrayList<>()),
+          new Span(batch.baseOffset(), next));
     } else {
       settled = next;
     }
@@ -68,12 +68,19 @@ final class UnstableTail {
     return isRead() ? settled : highWatermark;
   }
 
-  /** Where those transactions begin that are open, and have committed records behind them. */
-  List<Long> openedBeforeEnd() {
-    return openByProducer.values().stream()
-        .map(Transaction::from)
-        .filter(from -> from < end())
-        .sorted()
-        .toList();
+  /** The offsets of the open transactions that have committed records behind them. */
+  List<Span> openBeforeEnd() {
+    List<Span> all = new ArrayList<>();
+    openByProducer.values().stream()
+        .flatMap(List::stream)
+        .filter(span -> isRead() && span.from() < settled)
+        .sorted(Comparator.comparingLong(Span::from))
+        .forEach(span -> append(all, span));
+    return all;
+  }
+
+  private static void append(List<Span> spans, Span span) {
+    boolean adjoins = !spans.isEmpty() && spans.getLast().to() == span.from();
+    spans.add(adjoins ? new Span(spans.removeLast().from(), span.to()) : span);
   }
 }

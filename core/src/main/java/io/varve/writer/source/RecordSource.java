@@ -118,22 +118,12 @@ public interface RecordSource extends AutoCloseable {
    *
    * @param next where to go on in the partitions that moved, which may lie past a gap
    * @param ends how far the partitions can be read, where that is known
-   * @param transactional by partition, where the batches of committed transactions begin. Such a
-   *     record is not among the others if it has no value.
    */
   record Records(
-      List<SourceRecord> records,
-      Map<Integer, LogPosition> next,
-      Map<Integer, Long> ends,
-      Map<Integer, List<Long>> transactional)
+      List<SourceRecord> records, Map<Integer, LogPosition> next, Map<Integer, Long> ends)
       implements Fetch {
-    public Records(
-        List<SourceRecord> records, Map<Integer, LogPosition> next, Map<Integer, Long> ends) {
-      this(records, next, ends, Map.of());
-    }
-
     public Records with(List<SourceRecord> others) {
-      return new Records(others, next, ends, transactional);
+      return new Records(others, next, ends);
     }
 
     /** Whether a partition that they moved on has more to read. */

@@ -87,7 +87,8 @@ final class Committer {
             plan.spans().isEmpty() ? null : plan.spans(),
             plan.generation().lateFor().isEmpty() ? null : List.copyOf(plan.generation().lateFor()),
             plan.generation().latest().toMap(),
-            uploaded.backlog().isEmpty() ? null : uploaded.backlog());
+            uploaded.backlog().isEmpty() ? null : uploaded.backlog(),
+            uploaded.earlyFor().stream().allMatch(List::isEmpty) ? null : uploaded.earlyFor());
     channel.submit(
         command,
         outcome -> {

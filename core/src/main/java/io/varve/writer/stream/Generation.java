@@ -16,7 +16,10 @@ import io.varve.writer.live.BucketedRows;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -28,11 +31,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The chunks that one commit will cover. Once it is cut, nothing more is added. */
 final class Generation {
-  /** Where a generation's rows and rejects were stored. */
-  record Uploaded(List<Sealed> segments, List<StoredSegment> backlog, @Nullable FileRef rejects) {}
+  /**
+   * Where a generation's rows and rejects were stored.
+   *
+   * @param earlyFor for each segment of the backlog, the arrivals that it is early for all the same
+   */
+  record Uploaded(
+      List<Sealed> segments,
+      List<StoredSegment> backlog,
+      List<List<Long>> earlyFor,
+      @Nullable FileRef rejects) {}
 
   private final List<BucketedRows> batches = new ArrayList<>();
-  private final List<BucketedRows> backlog = new ArrayList<>();
+  private final Map<List<Long>, List<BucketedRows>> backlog = new LinkedHashMap<>();
   private final Long2LongOpenHashMap backlogRows = new Long2LongOpenHashMap();
   private final List<RejectedRecord> rejects = new ArrayList<>();
   private final SortedSet<Long> lateFor = new TreeSet<>();
@@ -54,7 +65,13 @@ final class Generation {
 
   /** The same for rows that skip the live stage, and so fill no origin. */
   void addBacklog(DecodedRecords chunk, long chunkBytes) {
-    backlog.add(chunk.rows());
+    addBacklog(chunk, chunkBytes, Map.of(List.of(), chunk.rows()));
+  }
+
+  /** {@code sides} has its rows, by those of {@link #lateFor} that they are early for. */
+  void addBacklog(DecodedRecords chunk, long chunkBytes, Map<List<Long>, BucketedRows> sides) {
+    sides.forEach(
+        (earlyFor, own) -> backlog.computeIfAbsent(earlyFor, _ -> new ArrayList<>()).add(own));
     for (int run = 0; run < chunk.rows().buckets().length; run++) {
       backlogRows.addTo(chunk.rows().buckets()[run], chunk.rows().size(run));
     }
@@ -84,7 +101,7 @@ final class Generation {
   }
 
   boolean hasRowsIn(Interval hours) {
-    return Stream.concat(batches.stream(), backlog.stream())
+    return Stream.concat(batches.stream(), backlog.values().stream().flatMap(List::stream))
         .flatMapToLong(each -> LongStream.of(each.buckets()))
         .anyMatch(hours::contains);
   }
@@ -148,18 +165,23 @@ final class Generation {
       segments.add(SegmentWriter.writeWithoutRollups(schema, runs));
     }
     int sealed = live.size();
-    byBucket(backlog)
-        .forEach((bucket, runs) -> {
-          RowBatch all = RowBatch.concat(runs);
-          var one = new BucketedRows(new long[] {bucket}, new int[] {all.rows()}, all);
-          segments.add(one, groups);
-        });
+    List<List<Long>> earlyFor = new ArrayList<>();
+    backlog.forEach((side, chunks) -> {
+      byBucket(chunks)
+          .forEach((bucket, runs) -> {
+            RowBatch all = RowBatch.concat(runs);
+            var one = new BucketedRows(new long[] {bucket}, new int[] {all.rows()}, all);
+            segments.add(one, groups);
+          });
+      earlyFor.addAll(Collections.nCopies(segments.count() - sealed - earlyFor.size(), side));
+    });
     List<StoredSegment> stored = segments.finish();
     return new Uploaded(
         IntStream.range(0, sealed)
             .mapToObj(i -> new Sealed(origins.get(i), stored.get(i)))
             .toList(),
         List.copyOf(stored.subList(sealed, stored.size())),
+        earlyFor,
         rejects.isEmpty() ? null : env.uploadRejects(rejects));
   }
 

@@ -14,12 +14,14 @@ import io.varve.timeline.command.Command.Advance;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.WriterEnv;
+import io.varve.writer.live.BucketedRows;
 import io.varve.writer.source.RecordSource;
 import io.varve.writer.source.RecordSource.Records;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +52,7 @@ public final class StreamTask {
   private static final String MATCHING = "matching records with columns";
   private static final String DEFINING = "reading the definition";
   private static final Duration WAIT_FOR_STORES = Duration.ofMillis(20);
+  private static final Duration WAIT_FOR_ENDS = Duration.ofMillis(10);
 
   private final Loop loop;
   private final String stream;
@@ -70,6 +73,7 @@ public final class StreamTask {
   private final IntSupplier finalizedProtocol;
   private final RetentionClock retentionClock;
   private final OriginPool origins = new OriginPool();
+  private final AwaitedEnds awaitedEnds = new AwaitedEnds();
   private final Offsets offsets = new Offsets();
   private final Deque<Records> unpublished = new ArrayDeque<>();
   private TableSchema schema;
@@ -175,6 +179,7 @@ public final class StreamTask {
       groups = table.width().stored();
       StreamView view = table.stream(stream);
       watersheds = Watersheds.of(table, view);
+      awaitedEnds.hear(table, view, loop.nanos());
       rejectsFull = view != null && view.rejecting() == StreamView.Rejecting.FULL;
       stalled = rejectsFull || channel.hasProblems();
       commitIfDue();
@@ -254,21 +259,10 @@ public final class StreamTask {
       backlog.fetching();
       reader.read(records -> {
         backlog.fetched(records);
-        reportTransactions(records);
+        decode(records);
       });
     } else {
       decode(unpublished.removeFirst());
-    }
-  }
-
-  /** Metadata hears before any of the records is committed, and so before the cuts are filled. */
-  private void reportTransactions(Records records) {
-    List<Long> spoiled = watersheds.spoiledBy(records.transactional());
-    if (spoiled.isEmpty()) {
-      decode(records);
-    } else {
-      channel.submit(
-          new Command.NoteLateTransaction(channel.task(), spoiled), _ -> decode(records));
     }
   }
 
@@ -326,31 +320,71 @@ public final class StreamTask {
     if (chunk != null && chunk.rows().buckets().length <= limits.bucketRoom(schema)) {
       publishOnItsSide(chunk, records);
     } else {
-      split(records, records.records().size() / 2);
-      readOn();
+      halve(records);
     }
   }
 
   /** Rows wait for the next generation if the open one is on the other side of a watershed. */
   private void publishOnItsSide(DecodedRecords chunk, Records records) {
-    Watersheds near = watersheds.over(chunk.rows().buckets());
-    Watersheds.Sides sides = near.part(records.records());
-    if (sides != null) {
-      split(records, sides.early(), sides.late());
+    long[] buckets = chunk.rows().buckets();
+    if (awaitedEnds.holdBack(buckets, loop.nanos())) {
+      putBack(records);
+      awaitEnds(buckets);
+      return;
+    }
+    Watersheds near = watersheds.over(buckets);
+    // A unique table's commit has one side, and so takes turns with the next.
+    boolean woven = !schema.hasIdentity() && near.weaveThrough(records.records());
+    Watersheds.Parts parts = woven ? null : near.part(records.records());
+    if (parts != null) {
+      split(records, parts.first(), parts.rest());
       readOn();
       return;
     }
-    SourceRecord any = records.records().getFirst();
-    if (near.separate(open, any)) {
+    List<Long> lateFor = woven ? near.ids() : near.before(records.records().getFirst());
+    if (near.separate(open, lateFor)) {
       commitDue = true;
       commitIfDue();
     }
-    if (near.separate(open, any)) {
-      unpublished.addFirst(records);
-      reader.holdOnly(bytesBeyondShare());
+    if (near.separate(open, lateFor)) {
+      putBack(records);
       paused = true;
+    } else if (woven) {
+      publishApart(chunk, records, near);
     } else {
-      allocateAndPublish(chunk, records, near.before(any));
+      allocateAndPublish(chunk, records, lateFor, null);
+    }
+  }
+
+  /** One commit takes both sides, as a backlog with a file for each. */
+  private void publishApart(DecodedRecords chunk, Records records, Watersheds near) {
+    Map<List<Long>, BucketedRows> sides = new LinkedHashMap<>();
+    for (var side : near.bySide(records.records()).entrySet()) {
+      DecodedRecords own = rowsOf(side.getValue());
+      if (own == null) {
+        halve(records);
+        return;
+      }
+      sides.put(side.getKey(), own.rows());
+    }
+    allocateAndPublish(chunk, records, near.ids(), sides);
+  }
+
+  private void halve(Records records) {
+    split(records, records.records().size() / 2);
+    readOn();
+  }
+
+  private void putBack(Records records) {
+    unpublished.addFirst(records);
+    reader.holdOnly(bytesBeyondShare());
+  }
+
+  private void awaitEnds(long[] buckets) {
+    if (awaitedEnds.holdBack(buckets, loop.nanos())) {
+      channel.schedule(WAIT_FOR_ENDS, () -> awaitEnds(buckets));
+    } else {
+      readOn();
     }
   }
 
@@ -427,23 +461,29 @@ public final class StreamTask {
     unpublished.addFirst(new Records(first, afterFirst, records.ends()));
   }
 
-  private void allocateAndPublish(DecodedRecords chunk, Records records, List<Long> lateFor) {
+  /** {@code sides} has the chunk's rows by the arrivals that they are early for all the same. */
+  private void allocateAndPublish(
+      DecodedRecords chunk,
+      Records records,
+      List<Long> lateFor,
+      @Nullable Map<List<Long>, BucketedRows> sides) {
     if (demands.stopsReading()) {
       channel.schedule(TaskChannel.RETRY_DELAY, () -> decode(records));
       commitIfDue();
       return;
     }
     long[] buckets = chunk.rows().buckets();
-    List<Long> lacking = skipsLiveStage() ? origins.lackingAny(buckets) : origins.lacking(buckets);
+    List<Long> lacking =
+        sides != null || skipsLiveStage() ? origins.lackingAny(buckets) : origins.lacking(buckets);
     if (lacking.isEmpty()) {
       channel.report(ALLOCATING, null);
-      publish(chunk);
+      publish(chunk, sides);
       open.markLateFor(lateFor);
       advance(records);
       return;
     }
     // A cut may close other buckets' origins meanwhile.
-    allocate(lacking, () -> allocateAndPublish(chunk, records, lateFor));
+    allocate(lacking, () -> allocateAndPublish(chunk, records, lateFor, sides));
   }
 
   private void allocate(List<Long> buckets, Runnable then) {
@@ -492,17 +532,21 @@ public final class StreamTask {
             && !restoresShownRows());
   }
 
-  private void publish(DecodedRecords chunk) {
+  private void publish(DecodedRecords chunk, @Nullable Map<List<Long>, BucketedRows> sides) {
     long bytes = chunk.heapBytes();
     publishedBytes += bytes;
     if (chunk.rows().buckets().length == 0) {
       open.add(chunk, bytes);
-    } else if (skipsLiveStage()) {
+    } else if (sides != null || skipsLiveStage()) {
       if (!open.hasBacklog()) {
         holdCut(open);
         live.publishEmptyChunk(schema);
       }
-      open.addBacklog(chunk, bytes);
+      if (sides == null) {
+        open.addBacklog(chunk, bytes);
+      } else {
+        open.addBacklog(chunk, bytes, sides);
+      }
     } else {
       long[] filled = origins.fill(chunk.rows(), loop.nanos());
       if (schema.hasIdentity()) {

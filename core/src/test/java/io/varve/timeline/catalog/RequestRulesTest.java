@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.known.KnownBug;
+import io.varve.timeline.CutDoubts;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.command.Command;
@@ -136,6 +137,27 @@ final class RequestRulesTest {
     writer.commit();
 
     assertThat(world.submit(lock(arrival)) instanceof Outcome.Refused).isEqualTo(ofThoseHours);
+  }
+
+  @Test
+  void endsThatMayLiePastOpenTransactionsReplaceNoRow() {
+    world.refuses(lockAfterMixedEnds(), Reason.CONFLICT);
+  }
+
+  @Test
+  @KnownBug(id = "N4720", failsWith = "Where Kafka ended")
+  void aReplaceGoesAheadBesideTransactionsThatAreTooLargeToRead() {
+    world.done(lockAfterMixedEnds());
+  }
+
+  private Command lockAfterMixedEnds() {
+    FakeWriter writer = stream();
+    long arrival = announce();
+    var mixed = new CutDoubts(true, Map.of());
+    world.done(new Command.NoteEnds(TABLE, arrival, World.TOPIC_ID, Map.of(0, 2L), null, mixed, 0));
+    writer.read(H, 2);
+    writer.commit();
+    return lock(arrival);
   }
 
   @ParameterizedTest

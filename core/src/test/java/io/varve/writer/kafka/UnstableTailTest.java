@@ -22,11 +22,12 @@ class UnstableTailTest {
           a b a          | 3 | 0 | []
           a b b-         | 3 | 0 | []
           a b+ b         | 3 | 0 | []
-          a plain b      | 3 | 2 | [0]
-          a b b+ b       | 4 | 2 | [0]
-          a b a plain a+ | 4 | 4 | [0, 1]
+          a plain b      | 3 | 2 | [0-1]
+          a b b+ b       | 4 | 2 | [0-1]
+          a b a plain a+ | 4 | 4 | [0-3]
+          a b a b b+ a   | 6 | 4 | [0-1, 2-3]
           a plain        | 1 | 0 | []
-          a a            | 5 | 5 | [0]
+          a a            | 5 | 5 | []
           """)
   void itEndsAfterTheLastCommittedRecord(String log, long highWatermark, long end, String opened) {
     var tail = new UnstableTail(0, highWatermark);
@@ -36,7 +37,8 @@ class UnstableTailTest {
     }
 
     assertThat(tail.end()).isEqualTo(end);
-    assertThat(tail.openedBeforeEnd()).hasToString(opened);
+    assertThat(tail.openBeforeEnd().stream().map(span -> span.from() + "-" + span.to()).toList())
+        .hasToString(opened);
   }
 
   private static RecordBatch batchOf(String entry, long offset) {

@@ -7,12 +7,17 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.timeline.BackfillCut;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.KeptOffsets;
+import io.varve.timeline.KeptOffsets.Span;
 import io.varve.timeline.Node;
+import io.varve.timeline.Positions;
 import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A backfill without rows must leave those of the records that came after its request. */
@@ -95,6 +100,46 @@ final class WatershedsTest {
     assertThat(rig.committed()).doesNotContain(0L).contains(2L);
   }
 
+  /** N4511. */
+  @Test
+  void anOpenTransactionIsKeptAmongEarlyRecordsByOneCommit() {
+    var open = LongStream.range(0, 50).mapToObj(i -> new Span(2 * i, 2 * i + 1)).toList();
+    long arrival = announce();
+    noteEnds(arrival, 100, new KeptOffsets(Map.of(0, open)), 0);
+    rig.produce(0, 0, 101);
+    rig.loop.run(3_000);
+    rig.assertAllCommittedOnce();
+    assertThat(requireNonNull(rig.table().bucket(0)).committed()).hasSize(2);
+
+    long job = backfill(arrival);
+
+    assertThat(rig.committed()).hasSize(51).allMatch(id -> id % 2 == 0);
+    assertThat(allPositionsOf(job).except()).isEqualTo(Map.of(STREAM, Map.of(0, open)));
+  }
+
+  @Test
+  void aTaskWaitsForEndsThatWereSeenInTimeAndTakeLongToCome() {
+    rig.loop.run(500);
+    long arrival = announce();
+    rig.produce(0, 0, 3);
+    rig.loop.run(3_000);
+    noteEnds(arrival, 1, KeptOffsets.NONE, 2_900);
+    rig.loop.run(3_000);
+
+    backfill(arrival);
+
+    assertThat(rig.committed()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aTaskGoesOnIfNoEndsCome() {
+    announce();
+    rig.produce(0, 0, 3);
+    rig.loop.run(BackfillCut.PAUSE_MILLIS + 3_000);
+
+    rig.assertAllCommittedOnce();
+  }
+
   private long backfillBesideADeafTask() {
     rig.loop.run(500);
     rig.feedLags = true;
@@ -111,10 +156,22 @@ final class WatershedsTest {
   }
 
   private long announce(long firstEnd, long secondEnd) {
-    long arrival = rig.meta.done(new Command.AnnounceBackfill(rig.request(), TABLE, FIRST_HOUR));
-    String topicId = requireNonNull(requireNonNull(rig.table().stream(STREAM)).topicId());
-    rig.meta.done(new Command.NoteEnds(TABLE, arrival, topicId, Map.of(0, firstEnd, 1, secondEnd)));
+    long arrival = announce();
+    rig.meta.done(
+        new Command.NoteEnds(TABLE, arrival, topicId(), Map.of(0, firstEnd, 1, secondEnd)));
     return arrival;
+  }
+
+  private long announce() {
+    return rig.meta.done(new Command.AnnounceBackfill(rig.request(), TABLE, FIRST_HOUR));
+  }
+
+  private void noteEnds(long arrival, long end, KeptOffsets kept, long age) {
+    rig.meta.done(new Command.NoteEnds(TABLE, arrival, topicId(), Map.of(0, end), kept, null, age));
+  }
+
+  private String topicId() {
+    return requireNonNull(requireNonNull(rig.table().stream(STREAM)).topicId());
   }
 
   private long backfill(long arrival) {
@@ -141,7 +198,10 @@ final class WatershedsTest {
   }
 
   private Map<Integer, Long> positionsOf(long job) {
-    long cut = requireNonNull(rig.meta.timeline().job(job)).lockCommit();
-    return requireNonNull(rig.meta.positionsAt(cut).join().streams().get(STREAM));
+    return requireNonNull(allPositionsOf(job).streams().get(STREAM));
+  }
+
+  private Positions allPositionsOf(long job) {
+    return rig.meta.positionsAt(requireNonNull(rig.meta.timeline().job(job)).lockCommit()).join();
   }
 }
