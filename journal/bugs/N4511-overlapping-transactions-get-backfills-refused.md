@@ -10,6 +10,6 @@ The large transaction took the cut over a second to read.
 
 **Fix.** The cut names the offsets of those transactions, and keeps them. It takes Kafka's offsets first, and tasks wait while it reads the transactions, from all leaders at once. See [the options](../cuts-that-name-transactions.md).
 
-**Cost.** A program that ends its files at `positions` must leave out those under `except`. Live rows of the interval wait while the cut is found, and for 6 s if its router dies just then. [N4720](N4720-cut-that-takes-too-long.md) is what is left.
+**Cost.** A program that ends its files at `positions` must leave out those under `except`. Live rows of the interval wait while a slow cut is found, and for 6 s if its router dies just then. [N4720](N4720-cut-that-takes-too-long.md) is what is left.
 
 **Tests.** `OpenTransactionCutTest.aReplaceGoesAheadBesideTransactionsThatOverlap` failed before. `WatershedsTest` has the tasks' part, and `WovenCutsTest` the simulation's.

@@ -92,7 +92,7 @@ public record Arrival(
    * Whether tasks should leave a topic's rows of its hours unread, since its ends are on their way.
    */
   public boolean awaitsEnds(String topicId) {
-    return cut != null && cut.awaitsStreams() && fills() && !ends.containsKey(topicId);
+    return cut != null && cut.pause() != null && fills() && !ends.containsKey(topicId);
   }
 
   /** Makes the records before these offsets early too, but for some. */

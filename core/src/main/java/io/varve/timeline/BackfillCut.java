@@ -2,6 +2,7 @@ package io.varve.timeline;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Since;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of an {@link Arrival}'s cut. It <i>fills</i> while streams commit their early rows,
@@ -18,7 +19,7 @@ import io.varve.base.Since;
  * @param late whether it was found so long after its request that early rows may be younger
  * @param gained whether streams have given it early rows
  * @param heardLate whether a task may have read far past its ends without knowing them
- * @param heard whether every task has heard of it in time, and so waits for its ends
+ * @param pause null unless its ends take long to find
  */
 @Since(6)
 public record BackfillCut(
@@ -31,19 +32,25 @@ public record BackfillCut(
     @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean late,
     @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gained,
     @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean heardLate,
-    @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean heard) {
+    @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Pause pause) {
+  /** Tasks leave the rows of its hours unread until they know its ends. */
+  @Since(7)
+  public enum Pause {
+    ASKED,
+    /** By every task, and in time. */
+    CONFIRMED
+  }
+
   /** It is late if it takes longer than this to log its arrival, or then to see Kafka's ends. */
   public static final long STEP_MILLIS = 1_000;
 
-  /**
-   * How long a task that has heard of it leaves the rows of its hours unread, to learn its ends.
-   */
+  /** How long a task keeps a {@link Pause} at most. */
   public static final long PAUSE_MILLIS = 6_000;
 
   public static BackfillCut begun(
       long commit, boolean awaitsStreams, long millis, long holdsUntil) {
     return new BackfillCut(
-        commit, awaitsStreams, millis, holdsUntil, 0, 0, false, false, false, false);
+        commit, awaitsStreams, millis, holdsUntil, 0, 0, false, false, false, null);
   }
 
   public BackfillCut movedTo(long commit) {
@@ -57,17 +64,17 @@ public record BackfillCut(
         late,
         gained,
         heardLate,
-        heard);
+        pause);
   }
 
   public BackfillCut holdingUntil(long time) {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, time, filledAt, lock, late, gained, heardLate, heard);
+        position, awaitsStreams, beganMillis, time, filledAt, lock, late, gained, heardLate, pause);
   }
 
   public BackfillCut filledIn(long commit) {
     return new BackfillCut(
-        position, awaitsStreams, beganMillis, 0, commit, lock, late, gained, heardLate, heard);
+        position, awaitsStreams, beganMillis, 0, commit, lock, late, gained, heardLate, pause);
   }
 
   public BackfillCut lockedBy(long id) {
@@ -81,7 +88,7 @@ public record BackfillCut(
         late,
         gained,
         heardLate,
-        heard);
+        pause);
   }
 
   public BackfillCut foundLate() {
@@ -95,7 +102,7 @@ public record BackfillCut(
         true,
         gained,
         heardLate,
-        heard);
+        pause);
   }
 
   public BackfillCut withEarlyRows() {
@@ -109,7 +116,7 @@ public record BackfillCut(
         late,
         true,
         heardLate,
-        heard);
+        pause);
   }
 
   public BackfillCut withSlowTask() {
@@ -123,10 +130,10 @@ public record BackfillCut(
         late,
         gained,
         true,
-        heard);
+        pause);
   }
 
-  public BackfillCut heardByAll() {
+  public BackfillCut with(Pause other) {
     return new BackfillCut(
         position,
         awaitsStreams,
@@ -137,6 +144,6 @@ public record BackfillCut(
         late,
         gained,
         heardLate,
-        true);
+        other);
   }
 }

@@ -8,6 +8,7 @@ import io.varve.input.InputFormat;
 import io.varve.router.scatter.Answer;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.KeptOffsets;
 import io.varve.timeline.Positions;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -168,9 +169,16 @@ final class Backfill {
                 correction.interval().contains(row.time)
                     && (row.source >= Row.FIRST_LOAD
                         ? row.committedAt < (cut == null ? lock : cut.arrival)
-                        : row.position < nextPosition(positions, row.source)))
+                        : hides(positions, row.source, row.position)))
             .toList(),
         lock);
+  }
+
+  static boolean hides(Positions positions, int source, long position) {
+    return position < nextPosition(positions, source)
+        && (positions.except() == null
+            || !new KeptOffsets(positions.except().getOrDefault(Table.STREAM, Map.of()))
+                .hasAny(source, position, position + 1));
   }
 
   static long nextPosition(Positions positions, int source) {

@@ -61,6 +61,10 @@ final class CutRequest {
     return (Math.abs(world.seed) & Simulation.CUTTING) != 0;
   }
 
+  private boolean isWoven() {
+    return (Math.abs(world.seed) & Simulation.WEAVING) != 0;
+  }
+
   boolean waiting() {
     return waiting;
   }
@@ -110,6 +114,9 @@ final class CutRequest {
           }
           arrival = outcome.expect(Outcome.Done.class).commit();
           endsAtArrival = kafkasEnds();
+          if (awaitsStreams && isWoven() && world.chance(0.5)) {
+            send(new Command.PauseForEnds(Table.NAME, arrival), _ -> {});
+          }
           if (awaitsStreams) {
             world.afterMillis(world.between(0, 300), () -> catchUp(() -> flush(then)));
           } else {
@@ -205,7 +212,7 @@ final class CutRequest {
 
   /** Any record that has come since the arrival may stand for one that is not committed yet. */
   private @Nullable KeptOffsets openBefore(Map<Integer, Long> ends) {
-    if ((Math.abs(world.seed) & Simulation.WEAVING) == 0) {
+    if (!isWoven()) {
       return null;
     }
     Map<Integer, List<KeptOffsets.Span>> open = new TreeMap<>();
@@ -277,13 +284,7 @@ final class CutRequest {
   }
 
   private boolean isPastThePositions(int source, long position) {
-    return position >= Backfill.nextPosition(positions, source) || isExcepted(source, position);
-  }
-
-  private boolean isExcepted(int source, long position) {
-    return positions.except() != null
-        && new KeptOffsets(positions.except().getOrDefault(Table.STREAM, Map.of()))
-            .hasAny(source, position, position + 1);
+    return !Backfill.hides(positions, source, position);
   }
 
   /**
@@ -297,7 +298,7 @@ final class CutRequest {
     if (streamed && committedAt != Row.NEVER && committedAt > arrival && committedAt < filledAt) {
       world.count(late ? "late records that an overwrite keeps" : "early records after a cut");
     }
-    if (isExcepted(source, position)) {
+    if (placed && late && position < Backfill.nextPosition(positions, source)) {
       world.count("records that are kept before a cut's ends");
     }
     String broken = null;

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -48,6 +49,10 @@ public final class UnreadRecords {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(25);
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
   private static final Duration FLUSH_EVERY = Duration.ofSeconds(1);
+
+  /** Most cuts are found sooner, and cost the tasks no pause. */
+  private static final Duration PAUSE_AFTER = Duration.ofMillis(250);
+
   private static final int STREAMS_AT_ONCE = 16;
 
   /**
@@ -301,7 +306,7 @@ public final class UnreadRecords {
     private void noteCut() {
       Command.NoteEnds note =
           protocols.finalized() >= 7
-              ? ask(WriterApi.CUT)
+              ? askForCut()
                   .map(cut ->
                       new Command.NoteEnds(
                           name.table(),
@@ -318,6 +323,19 @@ public final class UnreadRecords {
                   .orElse(null);
       if (note != null) {
         var _ = attempt(meta.submit(note, Outcome.Done.class));
+      }
+    }
+
+    private Optional<WriterApi.TopicCut> askForCut() {
+      var pause = new Command.PauseForEnds(name.table(), arrival);
+      var slow =
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, PAUSE_AFTER.toMillis(), TimeUnit.MILLISECONDS);
+      var _ = slow.thenCompose(_ -> meta.submit(pause));
+      try {
+        return ask(WriterApi.CUT);
+      } finally {
+        slow.cancel(false);
       }
     }
 

@@ -147,8 +147,6 @@ record BackfillRules(State state) {
           begun = ending(begun, name, topicId, shownOffsets(table, stream), KeptOffsets.NONE);
         }
       }
-    }
-    if (!awaitsStreams || state.rules.since(Rules.V7)) {
       new TaskRules(state).giveNotice(name);
     }
     return begun;

@@ -192,6 +192,7 @@ public final class Catalog {
       case Command.Once once -> repeats.once(once, this::decide);
       case Command.RecallRequest recall -> new RequestRules(state).recall(recall);
       case Command.Try step -> new RequestRules(state).attempt(step, locks, this::decide);
+      case Command.PauseForEnds pause -> new LateCutRules(state).pause(pause);
       case Command.DoubtCut doubt -> new LateCutRules(state).doubt(doubt);
       case Command.PutStream put ->
           tables.define(() -> streams.put(put.table(), put.stream(), put.spec()));

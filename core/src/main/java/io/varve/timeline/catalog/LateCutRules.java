@@ -66,13 +66,30 @@ record LateCutRules(State state) {
     return state.done();
   }
 
+  Outcome pause(Command.PauseForEnds command) {
+    Arrival arrival = state.table(command.table()).arrivalIndex().find(command.arrival());
+    if (arrival != null && arrival.fills() && requireNonNull(arrival.cut()).pause() == null) {
+      var paused = arrival.with(requireNonNull(arrival.cut()).with(BackfillCut.Pause.ASKED));
+      new BackfillRules(state).put(command.table(), paused);
+      new TaskRules(state).giveNotice(command.table());
+    }
+    return state.done();
+  }
+
+  /** How long after it began all tasks must know its ends. */
+  private static long dueMillis(BackfillCut cut) {
+    return cut.pause() == BackfillCut.Pause.CONFIRMED
+        ? BackfillCut.PAUSE_MILLIS
+        : 2 * BackfillCut.STEP_MILLIS;
+  }
+
   /** Ends may take long to be logged, as long as they were seen in time and tasks have waited. */
   Arrival judge(Arrival arrival, Command.NoteEnds ends) {
     BackfillCut cut = requireNonNull(arrival.cut());
     long took = state.wallMillis - cut.beganMillis();
     boolean late =
         took - ends.ageMillis() > BackfillCut.STEP_MILLIS
-            || took > BackfillCut.PAUSE_MILLIS
+            || took > dueMillis(cut)
             || cut.heardLate()
             || (ends.doubts() != null && ends.doubts().mixed());
     return late ? arrival.with(cut.foundLate()) : arrival;
@@ -105,11 +122,11 @@ record LateCutRules(State state) {
       if (cut == null || !arrival.fills() || !state.rules.since(Rules.V7) || cut.heardLate()) {
         continue;
       }
-      long due = cut.heard() ? BackfillCut.PAUSE_MILLIS : 2 * BackfillCut.STEP_MILLIS;
-      if (state.wallMillis - cut.beganMillis() > due) {
+      if (state.wallMillis - cut.beganMillis() > dueMillis(cut)) {
         new BackfillRules(state).put(name, arrival.with(cut.withSlowTask()));
-      } else if (!cut.heard() && table.tasks().stream().allMatch(task -> task.notice() == null)) {
-        new BackfillRules(state).put(name, arrival.with(cut.heardByAll()));
+      } else if (cut.pause() == BackfillCut.Pause.ASKED
+          && table.tasks().stream().allMatch(task -> task.notice() == null)) {
+        new BackfillRules(state).put(name, arrival.with(cut.with(BackfillCut.Pause.CONFIRMED)));
       }
     }
   }

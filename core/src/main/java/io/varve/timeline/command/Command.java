@@ -1195,4 +1195,11 @@ public sealed interface Command {
   record TakeFiles(
       long request, String table, FilePrints files, TakenFiles.Upload upload, boolean exclusive)
       implements Identified {}
+
+  /**
+   * Has a table's tasks wait for an arrival's ends, which are taking long to find. {@link
+   * Outcome.Done}.
+   */
+  @Since(7)
+  record PauseForEnds(String table, long arrival) implements Command {}
 }

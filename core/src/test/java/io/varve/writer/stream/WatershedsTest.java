@@ -121,6 +121,7 @@ final class WatershedsTest {
   void aTaskWaitsForEndsThatWereSeenInTimeAndTakeLongToCome() {
     rig.loop.run(500);
     long arrival = announce();
+    rig.meta.done(new Command.PauseForEnds(TABLE, arrival));
     rig.produce(0, 0, 3);
     rig.loop.run(3_000);
     noteEnds(arrival, 1, KeptOffsets.NONE, 2_900);
@@ -133,7 +134,7 @@ final class WatershedsTest {
 
   @Test
   void aTaskGoesOnIfNoEndsCome() {
-    announce();
+    rig.meta.done(new Command.PauseForEnds(TABLE, announce()));
     rig.produce(0, 0, 3);
     rig.loop.run(BackfillCut.PAUSE_MILLIS + 3_000);
 
