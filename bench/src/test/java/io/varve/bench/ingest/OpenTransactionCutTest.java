@@ -64,7 +64,8 @@ class OpenTransactionCutTest extends OnStreams {
       producer.commitTransaction();
       producer.beginTransaction();
       send(producer, 0, 5);
-      later.addAll(produce(0, 1));
+      produce(0, 1);
+      later.add(expected.getLast());
 
       Reply repeat = lock("09");
       assertThat(repeat.status()).as("the repeated request").isEqualTo(200);
