@@ -6,9 +6,11 @@ import io.varve.writer.source.RecordSource.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -251,7 +253,7 @@ record TopicWatch(KafkaLink link) {
     long since = System.nanoTime();
     Map<Integer, CompletableFuture<ClientResponse>> sent = new HashMap<>();
     Map<Integer, AbstractResponse> answers = new HashMap<>();
-    List<Integer> awaited = new ArrayList<>(requests.keySet());
+    Set<Integer> awaited = new HashSet<>(requests.keySet());
     while (!areLate(awaited, since)) {
       requests.forEach((partition, request) -> {
         Node leader = link.leaderOf(partition).leader.orElse(null);
@@ -309,7 +311,7 @@ record TopicWatch(KafkaLink link) {
     return found;
   }
 
-  private boolean areLate(List<Integer> partitions, long sinceNanos) {
+  private boolean areLate(Collection<Integer> partitions, long sinceNanos) {
     return partitions.stream()
         .map(partition -> link.leaderOf(partition).leader.orElse(Node.noNode()))
         .allMatch(leader -> link.isLate(leader, sinceNanos, KafkaLink.TIMEOUT));
