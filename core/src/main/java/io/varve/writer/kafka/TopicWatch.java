@@ -1,5 +1,6 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.Topic;
@@ -250,7 +251,7 @@ record TopicWatch(KafkaLink link) {
 
   /** Asks some partitions' leaders at once, and leaves out those that do not answer. */
   Map<Integer, AbstractResponse> callAll(Map<Integer, AbstractRequest.Builder<?>> requests) {
-    long since = System.nanoTime();
+    long since = Clock.SYSTEM.nanos();
     Map<Integer, CompletableFuture<ClientResponse>> sent = new HashMap<>();
     Map<Integer, AbstractResponse> answers = new HashMap<>();
     Set<Integer> awaited = new HashSet<>(requests.keySet());
@@ -278,7 +279,7 @@ record TopicWatch(KafkaLink link) {
   /** Of those partitions whose leaders answer. */
   Map<Integer, LogPosition> offsets(
       Collection<Integer> partitions, long which, IsolationLevel level) {
-    long since = System.nanoTime();
+    long since = Clock.SYSTEM.nanos();
     Map<Integer, LogPosition> found = new TreeMap<>();
     List<Integer> missing = new ArrayList<>(partitions);
     while (!missing.isEmpty()) {
