@@ -39,6 +39,27 @@ What still grows is one bit for each event, 4 bytes for each 64 (to find Kafka's
 
 A backfill's version is judged among the answers of one round, and no longer of the whole run. That can only narrow the range.
 
+## What it costs
+
+The checker alone was given the target's events, 15,000 made-up answers a second of 6 KB each, and ten probes a second, with a round for each 60 s.
+Those answers are wrong, so a copy of the check was used that goes through every cell all the same. It ran once, in a heap of 16 GiB, on ten cores of a host whose other cores were overloaded, and was stopped after 420 s of load.
+
+| Round ends at | CPU seconds of the round | Carried sums | Heap in use afterwards |
+| --- | --- | --- | --- |
+| 60 s | 192, with compiling | 129 MB | 0.5 GB |
+| 120 s | 175 | 269 MB | 0.9 GB |
+| 240 s | 205 | 539 MB | 1.7 GB |
+| 360 s | 246 | 809 MB | 2.4 GB |
+| 420 s | 248 | 938 MB | 2.8 GB |
+
+Making and reading the answers between rounds took about 25 s more each time. The sums were still growing, as more filters were asked about and became worth keeping, and they stop at a sixth of the heap.
+Extended to 660 s, that is about 5.5 cores and 4.3 GB at the end, beside 3 to 6 GB for the answers that wait or are being checked.
+Of the time, 34% is folding, 19% reading JSON, 16% comparing cells, and 11% looking through the bulk for new filters.
+
+**Wrong guess:** on paper the checker needed 2.4 cores at the end. Folding an event for eight shapes costs about twice what was counted.
+So eight cores of this speed should just ask and check, and eight of half the speed cannot keep up. Rounds then get longer and the verdict comes minutes late.
+Dividing the queries among processes would cure that, and was not built.
+
 ## A lost router
 
 The generator already sent each query to the router with the fewest out, and sent it on if the connection broke. A router that was cut off silently still got new queries each time its old ones timed out.

@@ -209,7 +209,10 @@ final class Benchmark {
                   }
                 }))
             .toList();
-    out.printf("checked in %.1f s%n", (System.nanoTime() - answered.get()) / 1e9);
+    out.printf(
+        "checked in %.1f s: %d wrong%n",
+        (System.nanoTime() - answered.get()) / 1e9,
+        loads.stream().mapToInt(load -> load.ledger().findings().wrong().size()).sum());
     for (Load load : loads) {
       if (!load.rounds().isEmpty()) {
         out.println(

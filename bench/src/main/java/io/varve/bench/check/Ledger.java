@@ -144,8 +144,8 @@ public final class Ledger {
     return committed;
   }
 
-  /** Call before asking for a backfill. Later answers then wait until its outcome is known. */
-  public void backfillStarts(int generation, long time) {
+  /** Call before asking for a backfill. Answers from this time on wait for its outcome. */
+  public void backfillMayShowFrom(int generation, long time) {
     openBackfills.put(generation, time);
   }
 
@@ -228,7 +228,7 @@ public final class Ledger {
     return unchecked.stream().mapToLong(it -> it.receipt.due()).min().orElse(Long.MAX_VALUE);
   }
 
-  /** When the earliest backfill with an unknown outcome started, or {@code Long.MAX_VALUE}. */
+  /** From when a backfill with an unknown outcome may show, or {@code Long.MAX_VALUE}. */
   long earliestOpenBackfill() {
     return openBackfills.values().stream().reduce(Long.MAX_VALUE, Math::min);
   }

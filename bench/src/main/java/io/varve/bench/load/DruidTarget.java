@@ -113,7 +113,7 @@ public final class DruidTarget implements Target {
   }
 
   @Override
-  public Rewritten backfill(Interval hours, int generation) {
+  public Rewritten backfill(Interval hours, int generation, Runnable uncommitted) {
     return run(specs.rewrite(hours, generation));
   }
 

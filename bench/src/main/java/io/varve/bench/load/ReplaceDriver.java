@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -94,11 +95,7 @@ final class ReplaceDriver {
     boolean backfill = kind == Turn.Kind.BACKFILL;
     double cpu = plan.workerCpuSeconds().getAsDouble();
     long start = clock.now();
-    if (backfill) {
-      ledger.backfillStarts(generation, start);
-    }
-    Rewritten result =
-        backfill ? plan.target().backfill(hours, generation) : plan.target().compact(hours);
+    Rewritten result = backfill ? backfill(hours, generation, start) : plan.target().compact(hours);
     Span span = new Span(start, clock.now());
     if (backfill && result.error() == null) {
       ledger.add(describe(hours, generation, span, result));
@@ -107,6 +104,17 @@ final class ReplaceDriver {
     }
     turns.add(new Turn(kind, hours, span, result, plan.workerCpuSeconds().getAsDouble() - cpu));
     running.remove(hours);
+  }
+
+  /** Earlier answers can be checked meanwhile, however long it waits for a worker. */
+  private Rewritten backfill(Interval hours, int generation, long start) {
+    ledger.backfillMayShowFrom(generation, start);
+    AtomicLong asked = new AtomicLong(start);
+    return plan.target()
+        .backfill(
+            hours,
+            generation,
+            () -> ledger.backfillMayShowFrom(generation, asked.getAndSet(clock.now())));
   }
 
   private Backfill describe(Interval hours, int generation, Span span, Rewritten result) {

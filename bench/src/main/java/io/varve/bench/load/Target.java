@@ -60,8 +60,12 @@ public interface Target {
   /** Compacts some hours, and returns when that has ended. */
   Rewritten compact(Interval hours);
 
-  /** Backfills some hours, and returns when that has ended. */
-  Rewritten backfill(Interval hours, int generation);
+  /**
+   * Backfills some hours, and returns when that has ended.
+   *
+   * @param uncommitted may be run to say that the backfill had not committed when it was last run
+   */
+  Rewritten backfill(Interval hours, int generation, Runnable uncommitted);
 
   /** The visible committed segments, each with {@code rows} and, if known, {@code bytes}. */
   List<JsonNode> segments(Interval hours);

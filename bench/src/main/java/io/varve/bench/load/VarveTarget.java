@@ -209,14 +209,20 @@ public final class VarveTarget implements Target {
 
   @Override
   public Rewritten compact(Interval hours) {
-    return await(control.post(tablePath + "/compact", Map.of("interval", hours.toString())), hours);
+    return await(
+        control.post(tablePath + "/compact", Map.of("interval", hours.toString())),
+        hours,
+        () -> {});
   }
 
   @Override
-  public Rewritten backfill(Interval hours, int generation) {
+  public Rewritten backfill(Interval hours, int generation, Runnable uncommitted) {
     String sql = Sql.backfill(events.workload(), hours, generation);
     String requestId = events.workload().table() + "-" + System.nanoTime();
-    return await(control.post("/v1/sql/task", Map.of("query", sql, "requestId", requestId)), hours);
+    return await(
+        control.post("/v1/sql/task", Map.of("query", sql, "requestId", requestId)),
+        hours,
+        uncommitted);
   }
 
   @Override
@@ -235,13 +241,22 @@ public final class VarveTarget implements Target {
     return segments;
   }
 
-  private Rewritten await(Reply submitted, Interval hours) {
+  private Rewritten await(Reply submitted, Interval hours, Runnable uncommitted) {
     String path = "/v1/jobs/" + submitted.json().path("job").asString();
     if (lasting != null) {
       return describe(awaitLasting(path, lasting), hours);
     }
     JobWatch watch = new JobWatch();
-    Processes.await(path, JOB_LIMIT, () -> watch.ended(control.get(path).json()));
+    Processes.await(
+        path,
+        JOB_LIMIT,
+        () -> {
+          boolean ended = watch.ended(control.get(path).json());
+          if (!ended) {
+            uncommitted.run();
+          }
+          return ended;
+        });
     if (!watch.keptItsCut()) {
       return Rewritten.failed(watch.toString());
     }

@@ -39,18 +39,19 @@ public record Fetching(
       Map<String, Long> timedOut,
       Map<String, Long> failed) {
     static Part of(String name, Span span, List<Answer> all) {
-      List<Answer> due = all.stream().filter(each -> span.contains(each.receipt().due())).toList();
+      List<Answer> due =
+          all.parallelStream().filter(each -> span.contains(each.receipt().due())).toList();
       return new Part(
           name,
-          Latency.of(due.stream().map(Answer::receipt).filter(Fetching::wasCached)),
-          Latency.of(due.stream().map(Answer::receipt).filter(Receipt::fetched)),
+          Latency.of(due.parallelStream().map(Answer::receipt).filter(Fetching::wasCached)),
+          Latency.of(due.parallelStream().map(Answer::receipt).filter(Receipt::fetched)),
           byKind(due, Receipt::refused),
           byKind(due, Receipt::timedOut),
           byKind(due, each -> each.failed() && !each.refused() && !each.timedOut()));
     }
 
     private static Map<String, Long> byKind(List<Answer> answers, Predicate<Receipt> counted) {
-      return answers.stream()
+      return answers.parallelStream()
           .filter(each -> counted.test(each.receipt()))
           .collect(groupingBy(each -> each.query().shape().name(), TreeMap::new, counting()));
     }

@@ -2,13 +2,15 @@ package io.varve.bench.report;
 
 import io.varve.bench.check.Receipt;
 import io.varve.bench.load.QueryDriver;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Exact percentiles of some waits, in milliseconds. */
 public record Latency(int count, double p50, double p99, double p999, double max) {
   public static Latency ofNanos(LongStream nanos) {
-    long[] sorted = nanos.sorted().toArray();
+    long[] sorted = nanos.toArray();
+    Arrays.parallelSort(sorted);
     return new Latency(
         sorted.length, at(sorted, 0.5), at(sorted, 0.99), at(sorted, 0.999), at(sorted, 1));
   }

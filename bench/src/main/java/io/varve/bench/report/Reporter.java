@@ -195,9 +195,9 @@ public final class Reporter {
         Latency.ofNanos(receipts(span).mapToLong(receipt -> receipt.sent() - receipt.due())),
         receipts(span).filter(Receipt::failed).count(),
         receipts(span).filter(Receipt::refused).count(),
-        all.stream().filter(Receipt::stale).count(),
-        all.stream().filter(Receipt::partial).count(),
-        all.stream().filter(Receipt::lagging).count(),
+        all.parallelStream().filter(Receipt::stale).count(),
+        all.parallelStream().filter(Receipt::partial).count(),
+        all.parallelStream().filter(Receipt::lagging).count(),
         ofAll(ledger -> ledger.findings().late()).filter(ruled).count(),
         Math.round(events / span.seconds()),
         visibility.percentileMillis(50),
@@ -254,7 +254,7 @@ public final class Reporter {
   /** The commonest query first. */
   private Map<String, Latency> byQuery(Span span, Predicate<Answer> wanted) {
     Map<String, Latency> latencies = new LinkedHashMap<>();
-    answers.stream()
+    answers.parallelStream()
         .filter(answer -> span.contains(answer.receipt().due()) && wanted.test(answer))
         .collect(
             groupingBy(answer -> answer.query().shape().name(), TreeMap::new, Collectors.toList()))
@@ -396,7 +396,7 @@ public final class Reporter {
   }
 
   private Stream<Receipt> allReceipts() {
-    return Stream.concat(receipts.stream(), ofAll(Ledger::probeReceipts));
+    return Stream.concat(receipts.parallelStream(), ofAll(Ledger::probeReceipts).toList().stream());
   }
 
   private <T> Stream<T> ofAll(Function<Ledger, List<T>> part) {

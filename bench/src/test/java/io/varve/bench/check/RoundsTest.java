@@ -225,7 +225,7 @@ class RoundsTest {
       ledger.acknowledged().advance(at, ledger.sent());
       ledger.committed().advance(at, ledger.sent());
       if (second == BACKFILL_STARTS) {
-        ledger.backfillStarts(1, at);
+        ledger.backfillMayShowFrom(1, at);
       } else if (second == BACKFILL_KNOWN) {
         ledger.add(
             new Backfill(backfilled, 1, BACKFILL_SHOWS, BACKFILL_STARTS * SECOND, at, cut, cut));
