@@ -65,3 +65,14 @@ Dividing the queries among processes would cure that, and was not built.
 The generator already sent each query to the router with the fewest out, and sent it on if the connection broke. A router that was cut off silently still got new queries each time its old ones timed out.
 The last count of rows could wait five minutes for it, and a probe that was cut off after its headers waited for ever. Now health checks take it out of service, and a body has a time limit too.
 They run only with several routers in `--url`, so the fault tests are as strict as they were.
+
+## On real processes
+
+Two runs had two senders, two routers and 10,000 events a second, on six cores that other work overloaded. No answer was wrong.
+
+| Run | Router | Checks |
+| --- | --- | --- |
+| 195 s at 400 queries a second | One was paused. It lost 9 queries, and no other timed query failed. | 79,079 answers, all at the end |
+| 140 s at 1,500, in a heap of 320 MB | One was killed. None was lost, and 12 were sent on. | 207,132 answers, in two rounds and 2 s at the end |
+
+In the windows of those two rounds the p99 of the send lag was 47 and 34 ms, against 3 to 5 ms in the others after the warm-up. The generator shared its cores with the cluster, so that does not say what a machine of its own would do.
