@@ -8,6 +8,7 @@ import io.varve.bench.load.Retries;
 import io.varve.bench.load.RunClock;
 import io.varve.bench.load.SmallTables;
 import io.varve.bench.load.Span;
+import io.varve.bench.load.VarveTarget;
 import io.varve.bench.month.RolledUpDays;
 import io.varve.bench.report.DiskWatch;
 import io.varve.bench.report.Latency;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -74,7 +76,7 @@ final class Benchmark {
       }
     }
 
-    /** Roughly how many answers the run keeps. */
+    /** Roughly how many queries the run asks. */
     long queries() {
       long climbed = ladder.stream().mapToLong(Integer::longValue).sum();
       return rate * steady().toSeconds()
@@ -128,7 +130,7 @@ final class Benchmark {
       seen.smallPushes = small.waits();
       seen.disk = disk.finish(storage());
       if (window.isPositive()) {
-        Windows.print(loads, window, out);
+        Windows.print(loads, checkers, window, out);
       }
       // A unique table has no pending segments for a replace to upgrade.
       int tasks =
@@ -169,6 +171,11 @@ final class Benchmark {
       if (schedule.variant().outgrowsStores()) {
         loads.forEach(Load::probeOnlyRecentHours);
       }
+      if (rig.cluster().isEmpty()
+          && plans.getFirst().target().routers().size() > 1
+          && plans.getFirst().target() instanceof VarveTarget) {
+        loads.forEach(Load::watchRouters);
+      }
       small.start(loads.getFirst());
       setRate(schedule.rate());
       if (schedule.variant() == Variant.RETRIES) {
@@ -197,12 +204,23 @@ final class Benchmark {
                 load.finish(() -> {
                   if (answered.compareAndSet(0, System.nanoTime())) {
                     out.printf(
-                        "the load has ended after %.1f s more; checking its answers%n",
+                        "the load has ended after %.1f s more; checking its last answers%n",
                         (answered.get() - ended) / 1e9);
                   }
                 }))
             .toList();
-    out.printf("checked in %.1f s%n", (System.nanoTime() - answered.get()) / 1e9);
+    out.printf(
+        "checked in %.1f s: %d wrong%n",
+        (System.nanoTime() - answered.get()) / 1e9,
+        loads.stream().mapToInt(load -> load.ledger().findings().wrong().size()).sum());
+    for (Load load : loads) {
+      if (!load.rounds().isEmpty()) {
+        out.println(
+            load.rounds().stream()
+                .map(round -> "%.0f-%.0f".formatted(round.start() / 1e9, round.end() / 1e9))
+                .collect(Collectors.joining(" ", "earlier rounds of checks, in s: ", "")));
+      }
+    }
     return checkers;
   }
 
@@ -275,7 +293,6 @@ final class Benchmark {
 
   private void climb() {
     for (int rate : schedule.ladder()) {
-      loads.forEach(load -> load.ledger().readAnswers());
       setRate(rate);
       runFor(LEAD_IN);
       Observations.Stretch step = measure(rate, schedule.step());

@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.SnapshotTables;
@@ -152,21 +153,26 @@ record DdlService(
     return new Changed(0L, commit);
   }
 
+  /** Older nodes would read a view or a job by other rules than this one. */
+  private SqlQuery toStore(DdlCall call) {
+    return tasks.protocols().finalized() >= 7 ? call.query() : call.query().withPostgres(false);
+  }
+
   private View bound(Ddl.CreateView view, DdlCall call, Timeline timeline) {
     try (QueryMemory account = memory.open()) {
       Schemas schemas = new TimelineTables(timeline, table -> SystemTables.columns(table, null));
       View bound =
           SqlPlanner.planView(
-              view.name(), view.columns(), call.query().withSql(view.query()), schemas, account);
+              view.name(), view.columns(), toStore(call).withSql(view.query()), schemas, account);
       return tasks.protocols().finalized() >= 7 ? bound : bound.withoutKinds();
     }
   }
 
   /** The table and the job that fills it come in one commit, whose number is the id of both. */
   private Changed createAs(Ddl.CreateTable table, String query, DdlCall call) {
-    long deadline = System.nanoTime() + call.options().timeout().toNanos();
+    long deadline = Clock.SYSTEM.nanos() + call.options().timeout().toNanos();
     SqlQuery replace =
-        call.query()
+        toStore(call)
             .withSql(
                 "REPLACE INTO \"%s\" OVERWRITE ALL %s"
                     .formatted(table.name().replace("\"", "\"\""), query));
@@ -174,7 +180,7 @@ record DdlService(
         tables.create(
             table,
             call.sending(),
-            timeline -> fieldsOf(call.query().withSql(query), timeline),
+            timeline -> fieldsOf(toStore(call).withSql(query), timeline),
             (created, timeline) ->
                 tasks.filling(created, replace, call.context(), timeline, call.grant().name()));
     long id = ended.commit();
@@ -198,7 +204,7 @@ record DdlService(
     Timeline timeline = tasks.metadata().latest(tasks.feed()).join();
     Job job = timeline.job(id);
     while (job != null && !job.finished()) {
-      long left = deadline - System.nanoTime();
+      long left = deadline - Clock.SYSTEM.nanos();
       if (left <= 0 || call.abandoned().isDone()) {
         throw new VarveException(
             ErrorCode.TIMEOUT,

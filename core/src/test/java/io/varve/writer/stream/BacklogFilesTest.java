@@ -150,6 +150,43 @@ final class BacklogFilesTest {
     assertThat(entries()).hasSize(2).noneMatch(Entry::fresh);
   }
 
+  /** N3040 */
+  @Test
+  void commitsDoNotGrowWhileTheyWaitForACore() {
+    rig.backgroundDelay = Duration.ofSeconds(3);
+    rig.produce(0, 0, 2 * BACKLOG);
+    rig.withStream().loop.run(40_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(entries())
+        .allMatch(entry -> entry.stored().summary().rows() <= 12 * FakeTopic.MAX_RECORDS);
+  }
+
+  @Test
+  void aBacklogIsReadOnWhileItsCommitWaitsForStorage() {
+    rig.objects.setFailing(true);
+    rig.produce(0, 0, BACKLOG);
+    rig.withStream().loop.run(5_000);
+
+    assertThat(rig.task().progress().lag()).isZero();
+  }
+
+  /** N3040. Stores sort nothing that is past the cut, and it would all show at once. */
+  @Test
+  void noLiveRowsPileUpBehindABacklogThatWaitsForACore() {
+    rig.backgroundDelay = Duration.ofSeconds(5);
+    rig.produce(0, 0, BACKLOG / 8);
+    rig.withStream().loop.run(1_000);
+    for (int step = 0; step < 40; step++) {
+      rig.produce(0, 0, 10);
+      rig.loop.run(100);
+    }
+    assertThat(rig.published()).isEmpty();
+
+    rig.loop.run(1_500);
+    assertThat(rig.visible()).isEqualTo(rig.produced());
+  }
+
   @Test
   void laterRowsDoNotShowBeforeABacklogIsCommitted() {
     rig.objects.setFailing(true);

@@ -73,6 +73,7 @@ public final class WriterRig {
   long backlogRecords = Long.MAX_VALUE;
   int protocol = Version.PROTOCOL;
   Duration commitEvery = Duration.ofSeconds(1);
+  Duration backgroundDelay = Duration.ofMillis(5);
   public @Nullable Duration retention;
 
   private final Map<FileRef, RowBatch> decoded = new HashMap<>();
@@ -139,7 +140,7 @@ public final class WriterRig {
   public WriterEnv env() {
     long own = session;
     return new WriterEnv(
-        work -> loop.schedule(Duration.ofMillis(5), work),
+        work -> loop.schedule(backgroundDelay, work),
         work -> {
           backlogWork++;
           work.run();
