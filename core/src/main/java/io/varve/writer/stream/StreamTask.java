@@ -205,7 +205,7 @@ public final class StreamTask {
   }
 
   public CompletableFuture<LiveReply> poll(LivePoll poll, Consumer<LiveReply> parts) {
-    if (poll.need() == Need.GENTLY && !Boolean.getBoolean("x.nopace")) {
+    if (poll.need() == Need.GENTLY) {
       pace.hearCrowded();
     }
     return live.poll(poll, parts);
@@ -286,7 +286,6 @@ public final class StreamTask {
    */
   private boolean outrunsEncoding() {
     return committing != null
-        && !Boolean.getBoolean("x.outrun")
         && committing.isEncodingBacklog()
         && (!skipsLiveStage() || (fillsFiles() && open.rows() >= committing.rows()));
   }
@@ -615,7 +614,7 @@ public final class StreamTask {
   /** No cut passes what is read from now on before its commit, which comes soon. */
   private void holdCut(Generation generation) {
     generation.holdCut();
-    commitAfterHolds(generation, Integer.getInteger("x.holds", HOLDS_OF_A_SLOW_BACKLOG));
+    commitAfterHolds(generation, HOLDS_OF_A_SLOW_BACKLOG);
   }
 
   private void commitAfterHolds(Generation generation, int most) {
