@@ -139,6 +139,20 @@ public record NodeCounts(List<Node> nodes) {
         total(fresh) / Math.max(1, events));
   }
 
+  Report.Rewriting rewriting(double events) {
+    double all = Math.max(1, events);
+    String merged = "varve_worker_merge_bytes_total";
+    return new Report.Rewriting(
+        total("varve_objects_read_bytes_total") / all,
+        ofAll(new Series("varve_worker_bytes_written_total", "")) / all,
+        ofAll(new Series(merged, "appends")) / all,
+        ofAll(new Series(merged, "runs")) / all);
+  }
+
+  private double ofAll(Series series) {
+    return nodes.stream().mapToDouble(node -> node.values.getOrDefault(series, 0.0)).sum();
+  }
+
   long total(String name) {
     return (long) ofStores(name).sum();
   }

@@ -35,6 +35,7 @@ public record Report(
     History history,
     Disk disk,
     Balance balance,
+    Rewriting rewriting,
     Steadiness steadiness,
     List<Surge> surges,
     @Nullable CatchUp catchUp,
@@ -62,6 +63,14 @@ public record Report(
    */
   public record Balance(
       int stores, double cpu, double cachedBytes, double freshBytes, double freshBytesPerEvent) {}
+
+  /**
+   * Bytes for each event of the timed part, or 0 if the nodes do not say.
+   *
+   * @param fetched from object storage, by all stores together
+   * @param written by workers. What their merges did not write, jobs and rollups did.
+   */
+  public record Rewriting(double fetched, double written, double ofAppends, double ofRuns) {}
 
   /**
    * The p99 of windows of 5 s.

@@ -164,6 +164,12 @@ public final class ReportText {
         disk.stores(),
         disk.peakStores(),
         disk.peakStores() / disk.stores());
+    Report.Rewriting rewriting = report.rewriting();
+    if (rewriting.fetched() > 0) {
+      line(
+          "bytes an event: stores fetched %.0f; workers wrote %.0f, merging appends %.0f and runs %.0f",
+          rewriting.fetched(), rewriting.written(), rewriting.ofAppends(), rewriting.ofRuns());
+    }
     Report.Balance balance = report.balance();
     if (balance.stores() > 2) {
       line(

@@ -86,6 +86,7 @@ public final class Reporter {
     if (!backlog.didClear()) {
       faults.add("the backlog did not clear");
     }
+    double events = phases.getFirst().eventsPerSecond() * timed.seconds();
 
     return new Report(
         settings,
@@ -114,10 +115,8 @@ public final class Reporter {
         seen.faults.stream().map(this::fault).toList(),
         seen.history,
         seen.disk,
-        seen.stretches
-            .getFirst()
-            .counts()
-            .balance(phases.getFirst().eventsPerSecond() * timed.seconds()),
+        seen.stretches.getFirst().counts().balance(events),
+        seen.stretches.getFirst().counts().rewriting(events),
         Windows.steadiness(receipts, timed, liveRewrites()),
         seen.surges.stream().map(this::surge).toList(),
         seen.outage == null ? null : catchUp(seen.outage),

@@ -34,6 +34,7 @@ public final class MeteredObjects implements ObjectStore {
   private final Timer lists;
   private final Timer deletes;
   private final Counter failures;
+  private final Counter readBytes;
   private final Set<Call> running = ConcurrentHashMap.newKeySet();
   private volatile boolean lastFailed;
 
@@ -46,6 +47,10 @@ public final class MeteredObjects implements ObjectStore {
     failures =
         Counter.builder("varve.objects.failures")
             .description("Requests to object storage that failed, retries and all")
+            .register(metrics);
+    readBytes =
+        Counter.builder("varve.objects.read.bytes")
+            .description("Bytes that object storage has sent")
             .register(metrics);
   }
 
@@ -84,12 +89,12 @@ public final class MeteredObjects implements ObjectStore {
 
   @Override
   public byte[] get(String key) {
-    return call(gets, () -> objects.get(key));
+    return counted(call(gets, () -> objects.get(key)));
   }
 
   @Override
   public byte[] get(String key, long offset, int length) {
-    return call(gets, () -> objects.get(key, offset, length));
+    return counted(call(gets, () -> objects.get(key, offset, length)));
   }
 
   @Override
@@ -97,12 +102,16 @@ public final class MeteredObjects implements ObjectStore {
     Call call = new Call();
     CompletableFuture<byte[]> reply = objects.fetch(key, offset, length, blocking);
     running.add(call);
-    return reply.whenComplete((_, failure) -> end(call, gets, failure));
+    return reply.whenComplete((_, failure) -> {
+      readBytes.increment(failure == null ? length : 0);
+      end(call, gets, failure);
+    });
   }
 
   @Override
   public void download(String key, long offset, long length, Path target) {
     run(gets, () -> objects.download(key, offset, length, target));
+    readBytes.increment((double) length);
   }
 
   @Override
@@ -148,6 +157,11 @@ public final class MeteredObjects implements ObjectStore {
   @Override
   public void abort(Unfinished upload) {
     run(deletes, () -> objects.abort(upload));
+  }
+
+  private byte[] counted(byte[] read) {
+    readBytes.increment(read.length);
+    return read;
   }
 
   private void run(Timer timer, Runnable request) {

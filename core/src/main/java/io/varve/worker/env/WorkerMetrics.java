@@ -7,6 +7,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 public record WorkerMetrics(
     Counter rowsWritten,
     Counter bytesWritten,
+    Counter bytesOfAppends,
+    Counter bytesOfRuns,
     Counter mergesCommitted,
     Counter mergesRefused,
     Counter mergeCpu,
@@ -19,6 +21,8 @@ public record WorkerMetrics(
     return new WorkerMetrics(
         registry.counter("varve.worker.rows.written"),
         registry.counter("varve.worker.bytes.written"),
+        registry.counter("varve.worker.merge.bytes", "of", "appends"),
+        registry.counter("varve.worker.merge.bytes", "of", "runs"),
         registry.counter("varve.worker.merges", "result", "committed"),
         registry.counter("varve.worker.merges", "result", "refused"),
         registry.counter("varve.worker.merge.cpu.seconds"),

@@ -147,6 +147,9 @@ final class MergeTask {
   }
 
   private CompletableFuture<?> collect(List<StoredSegment> pack) {
+    WorkerMetrics metrics = context.metrics();
+    (takesNewRows() ? metrics.bytesOfAppends() : metrics.bytesOfRuns())
+        .increment((double) pack.stream().mapToLong(each -> each.file().length()).sum());
     checkWanted();
     return CompletableFuture.runAsync(() -> outputs.addAll(pack), context.loop());
   }
