@@ -9,6 +9,7 @@ import io.varve.worker.rewrite.BinPacking;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * Chooses which of a bucket's segments to merge. It is a pure function of their sizes and ages.
@@ -16,6 +17,10 @@ import java.util.List;
  * <p>New segments are merged as soon as they are due. After that, the smallest {@link Run runs} are
  * merged when together they are a good deal larger than the largest of them. That bounds both the
  * runs in a bucket and the times that a row is rewritten by the logarithm of the bucket's size.
+ *
+ * <p>A run costs queries the same whatever its size, while a rewrite costs by the row, on a worker
+ * and on every copy. So runs also wait until they have cost as much as their rewrite would. Where
+ * rows come fast, many then go into one merge: see journal/fewer-rewrites.md.
  */
 final class MergePolicy {
   /** Runs this small cost less to rewrite every second than to keep apart. */
@@ -31,6 +36,15 @@ final class MergePolicy {
 
   /** Just under three, so that three runs of about one size qualify. */
   private static final double USUAL_GROWTH = 2.75;
+
+  /** Keeping a run apart for a second costs about as much as rewriting so many rows. */
+  private static final long ROWS_PER_RUN_SECOND = Long.getLong("x.price", 5_000);
+
+  /** However little they have waited, a merge that makes its largest run grow so much is due. */
+  private static final long AMPLE_GROWTH = Long.getLong("x.growth", 16);
+
+  /** Beyond this many, none waits. */
+  private static final int MOST_RUNS = 40;
 
   /**
    * While large appends keep coming, a run would be rewritten again within seconds. Each copy costs
@@ -60,12 +74,14 @@ final class MergePolicy {
   private final Capacity capacity;
   private final int layout;
   private final Grouping grouping;
+  private final LongFunction<Duration> ageOfCommit;
 
   /** The most rows in a merge that new segments wait for. */
   private final int quickRows;
 
-  MergePolicy(Grouping grouping) {
+  MergePolicy(Grouping grouping, LongFunction<Duration> ageOfCommit) {
     this.grouping = grouping;
+    this.ageOfCommit = ageOfCommit;
     capacity = grouping.capacity();
     layout = SegmentSummary.layoutOf(grouping.schema());
     // Groups are written side by side, so a merge of several is as quick with more rows.
@@ -131,24 +147,36 @@ final class MergePolicy {
   }
 
   /** As many of the smallest runs as are worth merging, with each other and with some new rows. */
-  private static List<Entry> smallest(
+  private List<Entry> smallest(
       List<Run> runs, long newRows, long maxRows, Duration sinceAppend, boolean loading) {
     List<Entry> entries = new ArrayList<>();
     int worthwhile = 0;
     long total = newRows;
+    double allSeconds = 0;
+    double oldestSeconds = 0;
     for (Run run : runs) {
       boolean alone = total == 0;
       total += run.rows();
       entries.addAll(run.entries());
+      double seconds = secondsOf(run);
+      allSeconds += seconds;
+      oldestSeconds = Math.max(oldestSeconds, seconds);
+      // One run remains in any case.
+      boolean paid = total - newRows <= (allSeconds - oldestSeconds + 1) * ROWS_PER_RUN_SECOND;
       boolean repays =
           loading
               ? total >= bulkTarget(run.rows())
-              : repays(run.rows(), total, runs.size(), sinceAppend);
+              : repays(run.rows(), total, runs.size(), paid, sinceAppend);
       if (!alone && total <= maxRows && repays) {
         worthwhile = entries.size();
       }
     }
     return entries.subList(0, worthwhile);
+  }
+
+  /** Since its last append. */
+  private double secondsOf(Run run) {
+    return (double) ageOfCommit.apply(run.entries().getFirst().lastCommit()).toMillis() / 1e3;
   }
 
   /** A large run goes straight to its final size: see journal/bulk-loads.md. */
@@ -158,12 +186,14 @@ final class MergePolicy {
         : Math.max(FINAL_ROWS, 2 * rows);
   }
 
-  private static boolean repays(long largest, long total, int runs, Duration sinceAppend) {
+  private static boolean repays(long largest, long total, int runs, boolean paid, Duration sinceAppend) {
     if (sinceAppend.compareTo(QUIET) >= 0) {
       return total >= largest * QUIET_GROWTH
           || largest <= sinceAppend.toSeconds() * ROWS_PER_QUIET_SECOND;
     }
     boolean eager = largest <= SMALL_ROWS || runs > MANY_RUNS;
-    return largest <= TINY_ROWS || total >= largest * (eager ? EAGER_GROWTH : USUAL_GROWTH);
+    boolean grows = total >= largest * (eager ? EAGER_GROWTH : USUAL_GROWTH);
+    boolean ample = total >= Math.min(largest * AMPLE_GROWTH, MAX_TIER_ROWS - largest);
+    return largest <= TINY_ROWS || (grows && (paid || ample || runs > MOST_RUNS));
   }
 }

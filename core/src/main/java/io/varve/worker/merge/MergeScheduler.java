@@ -75,6 +75,7 @@ public final class MergeScheduler {
   private final LongSet busyOrigins = new LongOpenHashSet();
   private final List<Swapped> swapped = new ArrayList<>();
   private final MergeBacklog backlog = new MergeBacklog();
+  private final CommitAges ages = new CommitAges();
   private final Queue prompt;
   private final Queue background;
   private Timeline timeline = Timeline.EMPTY;
@@ -108,6 +109,7 @@ public final class MergeScheduler {
 
   public void onTimeline(Timeline next) {
     timeline = next;
+    ages.note(next.commit(), loop.nanos());
     backlog.follow(next);
     background.running.forEach(merge -> merge.yieldTo(next.locks()));
     releaseSwapped();
@@ -123,7 +125,7 @@ public final class MergeScheduler {
       }
       TableMerges merges =
           tables.computeIfAbsent(
-              table.id(), _ -> new TableMerges(table, context.capacity(), loop.nanos()));
+              table.id(), _ -> new TableMerges(table, context.capacity(), ages, loop.nanos()));
       if (merges.update(table, next, loop.nanos())) {
         sweepSoon();
       }

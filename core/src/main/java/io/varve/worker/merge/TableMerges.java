@@ -60,6 +60,7 @@ final class TableMerges {
   private Map<Long, Integer> sweepsWaited = Map.of();
 
   private final MergePace pace;
+  private final CommitAges ages;
   private TableView table;
   private Timeline timeline = Timeline.EMPTY;
   private List<WaitingBackfill> backfills = List.of();
@@ -69,7 +70,8 @@ final class TableMerges {
 
   private boolean awaitsTurn;
 
-  TableMerges(TableView table, Capacity capacity, long now) {
+  TableMerges(TableView table, Capacity capacity, CommitAges ages, long now) {
+    this.ages = ages;
     pace = new MergePace(now);
     this.table = table.withBuckets(List.of());
     this.capacity = capacity;
@@ -116,7 +118,7 @@ final class TableMerges {
   /** The merges of new segments that are due, in rounds that each name a bucket once. */
   List<List<MergeTask.Plan>> prompt(Team team, Predicate<Entry> busy, long now) {
     Grouping grouping = groupingFor(team);
-    MergePolicy policy = new MergePolicy(grouping);
+    MergePolicy policy = new MergePolicy(grouping, commit -> ages.of(commit, now));
     List<List<MergeTask.Plan>> rounds = new ArrayList<>();
     for (Unmerged due : due(unmerged(grouping, busy), grouping, now)) {
       List<List<Entry>> merges =
@@ -201,7 +203,7 @@ final class TableMerges {
   /** Merges of older segments, by their wait over the root of their cost. */
   List<MergeTask.Plan> background(Team team, Predicate<Entry> busy, long now) {
     Grouping grouping = groupingFor(team);
-    MergePolicy policy = new MergePolicy(grouping);
+    MergePolicy policy = new MergePolicy(grouping, commit -> ages.of(commit, now));
     List<MergeTask.Plan> plans = new ArrayList<>();
     Map<Long, Integer> waited = new HashMap<>();
     restless

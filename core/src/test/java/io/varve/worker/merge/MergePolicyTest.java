@@ -32,10 +32,16 @@ class MergePolicyTest {
 
   private final MergePolicy policy =
       new MergePolicy(
-          new Grouping(SCHEMA, Width.FULL, Capacity.STANDARD, Team.of(Timeline.EMPTY, 0)));
+          new Grouping(SCHEMA, Width.FULL, Capacity.STANDARD, Team.of(Timeline.EMPTY, 0)),
+          this::ageOf);
   private final List<Entry> bucket = new ArrayList<>();
   private long nextId = 1;
   private long written;
+
+  /** The second at which each commit was made. */
+  private final List<Integer> seconds = new ArrayList<>(List.of(0));
+
+  private int now;
 
   @Test
   void aBucketWhoseRunsAreTooLargeToMergeIsAtRest() {
@@ -50,7 +56,7 @@ class MergePolicyTest {
   void anHourOfAppendsKeepsFewRunsAtABoundedCost(int rowsASecond, int maxRuns, int maxRewrites) {
     int mostRuns = 0;
     long runs = 0;
-    for (int second = 0; second < 3600; second++) {
+    for (; now < 3600; now++) {
       int writers = Math.ceilDiv(rowsASecond, 6_250);
       for (int writer = 0; writer < writers; writer++) {
         bucket.add(entry(Entry.Source.STREAM, rowsASecond / writers));
@@ -113,9 +119,15 @@ class MergePolicyTest {
   private void merge(List<Entry> inputs) {
     if (!inputs.isEmpty()) {
       written += Run.rowsOf(inputs);
+      long last = inputs.stream().mapToLong(Entry::lastCommit).max().orElseThrow();
       bucket.add(entry(Entry.Source.MERGE, Run.rowsOf(inputs)));
+      seconds.set(seconds.size() - 1, seconds.get((int) last));
       bucket.removeAll(inputs);
     }
+  }
+
+  private Duration ageOf(long commit) {
+    return Duration.ofSeconds(now - seconds.get((int) commit));
   }
 
   private Entry entry(Entry.Source source, long rows) {
@@ -123,6 +135,7 @@ class MergePolicyTest {
         new SegmentSummary(
             rows, 0, 0, 2, Slots.ALL, SegmentSummary.layoutOf(SCHEMA), new long[0], new long[0]);
     long id = nextId++;
+    seconds.add(now);
     return new Entry(id, 0, source, 0, new StoredSegment(new FileRef("", 0, 0), summary), id, id);
   }
 }
