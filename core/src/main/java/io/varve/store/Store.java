@@ -193,8 +193,17 @@ public final class Store {
             .filter(segment -> publisher.wants(warm.table(), segment))
             .map(cache::holdAhead)
             .toList();
-    loop.schedule(
-        warm.urgent() ? URGENT_WARM_HOLD : WARM_HOLD, () -> files.forEach(cache::releaseAhead));
+    Runnable release =
+        () ->
+            loop.schedule(
+                warm.urgent() ? URGENT_WARM_HOLD : WARM_HOLD,
+                () -> files.forEach(cache::releaseAhead));
+    CompletableFuture<?> loaded = load(warm, files);
+    loop.await(loaded, _ -> release.run(), _ -> release.run());
+    return loaded;
+  }
+
+  private CompletableFuture<?> load(StoreApi.Warm warm, List<CachedSegment> files) {
     CompletableFuture<?> now =
         cache.loadUnlessMany(
             files.stream().filter(file -> warm.urgent() || !BulkLoads.isLarge(file)).toList());

@@ -4,6 +4,7 @@ import io.varve.base.Pools;
 import io.varve.base.Suspects;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.Warming;
 import io.varve.cluster.link.MetaClient;
 import io.varve.cluster.node.NodeContext;
 import io.varve.timeline.Timeline;
@@ -88,9 +89,9 @@ final class WorkerResources {
     pools.forEach(ExecutorService::shutdownNow);
   }
 
-  private CompletableFuture<?> warm(StoreApi.Warm segments) {
+  private CompletableFuture<?> warm(StoreApi.Warm segments, CompletableFuture<?> overdue) {
     Timeline timeline = Objects.requireNonNullElse(meta.feed().current(), Timeline.EMPTY);
-    return StoreApi.warm(node.rpc(), timeline, segments);
+    return Warming.of(node.rpc(), timeline, segments, overdue);
   }
 
   private WorkerPool newPool(

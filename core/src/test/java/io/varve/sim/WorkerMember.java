@@ -2,6 +2,7 @@ package io.varve.sim;
 
 import io.varve.base.Suspects;
 import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.Warming;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.objects.ObjectStore;
 import io.varve.timeline.Node;
@@ -93,9 +94,9 @@ final class WorkerMember extends Member {
   private static WorkerContext contextOf(Member member, Cluster cluster, ObjectStore objects) {
     Host host = member.host;
     WorkerContext.Stores stores =
-        segments ->
-            StoreApi.warm(
-                host, Objects.requireNonNullElse(member.feed.current(), Timeline.EMPTY), segments);
+        (segments, overdue) ->
+            Warming.of(
+                host, Objects.requireNonNullElse(member.feed.current(), Timeline.EMPTY), segments, overdue);
     return new WorkerContext(
         host,
         host.world.random.split(),

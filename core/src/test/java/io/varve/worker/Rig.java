@@ -340,7 +340,7 @@ public final class Rig {
     private Worker(String name, String role) {
       id = done(new Command.OpenSession(random.nextLong(), name, role, "", ""));
       WorkerContext.Stores stores =
-          _ -> storesAnswer ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
+          (_, overdue) -> storesAnswer ? CompletableFuture.completedFuture(null) : overdue;
       Path own = scratch.resolve(name);
       assertThat(own.toFile().mkdirs() || Files.isDirectory(own)).isTrue();
       WorkerPool heavy = new WorkerPool(task -> loop.schedule(heavyStep, task), 3);

@@ -1,28 +1,20 @@
 package io.varve.cluster.api;
 
 import io.netty.buffer.ByteBuf;
-import io.varve.base.Futures;
 import io.varve.base.Since;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
-import io.varve.rpc.Rpc;
 import io.varve.rpc.Wire;
 import io.varve.schema.ShardRange;
 import io.varve.schema.ShardRanges;
-import io.varve.schema.Slots;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Node;
 import io.varve.timeline.StoredSegment;
-import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** What other nodes ask of a store. */
@@ -67,11 +59,6 @@ public final class StoreApi {
   /** The layouts that a store has chosen from the queries of the table with this id. */
   public static final Method<Long, LayoutUses> LAYOUTS =
       new Method<>("store.layouts", LONG, Codec.of(LayoutUses.class));
-
-  private static final Duration WARM_WAIT = Duration.ofSeconds(20);
-
-  /** A store that is only loading still gives its status at once. */
-  private static final Duration HUNG_AFTER = Duration.ofMillis(400);
 
   /** What keeps a store from its next epoch. */
   public enum Progress {
@@ -302,59 +289,5 @@ public final class StoreApi {
               || place.followed().ranges().stream().anyMatch(range -> (range.slots() & slots) != 0);
         })
         .toList();
-  }
-
-  /**
-   * Has stores load segments before their commit makes queries need them. The wait is bounded, and
-   * the future never fails: a store that missed this loads them afterwards.
-   */
-  public static CompletableFuture<Void> warm(Rpc rpc, Timeline timeline, Warm warm) {
-    Map<Node, CompletableFuture<Empty>> replies = new LinkedHashMap<>();
-    for (Node store : stores(timeline)) {
-      if (mayWant(timeline, store, warm)) {
-        replies.put(
-            store, rpc.call(store.rpc(), WARM, warm, WARM_WAIT).exceptionally(_ -> Empty.INSTANCE));
-      }
-    }
-    AtomicInteger awaited = new AtomicInteger(replies.size());
-    for (CompletableFuture<Empty> reply : replies.values()) {
-      var _ =
-          reply.thenRun(() -> {
-            if (awaited.decrementAndGet() == replies.size() / 2 && warm.urgent()) {
-              replies.forEach((store, late) -> giveUpIfHung(rpc, store, late));
-            }
-          });
-    }
-    return Futures.allOf(List.copyOf(replies.values()));
-  }
-
-  private static void giveUpIfHung(Rpc rpc, Node store, CompletableFuture<Empty> reply) {
-    if (!reply.isDone()) {
-      var _ =
-          rpc.call(store.rpc(), STATUS, Watch.AT_ONCE, HUNG_AFTER)
-              .whenComplete((_, failure) -> {
-                if (failure != null) {
-                  reply.complete(Empty.INSTANCE);
-                }
-              });
-    }
-  }
-
-  private static boolean mayWant(Timeline timeline, Node store, Warm warm) {
-    Assignment place = timeline.assignment(store.name());
-    TableView table = timeline.table(warm.table());
-    if (place == null || table == null) {
-      return false;
-    }
-    long slots =
-        warm.segments().stream()
-            .map(StoredSegment::summary)
-            .mapToLong(summary ->
-                summary.keyColumn() >= 0 && summary.keyColumn() == table.schema().keyColumn()
-                    ? summary.slots()
-                    : Slots.ALL)
-            .reduce(0, (some, more) -> some | more);
-    return table.width().shareOf(place.followed()).ranges().stream()
-        .anyMatch(range -> (range.slots() & slots) != 0);
   }
 }

@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.Suspects;
 import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.Warming;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Session;
 import io.varve.objects.ObjectStore;
@@ -45,7 +46,8 @@ public record WorkerContext(
 
   /** Tells stores of segments that queries will soon need. */
   public interface Stores {
-    CompletableFuture<?> warm(StoreApi.Warm segments);
+    /** See {@link Warming#of}. */
+    CompletableFuture<?> warm(StoreApi.Warm segments, CompletableFuture<?> overdue);
   }
 
   /** Work that is watched as far as it keeps to this pool, and to this context's fetches. */
@@ -128,13 +130,12 @@ public record WorkerContext(
     };
   }
 
-  /**
-   * Ends on the loop when the stores are warm or the wait is over, since it affects speed alone.
-   */
+  /** Ends on the loop when the stores are warm. After the wait, one copy of each shard will do. */
   public CompletableFuture<Void> warm(StoreApi.Warm segments, Duration wait) {
     CompletableFuture<Void> over = new CompletableFuture<>();
-    loop.await(stores.warm(segments), _ -> over.complete(null), _ -> over.complete(null));
-    loop.schedule(wait, () -> over.complete(null));
+    CompletableFuture<Void> overdue = new CompletableFuture<>();
+    loop.await(stores.warm(segments, overdue), _ -> over.complete(null), _ -> over.complete(null));
+    loop.schedule(wait, () -> overdue.complete(null));
     return over;
   }
 }
