@@ -1,7 +1,6 @@
 package io.varve.sim;
 
 import io.varve.base.Suspects;
-import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.Warming;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.objects.ObjectStore;

@@ -15,6 +15,7 @@ import io.varve.timeline.Assignment;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.Width;
 import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,10 @@ public final class Balancer {
   private Set<String> planned = Set.of();
 
   private Map<String, ShardRanges> loaded = Map.of();
+
+  /** These are taken once the placement has been readied for them. */
+  private List<Widths.Step> widenings = List.of();
+
   private long newestTable;
   private int placements;
   private boolean reported;
@@ -163,10 +168,14 @@ public final class Balancer {
 
   private void setWidths(Timeline timeline, Map<String, SlotLoad> reports) {
     if (widths != null) {
-      for (Command step : widths.steps(timeline, weights.tables(), reports)) {
-        var _ = catalog.submit(step); // One that is lost is due again in a second.
-      }
+      List<Widths.Step> steps = widths.steps(timeline, weights.tables(), reports);
+      widenings = steps.stream().filter(Widths.Step::widens).toList();
+      steps.stream().filter(step -> !step.widens()).forEach(this::take);
     }
+  }
+
+  private void take(Widths.Step step) {
+    var _ = catalog.submit(step.command()); // One that is lost is due again in a second.
   }
 
   /** A new table's first rows would otherwise reach every store. */
@@ -200,6 +209,7 @@ public final class Balancer {
       loaded = Map.of();
       unevenReports = 0;
       planned = Set.of();
+      widenings = List.of();
       again.run();
       return;
     }
@@ -210,19 +220,61 @@ public final class Balancer {
     planned = holders;
     List<Assignment> next =
         news && !holders.isEmpty() ? next(timeline, holders) : timeline.placement();
+    List<Widths.Step> due = widenings;
+    widenings = List.of();
+    if (!due.isEmpty() && next.equals(timeline.placement())) {
+      next = readiedFor(due, timeline);
+    }
+    Runnable goOn =
+        () -> {
+          due.forEach(this::take);
+          again.run();
+        };
     if (next.equals(timeline.placement())) {
-      again.run();
+      goOn.run();
     } else {
       placements++;
       loaded = within(next, loaded);
       loop.await(
           catalog.submit(new Command.Place(random.nextLong(), next)),
-          _ -> again.run(),
+          _ -> goOn.run(),
           _ -> {
             planned = Set.of();
             again.run();
           });
     }
+  }
+
+  /**
+   * Puts the slots that are about to get groups where those will even out the stores. No store has
+   * rows for such a slot yet, so it moves at no cost, and no move need follow the widening.
+   */
+  private List<Assignment> readiedFor(List<Widths.Step> steps, Timeline timeline) {
+    List<Assignment> placement = timeline.placement();
+    if (placement.isEmpty()
+        || !placement.stream().allMatch(each -> each.settled() && loaded.containsKey(each.store()))) {
+      return placement;
+    }
+    Map<Long, Width> coming = new HashMap<>();
+    steps.forEach(step -> coming.put(step.table().id(), step.to()));
+    long inUse = 0;
+    for (TableView table : timeline.tables()) {
+      Width soon = coming.get(table.id());
+      inUse |= table.width().anchorsOf(Slots.ALL);
+      inUse |= (soon == null ? table.width().switched() : soon).anchorsOf(Slots.ALL);
+    }
+    SortedMap<String, Shards> current = new TreeMap<>();
+    placement.forEach(each -> current.put(each.store(), each.wanted()));
+    Spread spread = new Spread(copies, zonesOf(timeline));
+    Planner planner =
+        new Planner(
+            current,
+            weights.weightsAt(table -> coming.getOrDefault(table.id(), table.width()).switched()),
+            spread);
+    planner.balanceAround(inUse);
+    return planner.placement().entrySet().stream()
+        .map(it -> Assignment.of(it.getKey(), it.getValue()).inZone(spread.zones().get(it.getKey())))
+        .toList();
   }
 
   private List<Assignment> next(Timeline timeline, Set<String> holders) {

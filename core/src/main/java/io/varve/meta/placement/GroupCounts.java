@@ -52,18 +52,45 @@ final class GroupCounts {
     return atLeast(Math.max(Math.min(bytes / GROUP_BYTES, stores), bytes / LARGE_GROUP_BYTES));
   }
 
-  /** The fewest groups of which none would be too busy at some multiple of the table's load. */
-  int forWork(TableLoad load, double times) {
+  /**
+   * The groups that the table's load calls for, as far as more would relieve a store. Fewer groups
+   * than stores come out even only by luck, which the next change of load would end.
+   */
+  int forWork(TableLoad load) {
+    return Math.max(forEvenWork(load, 1), Math.min(fewest(load, 1, 0), atLeast(stores)));
+  }
+
+  /** Those, with room for twice the load. No number of groups gives a hot key that. */
+  int forGrowingWork(TableLoad load) {
+    int now = forWork(load);
+    return Math.clamp(forEvenWork(load, 2), now, 2 * now);
+  }
+
+  /** The fewest groups that could each carry twice their load, however even the stores are. */
+  int forEasyWork(TableLoad load) {
+    return fewest(load, 2, 0);
+  }
+
+  private int forEvenWork(TableLoad load, double times) {
+    return fewest(load, times, EVEN_ENOUGH);
+  }
+
+  /**
+   * The fewest groups of which none would be too busy at some multiple of the table's load.
+   *
+   * @param evenEnough no group within so many times the mean store's load is too busy
+   */
+  private int fewest(TableLoad load, double times, double evenEnough) {
     double rows =
         Math.min(
             GROUP_ROWS_A_SECOND, (double) load.room.tailBytes() / TAIL_BYTES_FOR_A_ROW_A_SECOND);
     return Math.max(
-        fewestWithin(load.recent.freshRows, rows / times),
-        fewestWithin(load.sustained.scanCores, GROUP_SCAN_SHARE * load.room.cores() / times));
+        fewestWithin(load.recent.freshRows, rows / times, evenEnough),
+        fewestWithin(load.sustained.scanCores, GROUP_SCAN_SHARE * load.room.cores() / times, evenEnough));
   }
 
-  private int fewestWithin(double[] bySlot, double limit) {
-    double even = EVEN_ENOUGH * Arrays.stream(bySlot).sum() * copies / stores;
+  private int fewestWithin(double[] bySlot, double limit, double evenEnough) {
+    double even = evenEnough * Arrays.stream(bySlot).sum() * copies / stores;
     int groups = 1;
     while (groups < Slots.COUNT && busiest(bySlot, groups) > Math.max(limit, even)) {
       groups *= 2;

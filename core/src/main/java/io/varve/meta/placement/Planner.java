@@ -54,6 +54,9 @@ final class Planner {
   private final int copies;
   private final double mean;
 
+  /** The slots that stay where they are while loads are evened out. */
+  private long pinned;
+
   /**
    * @param placement every store that is to hold shards, with those that it holds now
    * @param weights what each slot costs a store that holds all of it
@@ -133,6 +136,14 @@ final class Planner {
     } while (relieveBusiest(maySplit));
   }
 
+  /** The same, by moving only whole parts of other slots than these. */
+  void balanceAround(long slots) {
+    pinned = slots;
+    do {
+      while (moveOnePart()) {}
+    } while (relieveBusiest(false));
+  }
+
   /** The stores' loads, as multiples of the mean. */
   DoubleSummaryStatistics loads() {
     return loads.values().stream().mapToDouble(load -> load / mean).summaryStatistics();
@@ -180,7 +191,7 @@ final class Planner {
     double bestGain = 0;
     for (Part part : parts) {
       boolean light = weightOf(part) < lighterThan - LEAST_STEP * mean;
-      String taker = light && part.holders.contains(giver) ? idlestTaker(part, giver, 0) : null;
+      String taker = light && mayGive(giver, part) ? idlestTaker(part, giver, 0) : null;
       if (taker != null && !wouldHoard(part, giver, taker)) {
         double spare = loadOf(giver) - loadOf(taker) - weightOf(part);
         double gain = Math.min(weightOf(part), spare);
@@ -191,6 +202,10 @@ final class Planner {
       }
     }
     return best;
+  }
+
+  private boolean mayGive(String store, Part part) {
+    return part.holders.contains(store) && !Slots.contains(pinned, part.slot);
   }
 
   /** Slots that no table's group lies at weigh next to nothing, but only until a table widens. */
@@ -210,14 +225,15 @@ final class Planner {
   }
 
   private boolean swapOnePart(String busiest) {
-    for (Part heavy : parts.stream().filter(part -> part.holders.contains(busiest)).toList()) {
+    for (Part heavy : parts.stream().filter(part -> mayGive(busiest, part)).toList()) {
       for (Part light : parts) {
         double relief = weightOf(heavy) - weightOf(light);
         if (relief <= LEAST_STEP * mean || light.holders.contains(busiest)) {
           continue;
         }
         for (String other : light.holders) {
-          if (!heavy.holders.contains(other)
+          if (mayGive(other, light)
+              && !heavy.holders.contains(other)
               && loadOf(other) + relief < loadOf(busiest) - LEAST_STEP * mean
               && spread.crowdingOfMove(heavy.holders, busiest, other) <= 0
               && spread.crowdingOfMove(light.holders, other, busiest) <= 0) {

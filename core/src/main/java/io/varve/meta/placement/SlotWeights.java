@@ -5,6 +5,7 @@ import io.varve.schema.Shards;
 import io.varve.schema.Slots;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.Width;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -75,13 +76,13 @@ final class SlotWeights {
     for (int slot = 0; slot < Slots.COUNT; slot++) {
       load.add(
           slot,
-          (double) work.freshRows()[slot] / Math.max(1, copies[anchorOf(load, slot)]),
+          (double) work.freshRows()[slot] / Math.max(1, copies[anchorOf(load.table().width(), slot)]),
           (double) work.scanNanos()[slot] / wantedCopies);
     }
   }
 
-  private static int anchorOf(TableLoad load, int slot) {
-    return Long.numberOfTrailingZeros(load.table().width().anchorsOf(Slots.only(slot)));
+  private static int anchorOf(Width width, int slot) {
+    return Long.numberOfTrailingZeros(width.anchorsOf(Slots.only(slot)));
   }
 
   /** Whether enough is known to move shards for the sake of balance alone. */
@@ -90,20 +91,38 @@ final class SlotWeights {
   }
 
   double[] weights() {
+    return weights(TableView::width, load -> load.steady, load -> load.storedBytes);
+  }
+
+  /** What they will soon be at other widths, if the load of the last seconds goes on. */
+  double[] weightsAt(Function<TableView, Width> widths) {
+    return weights(widths, load -> load.recent, TableLoad::bytesSoon);
+  }
+
+  private double[] weights(
+      Function<TableView, Width> widths,
+      Function<TableLoad, TableLoad.Rates> rates,
+      Function<TableLoad, double[]> bytes) {
     double[] weights = new double[Slots.COUNT];
     Arrays.fill(weights, EVEN / Slots.COUNT);
-    addShares(load -> load.storedBytes, BYTES_THAT_MATTER, weights);
-    addShares(load -> load.steady.freshRows, ROWS_THAT_MATTER, weights);
-    addShares(load -> load.steady.scanCores, SCAN_CORES_THAT_MATTER, weights);
+    addShares(widths, bytes, BYTES_THAT_MATTER, weights);
+    addShares(widths, load -> rates.apply(load).freshRows, ROWS_THAT_MATTER, weights);
+    addShares(widths, load -> rates.apply(load).scanCores, SCAN_CORES_THAT_MATTER, weights);
     return weights;
   }
 
   /** A group of a table's slots weighs on its anchor. */
-  private void addShares(Function<TableLoad, double[]> bySlot, double matters, double[] weights) {
+  private void addShares(
+      Function<TableView, Width> widths,
+      Function<TableLoad, double[]> bySlot,
+      double matters,
+      double[] weights) {
     double[] measure = new double[Slots.COUNT];
     for (TableLoad load : tables.values()) {
+      Width width = widths.apply(load.table());
+      double[] own = bySlot.apply(load);
       for (int slot = 0; slot < Slots.COUNT; slot++) {
-        measure[anchorOf(load, slot)] += bySlot.apply(load)[slot];
+        measure[anchorOf(width, slot)] += own[slot];
       }
     }
     double total = Math.max(matters, Arrays.stream(measure).sum());

@@ -11,6 +11,9 @@ import java.util.List;
 
 /** What one table holds, and what it costs one copy of each slot. */
 final class TableLoad {
+  /** A row a second, of about 20 bytes, for five minutes. */
+  private static final double BYTES_SOON_FOR_A_RATE = 20 * 300;
+
   /** Amounts a second for each slot, averaged over about some time. */
   static final class Rates {
     final double[] freshRows = new double[Slots.COUNT];
@@ -65,6 +68,13 @@ final class TableLoad {
 
   double bytes() {
     return Arrays.stream(storedBytes).sum();
+  }
+
+  /** What each slot will have stored in a few minutes. */
+  double[] bytesSoon() {
+    double[] bytes = new double[Slots.COUNT];
+    Arrays.setAll(bytes, slot -> storedBytes[slot] + recent.freshRows[slot] * BYTES_SOON_FOR_A_RATE);
+    return bytes;
   }
 
   void pass(Duration elapsed) {

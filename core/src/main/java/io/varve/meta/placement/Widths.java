@@ -47,6 +47,18 @@ final class Widths {
    */
   private record Held(long sinceNanos, long neededAtNanos) {}
 
+  /** A change to a table's width. */
+  record Step(TableView table, Width to) {
+    /** Whether it has stores begin to load more groups. */
+    boolean widens() {
+      return to.next() > Math.max(to.groups(), table.width().next());
+    }
+
+    Command command() {
+      return new Command.SetWidth(table.name(), table.width(), to).meantFor(table);
+    }
+  }
+
   private final Clock clock;
   private final int copies;
   private final int narrowFrom;
@@ -62,7 +74,7 @@ final class Widths {
   }
 
   /** The steps to take now. The reports are by store, and were asked for at this timeline. */
-  List<Command> steps(
+  List<Step> steps(
       Timeline timeline, Collection<TableLoad> loads, Map<String, SlotLoad> reports) {
     List<Node> stores = StoreApi.stores(timeline);
     GroupCounts counts = new GroupCounts(loads, stores.size(), copies);
@@ -70,21 +82,21 @@ final class Widths {
     boolean narrows = stores.size() >= narrowFrom;
     long now = clock.nanos();
     Map<Long, Held> stillHeld = new HashMap<>();
-    List<Command> steps = new ArrayList<>();
+    List<Step> steps = new ArrayList<>();
     for (TableLoad load : loads) {
       TableView table = load.table();
       Width width = table.width();
       int sized = counts.forSize(load);
       int ready = narrows ? counts.ready(load, BECOMES_MAIN) : 1;
-      int worked = counts.forWork(load, 1);
-      // No number of groups gives a hot key room for twice its load.
-      int loaded = Math.max(sized, Math.min(2 * worked, counts.forWork(load, 2)));
+      int worked = counts.forWork(load);
+      int loaded = Math.max(sized, counts.forGrowingWork(load));
+      int kept = Math.max(loaded, counts.forEasyWork(load));
       int least = Math.max(Math.max(sized, worked), ready);
       int ample = Math.max(loaded, narrows ? counts.ready(load, STAYS_MAIN) : 1);
-      Held own = heldNow(table, loaded > 1 && loaded >= width.next(), now);
+      Held own = heldNow(table, kept > 1 && kept >= width.next(), now);
       stillHeld.put(table.id(), own);
       boolean calm = narrows && !width.changing() && now - own.neededAtNanos >= CALM.toNanos();
-      int next = calm || least > width.next() ? ample : width.next();
+      int next = least > width.next() ? ample : calm ? Math.max(ample, kept) : width.next();
       boolean lasts = now - own.sinceNanos >= CALM.toNanos();
       int stored =
           Math.max(
@@ -106,7 +118,7 @@ final class Widths {
         wanted = new Width(groups, next, wanted.stored(), wanted.anchor());
       }
       if (!wanted.equals(width)) {
-        steps.add(new Command.SetWidth(table.name(), width, wanted).meantFor(table));
+        steps.add(new Step(table, wanted));
       }
     }
     held = stillHeld;

@@ -17,13 +17,17 @@ import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader gives a new table its width, against made-up stores in virtual time. */
 final class WidthsTest implements Rpc {
@@ -198,6 +202,38 @@ final class WidthsTest implements Rpc {
     assertThat(catalog.timeline().placement())
         .filteredOn(store -> shareOf(store.followed()).stripesOf(7) != 0)
         .hasSizeGreaterThanOrEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aHeavyUnevenLoadTakesOneWidthAndMovesNoRowsAfterwards(int seed) {
+    start(12);
+    SplittableRandom random = new SplittableRandom(seed);
+    double[] usual = new double[Slots.COUNT];
+    for (int key = 1; key <= 10_000; key++) {
+      usual[random.nextInt(Slots.COUNT)] += 3_000_000 / 9.79 / key;
+    }
+    List<List<Shards>> layouts = new ArrayList<>();
+    for (int second = 0; second < 600; second++) {
+      Arrays.setAll(rowsASecond, slot -> (long) (usual[slot] * random.nextDouble(0.7, 1.3)));
+      loop.run(1_000);
+      List<Shards> shares =
+          catalog.timeline().placement().stream().map(store -> shareOf(store.followed())).toList();
+      if (groups() > 4 && (layouts.isEmpty() || !layouts.getLast().equals(shares))) {
+        layouts.add(shares);
+      }
+    }
+
+    assertThat(layouts).hasSize(1);
+    assertThat(layouts.getFirst().stream().mapToDouble(share -> rowsOf(share, usual)).max().orElse(0))
+        .as("the busiest store's rows, where the mean is 500,000")
+        .isLessThan(700_000);
+  }
+
+  private static double rowsOf(Shards share, double[] bySlot) {
+    return IntStream.range(0, Slots.COUNT)
+        .mapToDouble(slot -> bySlot[slot] * Integer.bitCount(share.stripesOf(slot)) / Shards.STRIPES)
+        .sum();
   }
 
   private int groups() {
