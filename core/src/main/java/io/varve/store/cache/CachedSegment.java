@@ -91,6 +91,11 @@ public final class CachedSegment {
     cells = stored.summary().cells();
   }
 
+  /** Whether it is held for a worker that is about to commit it, or just has. */
+  public boolean isAnnounced() {
+    return hopeful > 0;
+  }
+
   public long length() {
     return file.length();
   }

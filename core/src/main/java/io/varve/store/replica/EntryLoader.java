@@ -184,9 +184,17 @@ final class EntryLoader {
       files.clear();
     }
     files.removeIf(file -> file.segment != null);
+    List<CachedSegment> announced = new ArrayList<>();
+    files.removeIf(file -> file.isAnnounced() && announced.add(file));
+    return CompletableFuture.allOf(
+        await(packs.values(), files, false), await(List.of(), announced, true));
+  }
+
+  private CompletableFuture<?> await(
+      Collection<List<Entry>> packs, List<CachedSegment> files, boolean announced) {
     return packs.isEmpty() && files.isEmpty()
         ? CompletableFuture.completedFuture(true)
-        : context.storage().await(() -> read(packs.values(), files));
+        : context.storage().await(() -> read(packs, files), announced);
   }
 
   /** Whether it is a bulk load's append, mostly of others' rows, in a table that nobody queries. */

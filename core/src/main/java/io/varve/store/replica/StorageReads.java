@@ -16,9 +16,13 @@ import java.util.function.Supplier;
  * routers stay on the one before. While storage answers, a file that is slow to load, missing or
  * damaged must not hold up every table, so it is left to the scans that need it. Reading one byte
  * of an object that every cluster has tells the two apart.
+ *
+ * <p>A worker commits a rewrite only once some copy has loaded it. So the epoch waits longer for
+ * such files, while routers use that copy.
  */
 final class StorageReads {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final int PATIENCES_IF_ANNOUNCED = 5;
 
   private final StoreEnv env;
   private final Loop loop;
@@ -52,9 +56,10 @@ final class StorageReads {
    * Ends when the reads have, or are not worth waiting for. It never fails.
    *
    * @param reads starts those that have not succeeded yet
+   * @param announced whether they are of files that a worker told of before their commit
    */
-  CompletableFuture<?> await(Supplier<CompletableFuture<?>> reads) {
-    Wait wait = new Wait(reads);
+  CompletableFuture<?> await(Supplier<CompletableFuture<?>> reads, boolean announced) {
+    Wait wait = new Wait(reads, announced ? PATIENCES_IF_ANNOUNCED : 1);
     wait.read();
     loop.schedule(PATIENCE, wait::look);
     return wait.over;
@@ -67,9 +72,11 @@ final class StorageReads {
     private boolean overdue;
     private boolean failing;
     private boolean probing;
+    private int looksLeft;
 
-    Wait(Supplier<CompletableFuture<?>> reads) {
+    Wait(Supplier<CompletableFuture<?>> reads, int looks) {
       this.reads = reads;
+      looksLeft = looks;
     }
 
     void read() {
@@ -94,7 +101,7 @@ final class StorageReads {
       onStall.run();
       if (failed) {
         read();
-      } else {
+      } else if (--looksLeft <= 0) {
         probe();
       }
       loop.schedule(PATIENCE, this::look);

@@ -109,6 +109,19 @@ class EntryLoaderTest extends ReplicaRig {
   }
 
   @Test
+  void anEpochWaitsLongerForSlowFilesThatAnotherCopyHas() {
+    CompletableFuture<?> appended = storage.await(CompletableFuture::new, false);
+    CompletableFuture<?> announced = storage.await(CompletableFuture::new, true);
+
+    loop.run(4_000);
+    assertThat(appended).isCompleted();
+    assertThat(announced).isNotDone();
+
+    loop.run(2_000);
+    assertThat(announced).isCompleted();
+  }
+
+  @Test
   void anEpochDoesNotWaitForOneObjectThatFails() {
     failingKey = append(Entry.Source.STREAM).stored().file().key();
     CompletableFuture<?> loading = replica.prepare(committed, EPOCH);

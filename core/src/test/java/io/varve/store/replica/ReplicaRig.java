@@ -71,6 +71,10 @@ abstract class ReplicaRig implements Rpc {
           return super.get(key, offset, length);
         }
       };
+
+  /** That of the latest replica. */
+  StorageReads storage;
+
   final TailMemory tailMemory = new TailMemory(32 << 20);
   final TableReplica replica = replica(Slots.ALL);
   final TableView committed = view(List.of(append(Entry.Source.STREAM)), List.of());
@@ -166,7 +170,7 @@ abstract class ReplicaRig implements Rpc {
             Suspects.none(),
             bounds);
     var cache = new SegmentCache(copies, loop, loop, ROOMY);
-    var storage = new StorageReads(env, () -> true, () -> {});
+    storage = new StorageReads(env, () -> true, () -> {});
     var context =
         new ReplicaContext(
             env,
