@@ -95,7 +95,10 @@ final class WorkerMember extends Member {
     WorkerContext.Stores stores =
         (segments, overdue) ->
             Warming.of(
-                host, Objects.requireNonNullElse(member.feed.current(), Timeline.EMPTY), segments, overdue);
+                host,
+                Objects.requireNonNullElse(member.feed.current(), Timeline.EMPTY),
+                segments,
+                overdue);
     return new WorkerContext(
         host,
         host.world.random.split(),

@@ -252,7 +252,8 @@ public final class Balancer {
   private List<Assignment> readiedFor(List<Widths.Step> steps, Timeline timeline) {
     List<Assignment> placement = timeline.placement();
     if (placement.isEmpty()
-        || !placement.stream().allMatch(each -> each.settled() && loaded.containsKey(each.store()))) {
+        || !placement.stream()
+            .allMatch(each -> each.settled() && loaded.containsKey(each.store()))) {
       return placement;
     }
     Map<Long, Width> coming = new HashMap<>();
@@ -273,7 +274,8 @@ public final class Balancer {
             spread);
     planner.balanceAround(inUse);
     return planner.placement().entrySet().stream()
-        .map(it -> Assignment.of(it.getKey(), it.getValue()).inZone(spread.zones().get(it.getKey())))
+        .map(
+            it -> Assignment.of(it.getKey(), it.getValue()).inZone(spread.zones().get(it.getKey())))
         .toList();
   }
 

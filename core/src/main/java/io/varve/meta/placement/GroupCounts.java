@@ -86,7 +86,8 @@ final class GroupCounts {
             GROUP_ROWS_A_SECOND, (double) load.room.tailBytes() / TAIL_BYTES_FOR_A_ROW_A_SECOND);
     return Math.max(
         fewestWithin(load.recent.freshRows, rows / times, evenEnough),
-        fewestWithin(load.sustained.scanCores, GROUP_SCAN_SHARE * load.room.cores() / times, evenEnough));
+        fewestWithin(
+            load.sustained.scanCores, GROUP_SCAN_SHARE * load.room.cores() / times, evenEnough));
   }
 
   private int fewestWithin(double[] bySlot, double limit, double evenEnough) {

@@ -76,7 +76,8 @@ final class SlotWeights {
     for (int slot = 0; slot < Slots.COUNT; slot++) {
       load.add(
           slot,
-          (double) work.freshRows()[slot] / Math.max(1, copies[anchorOf(load.table().width(), slot)]),
+          (double) work.freshRows()[slot]
+              / Math.max(1, copies[anchorOf(load.table().width(), slot)]),
           (double) work.scanNanos()[slot] / wantedCopies);
     }
   }

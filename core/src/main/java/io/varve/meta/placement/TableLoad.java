@@ -73,7 +73,8 @@ final class TableLoad {
   /** What each slot will have stored in a few minutes. */
   double[] bytesSoon() {
     double[] bytes = new double[Slots.COUNT];
-    Arrays.setAll(bytes, slot -> storedBytes[slot] + recent.freshRows[slot] * BYTES_SOON_FOR_A_RATE);
+    Arrays.setAll(
+        bytes, slot -> storedBytes[slot] + recent.freshRows[slot] * BYTES_SOON_FOR_A_RATE);
     return bytes;
   }
 

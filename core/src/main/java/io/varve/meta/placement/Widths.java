@@ -74,8 +74,7 @@ final class Widths {
   }
 
   /** The steps to take now. The reports are by store, and were asked for at this timeline. */
-  List<Step> steps(
-      Timeline timeline, Collection<TableLoad> loads, Map<String, SlotLoad> reports) {
+  List<Step> steps(Timeline timeline, Collection<TableLoad> loads, Map<String, SlotLoad> reports) {
     List<Node> stores = StoreApi.stores(timeline);
     GroupCounts counts = new GroupCounts(loads, stores.size(), copies);
     Anchors anchors = new Anchors(timeline);

@@ -186,7 +186,8 @@ final class MergePolicy {
         : Math.max(FINAL_ROWS, 2 * rows);
   }
 
-  private static boolean repays(long largest, long total, int runs, boolean paid, Duration sinceAppend) {
+  private static boolean repays(
+      long largest, long total, int runs, boolean paid, Duration sinceAppend) {
     if (sinceAppend.compareTo(QUIET) >= 0) {
       return total >= largest * QUIET_GROWTH
           || largest <= sinceAppend.toSeconds() * ROWS_PER_QUIET_SECOND;

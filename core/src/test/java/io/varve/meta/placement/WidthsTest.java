@@ -225,14 +225,16 @@ final class WidthsTest implements Rpc {
     }
 
     assertThat(layouts).hasSize(1);
-    assertThat(layouts.getFirst().stream().mapToDouble(share -> rowsOf(share, usual)).max().orElse(0))
+    assertThat(
+            layouts.getFirst().stream().mapToDouble(share -> rowsOf(share, usual)).max().orElse(0))
         .as("the busiest store's rows, where the mean is 500,000")
         .isLessThan(700_000);
   }
 
   private static double rowsOf(Shards share, double[] bySlot) {
     return IntStream.range(0, Slots.COUNT)
-        .mapToDouble(slot -> bySlot[slot] * Integer.bitCount(share.stripesOf(slot)) / Shards.STRIPES)
+        .mapToDouble(
+            slot -> bySlot[slot] * Integer.bitCount(share.stripesOf(slot)) / Shards.STRIPES)
         .sum();
   }
 
