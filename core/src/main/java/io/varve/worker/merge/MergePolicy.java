@@ -38,10 +38,10 @@ final class MergePolicy {
   private static final double USUAL_GROWTH = 2.75;
 
   /** Keeping a run apart for a second costs about as much as rewriting so many rows. */
-  private static final long ROWS_PER_RUN_SECOND = Long.getLong("x.price", 5_000);
+  private static final long ROWS_PER_RUN_SECOND = 5_000;
 
   /** However little they have waited, a merge that makes its largest run grow so much is due. */
-  private static final long AMPLE_GROWTH = Long.getLong("x.growth", 16);
+  private static final long AMPLE_GROWTH = 12;
 
   /** Beyond this many, none waits. */
   private static final int MOST_RUNS = 40;

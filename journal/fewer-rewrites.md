@@ -1,0 +1,1 @@
+# Fewer rewrites of young rows
