@@ -1,14 +1,17 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -76,7 +79,7 @@ record TopicWatch(KafkaLink link) {
   }
 
   /** Asks the leaders that the link knows. */
-  Topic look(boolean withEpochs) {
+  private Topic look(boolean withEpochs) {
     Uuid id = link.topicId();
     List<Integer> partitions = IntStream.range(0, link.partitionCount()).boxed().toList();
     Map<Integer, OffsetRange> found = ranges(partitions);
@@ -139,7 +142,7 @@ record TopicWatch(KafkaLink link) {
     return found;
   }
 
-  private Collection<List<Integer>> byLeader(List<Integer> partitions) {
+  Collection<List<Integer>> byLeader(List<Integer> partitions) {
     return partitions.stream()
         .collect(Collectors.groupingBy(each -> link.leaderOf(each).leader))
         .values();
@@ -166,7 +169,7 @@ record TopicWatch(KafkaLink link) {
     return ranges;
   }
 
-  private int epochOf(int partition, LogPosition end) {
+  int epochOf(int partition, LogPosition end) {
     return end.epoch() == LogPosition.NO_EPOCH
         ? LogPosition.NO_EPOCH
         : Math.max(end.epoch(), link.leaderOf(partition).epoch.orElse(LogPosition.NO_EPOCH));
@@ -243,28 +246,40 @@ record TopicWatch(KafkaLink link) {
 
   /** Asks a partition's leader. It is null if that does not answer. */
   @Nullable AbstractResponse call(int partition, AbstractRequest.Builder<?> request) {
-    long since = System.nanoTime();
-    CompletableFuture<ClientResponse> answer = null;
-    while (!areLate(List.of(partition), since)) {
-      Node leader = link.leaderOf(partition).leader.orElse(null);
-      if (answer == null && leader != null && link.isReady(leader)) {
-        answer = link.send(leader, request, 0);
-      }
+    return callAll(Map.of(partition, request)).get(partition);
+  }
+
+  /** Asks some partitions' leaders at once, and leaves out those that do not answer. */
+  Map<Integer, AbstractResponse> callAll(Map<Integer, AbstractRequest.Builder<?>> requests) {
+    long since = Clock.SYSTEM.nanos();
+    Map<Integer, CompletableFuture<ClientResponse>> sent = new HashMap<>();
+    Map<Integer, AbstractResponse> answers = new HashMap<>();
+    Set<Integer> awaited = new HashSet<>(requests.keySet());
+    while (!areLate(awaited, since)) {
+      requests.forEach((partition, request) -> {
+        Node leader = link.leaderOf(partition).leader.orElse(null);
+        if (!sent.containsKey(partition) && leader != null && link.isReady(leader)) {
+          sent.put(partition, link.send(leader, request, 0));
+        }
+      });
       link.poll(KafkaLink.RETRY);
-      if (answer != null && answer.isDone()) {
-        return answer.join().responseBody();
-      }
+      sent.forEach((partition, answer) -> {
+        if (answer.isDone() && awaited.remove(partition) && answer.join().hasResponse()) {
+          answers.put(partition, answer.join().responseBody());
+        }
+      });
     }
-    return null;
+    return answers;
   }
 
   private Map<Integer, LogPosition> offsets(Collection<Integer> partitions, long which) {
     return offsets(partitions, which, IsolationLevel.READ_UNCOMMITTED);
   }
 
-  private Map<Integer, LogPosition> offsets(
+  /** Of those partitions whose leaders answer. */
+  Map<Integer, LogPosition> offsets(
       Collection<Integer> partitions, long which, IsolationLevel level) {
-    long since = System.nanoTime();
+    long since = Clock.SYSTEM.nanos();
     Map<Integer, LogPosition> found = new TreeMap<>();
     List<Integer> missing = new ArrayList<>(partitions);
     while (!missing.isEmpty()) {
@@ -297,7 +312,7 @@ record TopicWatch(KafkaLink link) {
     return found;
   }
 
-  private boolean areLate(List<Integer> partitions, long sinceNanos) {
+  private boolean areLate(Collection<Integer> partitions, long sinceNanos) {
     return partitions.stream()
         .map(partition -> link.leaderOf(partition).leader.orElse(Node.noNode()))
         .allMatch(leader -> link.isLate(leader, sinceNanos, KafkaLink.TIMEOUT));
