@@ -60,12 +60,18 @@ public final class PartStager {
         .supply(() -> upload(part, lock, timeline.requireTable(lock.table())))
         .whenComplete((_, _) -> queuedBytes.addAndGet(-bytes))
         .thenCompose(staging ->
-            context
-                .warm(new StoreApi.Warm(lock.table(), staging.segments(), false), WARM_WAIT)
+            warm(new StoreApi.Warm(lock.table(), staging.segments(), false))
                 .thenCompose(_ ->
                     // Not retried here: the client hears of an unknown outcome, and sends the part
                     // again.
                     context.metadata().submit(staging, Outcome.Staged.class)));
+  }
+
+  /** A client waits for this, and stores go on loading until it commits. */
+  private CompletableFuture<Void> warm(StoreApi.Warm segments) {
+    CompletableFuture<Void> over = context.warm(segments, WARM_WAIT);
+    context.loop().schedule(WARM_WAIT, () -> over.complete(null));
+    return over;
   }
 
   private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock, TableView table) {

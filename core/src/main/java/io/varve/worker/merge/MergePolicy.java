@@ -41,7 +41,7 @@ final class MergePolicy {
   private static final long ROWS_PER_RUN_SECOND = 5_000;
 
   /** However little they have waited, a merge that makes its largest run grow so much is due. */
-  private static final long AMPLE_GROWTH = 12;
+  private static final long AMPLE_GROWTH = 16;
 
   /** Beyond this many, none waits. */
   private static final int MOST_RUNS = 40;
