@@ -31,8 +31,8 @@ import org.junit.jupiter.api.Test;
 /** Stores 0 and 1 hold the lower half of the slots, and 2 and 3 the upper. */
 final class WarmingTest implements Rpc {
   private static final long LOWER = 0xffffffffL;
-  private static final VarveException SILENCE = new VarveException(ErrorCode.TIMEOUT, "silent");
 
+  private final VarveException silence = new VarveException(ErrorCode.TIMEOUT, "silent");
   private final Map<String, CompletableFuture<Empty>> loads = new HashMap<>();
   private final Set<String> hung = new HashSet<>();
   private final CompletableFuture<Void> overdue = new CompletableFuture<>();
@@ -60,7 +60,7 @@ final class WarmingTest implements Rpc {
   @Test
   void aCopyThatFailsDoesNotStandForOneThatIsLoading() {
     load("0");
-    loads.get("2").completeExceptionally(SILENCE);
+    loads.get("2").completeExceptionally(silence);
     overdue.complete(null);
     assertThat(warmed).isNotDone();
 
@@ -108,7 +108,7 @@ final class WarmingTest implements Rpc {
       return (CompletableFuture<R>) loads.computeIfAbsent(store, _ -> new CompletableFuture<>());
     }
     return hung.contains(store)
-        ? CompletableFuture.failedFuture(SILENCE)
+        ? CompletableFuture.failedFuture(silence)
         : CompletableFuture.completedFuture((R) StoreApi.Status.UNKNOWN);
   }
 }

@@ -110,6 +110,7 @@ class EntryLoaderTest extends ReplicaRig {
 
   @Test
   void anEpochWaitsLongerForSlowFilesThatAnotherCopyHas() {
+    StorageReads storage = new StorageReads(env(), () -> true, () -> {});
     CompletableFuture<?> appended = storage.await(CompletableFuture::new, false);
     CompletableFuture<?> announced = storage.await(CompletableFuture::new, true);
 

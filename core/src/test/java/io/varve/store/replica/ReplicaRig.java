@@ -71,10 +71,6 @@ abstract class ReplicaRig implements Rpc {
           return super.get(key, offset, length);
         }
       };
-
-  /** That of the latest replica. */
-  StorageReads storage;
-
   final TailMemory tailMemory = new TailMemory(32 << 20);
   final TableReplica replica = replica(Slots.ALL);
   final TableView committed = view(List.of(append(Entry.Source.STREAM)), List.of());
@@ -141,8 +137,7 @@ abstract class ReplicaRig implements Rpc {
     return List.of(new TaskCut(TASK.id(), committed, chunk, List.of(0L), false, false));
   }
 
-  final TableReplica replica(long slots) {
-    HeapCopies copies = new HeapCopies(objects);
+  final StoreEnv env() {
     var bounds =
         new StoreEnv.Bounds(
             ROOMY,
@@ -153,24 +148,27 @@ abstract class ReplicaRig implements Rpc {
             new MemoryPool(ROOMY),
             0,
             MergeBacklog.MAX_SEGMENTS);
-    var env =
-        new StoreEnv(
-            loop,
-            this,
-            objects,
-            () -> true,
-            copies,
-            loop,
-            new SegmentCache.Fetchers(loop, Long.MAX_VALUE),
-            loop,
-            new CoreShares(loop, new RunQueue(loop, loop, 1, 0)),
-            1,
-            LivePace.USUAL,
-            new SlotMeter(),
-            Suspects.none(),
-            bounds);
-    var cache = new SegmentCache(copies, loop, loop, ROOMY);
-    storage = new StorageReads(env, () -> true, () -> {});
+    return new StoreEnv(
+        loop,
+        this,
+        objects,
+        () -> true,
+        new HeapCopies(objects),
+        loop,
+        new SegmentCache.Fetchers(loop, Long.MAX_VALUE),
+        loop,
+        new CoreShares(loop, new RunQueue(loop, loop, 1, 0)),
+        1,
+        LivePace.USUAL,
+        new SlotMeter(),
+        Suspects.none(),
+        bounds);
+  }
+
+  final TableReplica replica(long slots) {
+    StoreEnv env = env();
+    var cache = new SegmentCache(env.copies(), loop, loop, ROOMY);
+    var storage = new StorageReads(env, () -> true, () -> {});
     var context =
         new ReplicaContext(
             env,
