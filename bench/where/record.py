@@ -25,6 +25,7 @@ from pathlib import Path
 GAP_SECONDS = float(os.environ.get("VARVE_RECORD_SECONDS", 2))
 TICKS = os.sysconf("SC_CLK_TCK")
 NODE = "io.varve.cli.node.NodeMain"
+DEFAULT_PORTS = {"router": 8400, "meta": 8404, "store": 8408, "worker": 8412, "writer": 8416}
 HELPERS = {"kafka.Kafka": "kafka", "io.varve.bench.Main": "bench", "weed": "storage"}
 
 
@@ -73,7 +74,8 @@ class Process:
             return None
         if NODE in words:
             node = json.loads(words[words.index(NODE) + 1])
-            return Process(pid, node["name"], node["role"], f"http://{node['host']}:{node['port']}/metrics")
+            port = node["port"] or DEFAULT_PORTS[node["role"]]
+            return Process(pid, node["name"], node["role"], f"http://{node['host']}:{port}/metrics")
         roles = [HELPERS[word] for word in (os.path.basename(words[0]), *words) if word in HELPERS]
         return Process(pid, f"{roles[0]}-{pid}", roles[0], None) if roles and pid != os.getpid() else None
 
