@@ -16,8 +16,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.varve.base.Mappers;
 import io.varve.bench.rig.VarveClient;
+import io.varve.router.postgres.types.BinaryValues;
 import io.varve.router.postgres.types.PgType;
 import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -254,6 +256,8 @@ final class PostgresCodec extends ChannelDuplexHandler {
       json.writeNull();
     } else if (type == PgType.INT8) {
       json.writeNumber(in.readLong());
+    } else if (type == PgType.NUMERIC) {
+      json.writeNumber((BigDecimal) BinaryValues.read(in.readSlice(length), PgType.NUMERIC));
     } else if (type == PgType.TIMESTAMPTZ) {
       json.writeString(Instant.ofEpochMilli(EPOCH_MILLIS + in.readLong() / 1_000).toString());
     } else {
