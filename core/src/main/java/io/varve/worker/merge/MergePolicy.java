@@ -37,14 +37,17 @@ final class MergePolicy {
   /** Just under three, so that three runs of about one size qualify. */
   private static final double USUAL_GROWTH = 2.75;
 
-  /** Keeping a run apart for a second costs about as much as rewriting so many rows. */
+  /**
+   * Keeping a run apart for a second costs a store about as much as rewriting so many of its rows.
+   * Where stores share a table, each has only a part of the rows, but every run.
+   */
   private static final long ROWS_PER_RUN_SECOND = 5_000;
 
   /** However little they have waited, a merge that makes its largest run grow so much is due. */
-  private static final long AMPLE_GROWTH = 16;
+  private static final long AMPLE_GROWTH = 10;
 
   /** Beyond this many, none waits. */
-  private static final int MOST_RUNS = 40;
+  private static final int MOST_RUNS = 30;
 
   /**
    * While large appends keep coming, a run would be rewritten again within seconds. Each copy costs
@@ -162,7 +165,8 @@ final class MergePolicy {
       allSeconds += seconds;
       oldestSeconds = Math.max(oldestSeconds, seconds);
       // One run remains in any case.
-      boolean paid = total - newRows <= (allSeconds - oldestSeconds + 1) * ROWS_PER_RUN_SECOND;
+      double spent = (allSeconds - oldestSeconds + 1) * ROWS_PER_RUN_SECOND * grouping.shares();
+      boolean paid = total - newRows <= spent;
       boolean repays =
           loading
               ? total >= bulkTarget(run.rows())
