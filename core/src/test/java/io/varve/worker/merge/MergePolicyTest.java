@@ -52,7 +52,7 @@ class MergePolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"300000, 30, 5", "3000, 11, 6", "4, 4, 200"})
+  @CsvSource({"300000, 27, 4", "3000, 11, 6", "4, 4, 200"})
   void anHourOfAppendsKeepsFewRunsAtABoundedCost(int rowsASecond, int maxRuns, int maxRewrites) {
     int mostRuns = 0;
     long runs = 0;
