@@ -383,7 +383,8 @@ public final class StoreRig {
                 StoreApi.Epochs.of(commit),
                 StoreApi.Holding.of(ShardRanges.of(Shards.ALL)),
                 false,
-                1));
+                1,
+                false));
   }
 
   private static long coverage(List<Stored> bucket) {

@@ -32,6 +32,11 @@ public record LivePace(Duration chunkPeriod) {
     return hold().plusMillis(Math.clamp(2 * chunkPeriod.toMillis(), 400, 2_000));
   }
 
+  /** A writer that has a poll and says nothing for so long is dead, paused or cut off. */
+  public Duration silence() {
+    return hold().plus(overdue());
+  }
+
   public Duration pollTimeout() {
     return hold().multipliedBy(PUSHED_HOLDS + 1).plusSeconds(3);
   }

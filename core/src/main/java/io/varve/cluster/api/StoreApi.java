@@ -54,7 +54,8 @@ public final class StoreApi {
           "store.status",
           Codec.of(Watch::write, Watch::read),
           Codec.of(Status::write, Status::read)
-              .changedIn(6, Codec.of(Status::writeWithCores, Status::readWithCores)));
+              .changedIn(6, Codec.of(Status::writeWithCores, Status::readWithCores))
+              .changedIn(7, Codec.of(Status::writeWithMissing, Status::readWithMissing)));
 
   /** Answered once the store has loaded those of the segments that lie in its slots. */
   public static final Method<Warm, Empty> WARM =
@@ -182,10 +183,13 @@ public final class StoreApi {
    *
    * @param draining whether it is about to stop
    * @param cores how many scans it can run at once, or 1 if it is of release 0.5.0
+   * @param missesWriter whether its latest epoch lacks the live rows of a writer that has fallen
+   *     {@link LivePace#silence silent}, so that the next is likely to lack them too
    */
-  public record Status(Epochs epochs, Holding holding, boolean draining, int cores) {
+  public record Status(
+      Epochs epochs, Holding holding, boolean draining, int cores, boolean missesWriter) {
     public static final Status UNKNOWN =
-        new Status(Epochs.of(), Holding.of(ShardRanges.NONE), false, 1);
+        new Status(Epochs.of(), Holding.of(ShardRanges.NONE), false, 1, false);
 
     /** Its latest epoch, or -1 before its first. */
     public long commit() {
@@ -227,7 +231,7 @@ public final class StoreApi {
     }
 
     static Status read(ByteBuf in) {
-      return new Status(Epochs.read(in), Holding.read(in), in.readBoolean(), 1);
+      return new Status(Epochs.read(in), Holding.read(in), in.readBoolean(), 1, false);
     }
 
     void writeWithCores(ByteBuf out) {
@@ -237,7 +241,17 @@ public final class StoreApi {
 
     static Status readWithCores(ByteBuf in) {
       Status rest = read(in);
-      return new Status(rest.epochs, rest.holding, rest.draining, in.readInt());
+      return new Status(rest.epochs, rest.holding, rest.draining, in.readInt(), false);
+    }
+
+    void writeWithMissing(ByteBuf out) {
+      writeWithCores(out);
+      out.writeBoolean(missesWriter);
+    }
+
+    static Status readWithMissing(ByteBuf in) {
+      Status rest = readWithCores(in);
+      return new Status(rest.epochs, rest.holding, rest.draining, rest.cores, in.readBoolean());
     }
   }
 

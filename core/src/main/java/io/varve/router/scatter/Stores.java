@@ -155,6 +155,11 @@ final class Stores {
             link.holds(table, commit) && !link.status().epochs().shortImages().has(table, commit));
   }
 
+  /** The slots that an answering store has at a commit, and for which it misses no writer. */
+  long slotsWithWritersAt(long commit) {
+    return slotsOf(commit, link -> link.holds(commit) && !link.status().missesWriter());
+  }
+
   /** Whether some slot of some table can be read at a commit. */
   boolean anyAt(long commit) {
     return slotsOf(

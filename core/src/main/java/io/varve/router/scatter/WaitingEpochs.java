@@ -126,7 +126,9 @@ final class WaitingEpochs {
     if (stores.slotsAt(commit) == Slots.ALL) {
       // Its answers would be marked. Another copy, or the next epoch, may yet be whole.
       boolean marking = serving == null || stores.wholeSlotsAt(serving.commit()) != Slots.ALL;
-      return waited > Timeouts.SHARD_WAIT.toNanos() || (marking && stores.allAt(commit));
+      boolean hopeless = stores.slotsWithWritersAt(commit) != Slots.ALL;
+      return waited > Timeouts.SHARD_WAIT.toNanos()
+          || ((marking || hopeless) && stores.allAt(commit));
     }
     if (waited <= Timeouts.SHARD_WAIT.toNanos()) {
       return false;

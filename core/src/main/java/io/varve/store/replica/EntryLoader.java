@@ -138,7 +138,7 @@ final class EntryLoader {
   private CompletableFuture<?> fromWriter(List<Entry> pack, Timeline epoch) {
     String key = pack.getFirst().stored().file().key();
     Node writer = epoch.node(ObjectKeys.sessionOf(key));
-    if (writer == null || bytesOf(pack) > room()) {
+    if (writer == null || bytesOf(pack) > room() || !context.packs().isWorthAsking(writer)) {
       return CompletableFuture.completedFuture(false);
     }
     FollowedShards share = followed.get();
@@ -150,8 +150,9 @@ final class EntryLoader {
             share.keyColumn() < 0 ? Slots.ALL : share.slots());
     return intoTail(
             pack,
-            env.rpc()
-                .call(writer.rpc(), LiveApi.READ_PACK, request, env.pace().overdue())
+            context
+                .packs()
+                .read(writer, request)
                 .thenApply(chunk -> {
                   context.intake().count(chunk, share.keyColumn());
                   return new Runs(chunk.rows(), chunk.ends());

@@ -114,6 +114,11 @@ final class Mirrors {
         });
   }
 
+  /** See {@link TaskMirror#missesWriter}. */
+  boolean missWriter() {
+    return byTask.values().stream().anyMatch(TaskMirror::missesWriter);
+  }
+
   /** How much of an epoch's cuts an image can show. Epochs must be asked about in order. */
   Reach show(List<TaskCut> cuts) {
     Long2LongMap lastChunks = new Long2LongOpenHashMap();

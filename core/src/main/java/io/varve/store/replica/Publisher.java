@@ -105,7 +105,15 @@ public final class Publisher {
     intake = new Intake(env.meter());
     var context =
         new ReplicaContext(
-            env, cache, tailMemory, storage, intake, unmerged, 0, this::republishSoon);
+            env,
+            cache,
+            tailMemory,
+            storage,
+            new PushedPacks(env),
+            intake,
+            unmerged,
+            0,
+            this::republishSoon);
 
     standby = new Standby(context);
     staged = new StagedFiles(cache, inTurn);
@@ -388,7 +396,8 @@ public final class Publisher {
                   ingestionMustYield.getAsBoolean()),
               holding,
               claim.draining(),
-              cores);
+              cores,
+              next.tables.values().stream().anyMatch(TableEpochs::missesWriter));
         });
   }
 }

@@ -16,12 +16,14 @@ record ReplicaContext(
     SegmentCache cache,
     TailMemory tailMemory,
     StorageReads storage,
+    PushedPacks packs,
     Intake intake,
     MergeBacklog unmerged,
     long table,
     Runnable onNews) {
   ReplicaContext of(long id) {
-    return new ReplicaContext(env, cache, tailMemory, storage, intake.of(id), unmerged, id, onNews);
+    return new ReplicaContext(
+        env, cache, tailMemory, storage, packs, intake.of(id), unmerged, id, onNews);
   }
 
   /** Whether the table's writers should slow down until merges have caught up. */

@@ -144,6 +144,10 @@ final class TableEpochs {
     return replicasOf(current).stream().anyMatch(TableReplica::strained);
   }
 
+  boolean missesWriter() {
+    return replicasOf(current).stream().anyMatch(TableReplica::missesWriter);
+  }
+
   void upkeep() {
     if (current != null) {
       Timeline timeline = current.epoch.timeline;

@@ -100,6 +100,11 @@ public final class TableReplica {
     return tail.strained();
   }
 
+  /** See {@link TaskMirror#missesWriter}. */
+  boolean missesWriter() {
+    return latest != null && latest.isShort() && mirrors.missWriter();
+  }
+
   boolean sorted() {
     return tail.sorted();
   }

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class TaskMirror {
   private static final Duration RETRY = Duration.ofMillis(50);
 
+  /** After a pause of the store's own, what a writer said meanwhile is read within this. */
+  private static final Duration LEAST_WAIT = Duration.ofMillis(100);
+
   /**
    * What the mirrors of one table share.
    *
@@ -112,6 +115,9 @@ final class TaskMirror {
 
   private long askedAtNanos;
 
+  /** When a part last came, or the first poll since the last reply went out. */
+  private volatile long quietSinceNanos;
+
   TaskMirror(Target target, long task) {
     this.target = target;
     this.task = task;
@@ -173,6 +179,18 @@ final class TaskMirror {
     return reach(cut);
   }
 
+  /** Whether the latest image lacks chunks, and their writer has fallen silent. */
+  boolean missesWriter() {
+    return state == State.IGNORED
+        && shown != null
+        && reach(shown) < shown.chunk()
+        && !untilSilent().isPositive();
+  }
+
+  private Duration untilSilent() {
+    return target.pace().silence().minusNanos(target.loop().nanos() - quietSinceNanos);
+  }
+
   /** Whether an answer of the writer should be on its way. */
   boolean answerComing() {
     return state == State.ASKING;
@@ -192,6 +210,7 @@ final class TaskMirror {
     return wait.ended;
   }
 
+  /** A cut may name a chunk long after its writer fell silent, as when the leader was lost too. */
   private void watchPoll() {
     long watched = signsOfLife;
     Runnable look =
@@ -200,7 +219,10 @@ final class TaskMirror {
             giveUp();
           }
         };
-    target.loop().schedule(target.pace().overdue(), look);
+    long wait =
+        Math.clamp(
+            untilSilent().toNanos(), LEAST_WAIT.toNanos(), target.pace().overdue().toNanos());
+    target.loop().schedule(Duration.ofNanos(wait), look);
   }
 
   private void giveUp() {
@@ -228,7 +250,10 @@ final class TaskMirror {
     polls++;
     signsOfLife++;
     long asked = seq;
-    state = state == State.IGNORED ? state : State.ASKING;
+    if (state != State.IGNORED) {
+      state = State.ASKING;
+      quietSinceNanos = target.loop().nanos();
+    }
     boolean strained = target.tail.strained() || target.context.awaitsMerges();
     LiveApi.Need need = strained ? LiveApi.Need.PAUSE : LiveApi.Need.MORE;
     // A writer paces itself by the last poll, so that must leave it nothing to wait for.
@@ -280,6 +305,7 @@ final class TaskMirror {
 
   /** On an I/O thread. */
   private void hearPart(LiveReply part) {
+    quietSinceNanos = target.loop().nanos();
     pushed.add(part);
     if (eager) {
       target.loop().execute(this::takePushed);

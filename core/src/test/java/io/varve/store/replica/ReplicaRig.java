@@ -173,6 +173,7 @@ abstract class ReplicaRig implements Rpc {
             cache,
             tailMemory,
             storage,
+            new PushedPacks(env),
             new Intake(new SlotMeter()),
             new MergeBacklog(),
             0,
