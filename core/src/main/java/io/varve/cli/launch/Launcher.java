@@ -4,8 +4,8 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cli.launch.ClusterFile.Member;
 import io.varve.cli.launch.HealthProbe.Stage;
+import io.varve.cli.node.GentleStart;
 import io.varve.cli.node.NodeFile;
-import io.varve.cli.node.SessionShare;
 import io.varve.cluster.node.Role;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,12 +128,14 @@ public final class Launcher {
   /** Starts a node unless it runs, and returns when it answers, ready or not. */
   public Member start(String name) {
     Member old = file().node(name);
-    if (profile().restartsGently(old)) {
-      SessionShare.lower();
+    GentleStart.takeAllCores();
+    Machine machine = Machine.current();
+    if (Profile.of(file(), machine, System.getenv()).restartsGently(old)) {
+      GentleStart.begin();
     }
     // A process that was just killed takes a moment to go.
     waitUntil(() -> process(old).isEmpty(), DYING_LIMIT);
-    Member node = launch(name, true);
+    Member node = launch(name, machine, true);
     await(List.of(node), 0, new HealthProbe(file())::answers);
     return node;
   }
@@ -158,7 +160,7 @@ public final class Launcher {
         if (process(node).isEmpty()) {
           System.err.println("Restarting " + node.name() + "; see " + folder.logOf(node.name()));
           try {
-            record(now -> now.stopped() ? now : spawn(now, node.name(), true));
+            record(now -> now.stopped() ? now : spawn(now, node.name(), Machine.current(), true));
           } catch (VarveException failure) {
             // The other nodes would end with this process.
             System.err.println("Cannot restart " + node.name() + " yet: " + failure.getMessage());
@@ -181,12 +183,12 @@ public final class Launcher {
             .sorted(Comparator.comparingInt(n -> START_ORDER.indexOf(n.role())))
             .toList()) {
       starting = await(starting, atOnce - 1, probe::hasStarted);
-      starting.add(launch(node.name(), false));
+      starting.add(launch(node.name(), Machine.current(), false));
     }
   }
 
-  private Member launch(String name, boolean restart) {
-    return record(cluster -> spawn(cluster, name, restart)).node(name);
+  private Member launch(String name, Machine machine, boolean restart) {
+    return record(cluster -> spawn(cluster, name, machine, restart)).node(name);
   }
 
   /** Ends a node that was started but cannot be written down. */
@@ -203,12 +205,12 @@ public final class Launcher {
     }
   }
 
-  private ClusterFile spawn(ClusterFile cluster, String name, boolean restart) {
+  private ClusterFile spawn(ClusterFile cluster, String name, Machine machine, boolean restart) {
     Member node = cluster.node(name);
     if (process(node).isPresent()) {
       return cluster;
     }
-    ProcessHandle child = NodeProcess.spawn(cluster, node, folder.logOf(name), attached, restart);
+    ProcessHandle child = NodeProcess.spawn(cluster, node, machine, folder.logOf(name), attached, restart);
     children.remove(node.pid());
     children.put(child.pid(), child);
     return cluster.withPid(name, child.pid());

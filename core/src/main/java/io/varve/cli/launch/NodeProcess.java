@@ -6,10 +6,10 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cli.launch.ClusterFile.Member;
+import io.varve.cli.node.GentleStart;
 import io.varve.cli.node.LogRotation;
 import io.varve.cli.node.NodeFile;
 import io.varve.cli.node.NodeMain;
-import io.varve.cli.node.SessionShare;
 import io.varve.cluster.link.DeathNote;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.Role;
@@ -58,15 +58,14 @@ public final class NodeProcess {
 
   /** An attached node ends when this process does, however that happens. */
   static ProcessHandle spawn(
-      ClusterFile cluster, Member node, Path log, boolean attached, boolean restart) {
-    Machine machine = Machine.current();
+      ClusterFile cluster, Member node, Machine machine, Path log, boolean attached, boolean restart) {
     Profile profile = Profile.of(cluster, machine, System.getenv());
     JvmFlags flags = profile.flags(node.role(), cluster.nodes(node.role()).size(), machine);
     List<String> command =
         command(profile.configOf(cluster, node, machine.cores(), restart), flags, attached);
     command.add(command.indexOf("-cp"), "-D" + LogRotation.FILE + "=" + log);
-    if (restart && profile.restartsGently(node) && Boolean.getBoolean(SessionShare.OWN)) {
-      command.add(command.indexOf("-cp"), "-D" + SessionShare.OWN + "=true");
+    if (restart && profile.restartsGently(node)) {
+      command.addAll(command.indexOf("-cp"), GentleStart.nodeOptions());
     }
     var builder =
         new ProcessBuilder(command)

@@ -58,7 +58,7 @@ public final class NodeMain {
     Secrets secrets = file.loadSecrets();
     NodeServer node = NodeServer.start(config, secrets, new Rehearsals(secrets)::startRole);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
-    SessionShare.restore();
+    GentleStart.endOnce(node::ready);
     LOG.info("{} is listening on {}", config.name(), config.httpAddress());
     throw new VarveException(ErrorCode.CONFLICT, node.awaitRefusal());
   }

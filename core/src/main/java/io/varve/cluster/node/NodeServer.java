@@ -80,6 +80,12 @@ public final class NodeServer implements AutoCloseable {
     return identity.refusal().join();
   }
 
+  /** What {@code /health} says. */
+  public boolean ready() {
+    RoleNode running = role;
+    return !draining && running != null && running.ready();
+  }
+
   /** Fails {@code /health}, and lets the role hand its work to other nodes. */
   public void drain(Duration limit) {
     draining = true;
@@ -208,7 +214,7 @@ public final class NodeServer implements AutoCloseable {
 
   private HttpResponse health() {
     RoleNode running = role;
-    boolean ready = !draining && running != null && running.ready();
+    boolean ready = ready();
     String status =
         ready ? "ready" : draining ? "stopping" : running == null ? STARTING : "not ready";
     return HttpResponse.json(

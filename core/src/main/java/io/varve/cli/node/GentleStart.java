@@ -1,0 +1,87 @@
+package io.varve.cli.node;
+
+import io.varve.base.Affinity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the nodes of a zone that {@code varve start} brings back from starving the others on their
+ * machine. Until they are ready they share a third of the cores, and give way on those too. See
+ * journal/gentle-starts.md.
+ */
+public final class GentleStart {
+  /** Set when this process's session is not its user's, but only that of the node being started. */
+  private static final String OWN_SESSION = "varve.ownSession";
+
+  /** The cores that {@code bin/varve} was given, and those of them that it kept to. */
+  private static final String ALL_CORES = "varve.allCores";
+
+  private static final String START_CORES = "varve.startCores";
+
+  /** Linux shares busy cores equally among sessions, and weighs threads only within one. */
+  private static final Path NICENESS = Path.of("/proc/self/autogroup");
+
+  /** Without privilege, a machine allows ten changes a second. */
+  private static final Duration RETRY = Duration.ofMillis(100);
+
+  private static final int TRIES = 50;
+
+  private GentleStart() {}
+
+  /** A 28th of the running cluster's share is about that of one of its nodes. */
+  public static void begin() {
+    keepTo(START_CORES);
+    setNiceness("15");
+  }
+
+  /** What a node must be told, if it is started after {@link #begin}. */
+  public static List<String> nodeOptions() {
+    return Stream.of(OWN_SESSION, ALL_CORES)
+        .filter(name -> System.getProperty(name) != null)
+        .map(name -> "-D" + name + "=" + System.getProperty(name))
+        .toList();
+  }
+
+  /** A launcher begins on few cores, before it knows what it is to start. */
+  public static void takeAllCores() {
+    keepTo(ALL_CORES);
+  }
+
+  /** Most of a store's or a router's compiling comes after it listens. */
+  static void endOnce(BooleanSupplier ready) {
+    Thread.startVirtualThread(() -> {
+      while (!nodeOptions().isEmpty() && !ready.getAsBoolean()) {
+        LockSupport.parkNanos(RETRY.toNanos());
+      }
+      takeAllCores();
+      setNiceness("0");
+    });
+  }
+
+  private static void keepTo(String property) {
+    String cores = System.getProperty(property);
+    if (cores != null) {
+      Affinity.set(cores);
+    }
+  }
+
+  private static void setNiceness(String niceness) {
+    for (int left = Boolean.getBoolean(OWN_SESSION) && Files.isWritable(NICENESS) ? TRIES : 0;
+        left > 0;
+        left--) {
+      try {
+        Files.writeString(NICENESS, niceness, StandardOpenOption.WRITE);
+        return;
+      } catch (IOException tooSoon) {
+        LockSupport.parkNanos(RETRY.toNanos());
+      }
+    }
+  }
+}
