@@ -33,6 +33,9 @@ public final class GentleStart {
 
   private static final int TRIES = 50;
 
+  /** In a container, the JVM counts its cores again only after 20 ms. */
+  private static final Duration COUNT_REMEMBERED = Duration.ofMillis(25);
+
   private GentleStart() {}
 
   /** A 28th of the running cluster's share is about that of one of its nodes. */
@@ -69,6 +72,7 @@ public final class GentleStart {
     String cores = System.getProperty(property);
     if (cores != null) {
       Affinity.set(cores);
+      LockSupport.parkNanos(COUNT_REMEMBERED.toNanos());
     }
   }
 
