@@ -54,6 +54,18 @@ final class SilentWritersTest {
     assertThat(reads.held()).isGreaterThan(asked);
   }
 
+  @Test
+  void aWriterThatLeavesItsPollsUnansweredIsNotAskedForPushedRows() {
+    String owner = script.owner().name;
+    script.hold(LiveApi.POLL.name(), _ -> true);
+    script.hold(WriterApi.PING.name(), _ -> true);
+    Network.Gate reads = script.hold(LiveApi.READ_PACK.name(), call -> call.to().equals(owner));
+    world.run(2_500);
+    pushMany(new Producer(cluster, 0));
+
+    assertThat(reads.held()).isZero();
+  }
+
   private void pushMany(Producer producer) {
     for (int batch = 0; batch < 20; batch++) {
       script.await(askAt(push(producer)));

@@ -114,6 +114,10 @@ final class Mirrors {
         });
   }
 
+  void reportSilences() {
+    byTask.values().forEach(TaskMirror::reportSilence);
+  }
+
   /** See {@link TaskMirror#missesWriter}. */
   boolean missWriter() {
     return byTask.values().stream().anyMatch(TaskMirror::missesWriter);

@@ -28,6 +28,10 @@ final class PushedPacks {
     this.env = env;
   }
 
+  void noteSilent(String address) {
+    silent.add(address);
+  }
+
   boolean isWorthAsking(Node writer) {
     if (!silent.contains(writer.rpc())) {
       return true;
@@ -40,7 +44,7 @@ final class PushedPacks {
     return call(writer, LiveApi.READ_PACK, request)
         .whenComplete((_, failure) -> {
           if (failure != null && VarveException.of(failure).code() == ErrorCode.TIMEOUT) {
-            silent.add(writer.rpc());
+            noteSilent(writer.rpc());
           }
         });
   }

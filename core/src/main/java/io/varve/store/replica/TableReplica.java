@@ -209,6 +209,7 @@ public final class TableReplica {
 
   /** Moves origins that no merge has taken from the tail to their files, and regroups files. */
   void upkeep(Timeline epoch) {
+    mirrors.reportSilences();
     if (published != null) {
       spiller.round(epoch, published);
     }

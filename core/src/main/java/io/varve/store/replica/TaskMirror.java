@@ -187,6 +187,13 @@ final class TaskMirror {
         && !untilSilent().isPositive();
   }
 
+  /** Spares the rows that are pushed to a silent writer the wait that would find that out. */
+  void reportSilence() {
+    if ((state == State.ASKING || state == State.IGNORED) && !untilSilent().isPositive()) {
+      target.context.packs().noteSilent(address);
+    }
+  }
+
   private Duration untilSilent() {
     return target.pace().silence().minusNanos(target.loop().nanos() - quietSinceNanos);
   }
