@@ -238,11 +238,11 @@ final class Host implements Loop, Rpc, RpcServer {
     handlers.put(
         method.name(),
         (bytes, parts) -> {
-          Q request = method.request().read(received(bytes));
+          Q request = method.request().at(world.layouts).read(received(bytes));
           return handler
-              .apply(request, part -> parts.accept(encode(method.reply(), part)))
+              .apply(request, part -> parts.accept(encode(method.reply().at(world.layouts), part)))
               .thenCompose(reply -> timed(request, reply))
-              .thenApply(reply -> encode(method.reply(), reply));
+              .thenApply(reply -> encode(method.reply().at(world.layouts), reply));
         });
   }
 
@@ -262,12 +262,12 @@ final class Host implements Loop, Rpc, RpcServer {
   @Override
   public <Q, R> CompletableFuture<R> call(
       String address, Method<Q, R> method, Q request, Duration timeout, Consumer<R> onPart) {
-    ByteBuf bytes = encode(method.request(), request);
+    ByteBuf bytes = encode(method.request().at(world.layouts), request);
     var message = new Network.Message(address, name, method.name(), true);
     Consumer<ByteBuf> parts =
         part ->
             network.sendPart(
-                message, this, () -> onPart.accept(method.reply().read(received(part))));
+                message, this, () -> onPart.accept(method.reply().at(world.layouts).read(received(part))));
     return network
         .call(
             this,
@@ -275,7 +275,7 @@ final class Host implements Loop, Rpc, RpcServer {
             method.name(),
             timeout,
             callee -> requireNonNull(callee.handlers.get(method.name())).apply(bytes, parts))
-        .thenApply(reply -> method.reply().read(received(reply)));
+        .thenApply(reply -> method.reply().at(world.layouts).read(received(reply)));
   }
 
   private static <T> ByteBuf encode(Codec<T> codec, T value) {

@@ -2,6 +2,7 @@ package io.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Version;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.WriterApi;
 import io.varve.router.scatter.Answer;
@@ -11,9 +12,15 @@ import org.junit.jupiter.api.Test;
 
 /** Writers reach the leader, but no store reaches them, as at the edge of a partition. */
 final class SilentWritersTest {
-  private final Script script = new Script(1, 4);
+  private final World world = newestWorld();
+  private final Script script = new Script(world, Shape.withStores(4));
   private final Cluster cluster = script.cluster;
-  private final World world = script.world;
+
+  private static World newestWorld() {
+    World world = new World(1);
+    world.layouts = Version.PROTOCOL;
+    return world;
+  }
 
   @Test
   void nothingWaitsForTheRowsOfAWriterThatHasLongBeenSilent() {

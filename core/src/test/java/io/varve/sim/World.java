@@ -34,6 +34,9 @@ final class World {
   /** Those of a cluster whose upgrade is not finalized are earlier. */
   Rules rules = Rules.CURRENT;
 
+  /** The protocol in whose layouts messages are packed. Unless it is set, they have their first. */
+  int layouts;
+
   /** See {@link MergeBacklog}. Stores read it as they start. */
   int maxUnmergedSegments = MergeBacklog.MAX_SEGMENTS;
 

@@ -210,7 +210,8 @@ public final class Launcher {
     if (process(node).isPresent()) {
       return cluster;
     }
-    ProcessHandle child = NodeProcess.spawn(cluster, node, machine, folder.logOf(name), attached, restart);
+    ProcessHandle child =
+        NodeProcess.spawn(cluster, node, machine, folder.logOf(name), attached, restart);
     children.remove(node.pid());
     children.put(child.pid(), child);
     return cluster.withPid(name, child.pid());

@@ -58,7 +58,12 @@ public final class NodeProcess {
 
   /** An attached node ends when this process does, however that happens. */
   static ProcessHandle spawn(
-      ClusterFile cluster, Member node, Machine machine, Path log, boolean attached, boolean restart) {
+      ClusterFile cluster,
+      Member node,
+      Machine machine,
+      Path log,
+      boolean attached,
+      boolean restart) {
     Profile profile = Profile.of(cluster, machine, System.getenv());
     JvmFlags flags = profile.flags(node.role(), cluster.nodes(node.role()).size(), machine);
     List<String> command =
