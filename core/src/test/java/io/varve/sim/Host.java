@@ -267,7 +267,9 @@ final class Host implements Loop, Rpc, RpcServer {
     Consumer<ByteBuf> parts =
         part ->
             network.sendPart(
-                message, this, () -> onPart.accept(method.reply().at(world.layouts).read(received(part))));
+                message,
+                this,
+                () -> onPart.accept(method.reply().at(world.layouts).read(received(part))));
     return network
         .call(
             this,
