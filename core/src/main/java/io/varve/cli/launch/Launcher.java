@@ -128,11 +128,7 @@ public final class Launcher {
   /** Starts a node unless it runs, and returns when it answers, ready or not. */
   public Member start(String name) {
     Member old = file().node(name);
-    GentleStart.takeAllCores();
-    Machine machine = Machine.current();
-    if (Profile.of(file(), machine, System.getenv()).restartsGently(old)) {
-      GentleStart.begin();
-    }
+    Machine machine = GentleStart.begin(Machine::current);
     // A process that was just killed takes a moment to go.
     waitUntil(() -> process(old).isEmpty(), DYING_LIMIT);
     Member node = launch(name, machine, true);

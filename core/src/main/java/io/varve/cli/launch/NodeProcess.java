@@ -69,9 +69,7 @@ public final class NodeProcess {
     List<String> command =
         command(profile.configOf(cluster, node, machine.cores(), restart), flags, attached);
     command.add(command.indexOf("-cp"), "-D" + LogRotation.FILE + "=" + log);
-    if (restart && profile.restartsGently(node)) {
-      command.addAll(command.indexOf("-cp"), GentleStart.nodeOptions());
-    }
+    command.addAll(command.indexOf("-cp"), GentleStart.nodeOptions());
     var builder =
         new ProcessBuilder(command)
             .redirectInput(attached ? Redirect.PIPE : Redirect.from(new File("/dev/null")))

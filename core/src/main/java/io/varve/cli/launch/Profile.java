@@ -113,7 +113,7 @@ public enum Profile {
   }
 
   /** Other zones do a restarted node's work, so it warms up on the cores that they leave. */
-  boolean restartsGently(ClusterFile.Member node) {
+  private boolean restartsGently(ClusterFile.Member node) {
     return node.zone() != null && this != TEST;
   }
 

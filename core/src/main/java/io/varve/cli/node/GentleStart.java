@@ -9,11 +9,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * Keeps the nodes of a zone that {@code varve start} brings back from starving the others on their
- * machine. Until they are ready they share a third of the cores, and give way on those too. See
+ * machine. Until they are ready they share a quarter of the cores, and give way on those too. See
  * journal/gentle-starts.md.
  */
 public final class GentleStart {
@@ -38,10 +39,17 @@ public final class GentleStart {
 
   private GentleStart() {}
 
-  /** A 28th of the running cluster's share is about that of one of its nodes. */
-  public static void begin() {
-    keepTo(START_CORES);
+  /**
+   * For a launcher, which {@code bin/varve} has begun on few cores if its cluster has zones. Gives
+   * what {@code measure} finds while the process has them all for a moment.
+   */
+  public static <T> T begin(Supplier<T> measure) {
+    // The script tries only once. A 28th of the cluster's share is about that of one of its nodes.
     setNiceness("15");
+    keepTo(ALL_CORES);
+    T whole = measure.get();
+    keepTo(START_CORES);
+    return whole;
   }
 
   /** What a node must be told, if it is started after {@link #begin}. */
@@ -52,20 +60,17 @@ public final class GentleStart {
         .toList();
   }
 
-  /** A launcher begins on few cores, before it knows what it is to start. */
-  public static void takeAllCores() {
-    keepTo(ALL_CORES);
-  }
-
   /** Most of a store's or a router's compiling comes after it listens. */
   static void endOnce(BooleanSupplier ready) {
-    Thread.startVirtualThread(() -> {
-      while (!nodeOptions().isEmpty() && !ready.getAsBoolean()) {
-        LockSupport.parkNanos(RETRY.toNanos());
-      }
-      takeAllCores();
-      setNiceness("0");
-    });
+    if (!nodeOptions().isEmpty()) {
+      Thread.startVirtualThread(() -> {
+        while (!ready.getAsBoolean()) {
+          LockSupport.parkNanos(RETRY.toNanos());
+        }
+        keepTo(ALL_CORES);
+        setNiceness("0");
+      });
+    }
   }
 
   private static void keepTo(String property) {
